@@ -1,0 +1,116 @@
+//! A group's configuration: which of its copies are in sync.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{NodeId, ShardIndex, Site, WitnessId, newtype};
+use crate::layout::{Layout, Seat};
+use crate::time::WallTime;
+
+/// One witness's spell as a group's arbiter. The nonce tells apart two runs of a witness that
+/// remember nothing of each other.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Term {
+    pub counter: u32,
+    pub witness: WitnessId,
+    pub nonce: u32,
+}
+
+/// Names a configuration, and orders it among the group's others.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ConfigId {
+    pub era: Era,
+    pub term: Term,
+    pub epoch: u32,
+}
+
+/// The time between two promotions. Within an era the committed history never forks.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Era {
+    pub promotions: u32,
+    pub nonce: u32,
+}
+
+newtype! {
+    /// Names a staged layer that is complete up to a point where the log stood still.
+    Seal(u64)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Config {
+    pub id: ConfigId,
+    pub prefer: Site,
+    /// The in-sync copies, sorted. A site has members for every shard or for none.
+    pub members: Vec<Seat>,
+    /// The other copies, sorted.
+    pub absent: Vec<Seat>,
+    /// Each copy's latest admission. It is how a copy learns that its staged layer counts.
+    pub admissions: Vec<(NodeId, Seal)>,
+    /// How often each site has dropped out.
+    pub losses: [u32; 2],
+    /// When the members came to lie in one site.
+    pub exposed_since: Option<WallTime>,
+}
+
+impl Config {
+    /// The configuration that a group is founded with.
+    pub fn first(layout: &Layout) -> Config {
+        let mut members = layout.seats.clone();
+        members.sort();
+        Config {
+            id: ConfigId::default(),
+            prefer: layout.prefer,
+            members,
+            absent: Vec::new(),
+            admissions: Vec::new(),
+            losses: [0; 2],
+            exposed_since: None,
+        }
+    }
+
+    pub fn has(&self, node: NodeId) -> bool {
+        self.members.iter().any(|seat| seat.node == node)
+    }
+
+    pub fn has_site(&self, site: Site) -> bool {
+        self.members.iter().any(|seat| seat.site == site)
+    }
+
+    /// The site that holds all the members, if one does.
+    pub fn sole_site(&self) -> Option<Site> {
+        Site::BOTH.into_iter().find(|site| !self.has_site(site.other()))
+    }
+
+    /// Members and absent copies alike.
+    pub fn seats(&self) -> impl Iterator<Item = Seat> + '_ {
+        self.members.iter().chain(&self.absent).copied()
+    }
+
+    pub fn members_of(&self, shard: ShardIndex) -> impl Iterator<Item = Seat> + '_ {
+        self.members.iter().copied().filter(move |seat| seat.shard == shard)
+    }
+
+    /// The copy that takes requests for a shard in a site.
+    pub fn lead(&self, shard: ShardIndex, site: Site) -> Option<NodeId> {
+        self.members_of(shard).find(|seat| seat.site == site).map(|seat| seat.node)
+    }
+
+    /// The lead of `site`, or else of the other site.
+    pub fn lead_nearest(&self, shard: ShardIndex, site: Site) -> Option<NodeId> {
+        self.lead(shard, site).or_else(|| self.lead(shard, site.other()))
+    }
+
+    /// The copy that numbers a shard's log.
+    pub fn sequencer(&self, shard: ShardIndex) -> Option<NodeId> {
+        self.lead_nearest(shard, self.prefer)
+    }
+
+    pub fn admission_of(&self, node: NodeId) -> Option<Seal> {
+        self.admissions.iter().find(|(admitted, _)| *admitted == node).map(|(_, seal)| *seal)
+    }
+}

@@ -1,0 +1,100 @@
+//! Ranges of a volume, and what they hold.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The smallest unit that is read, written and checksummed.
+pub const SECTOR: u64 = 512;
+
+/// The unit of dirty tracking, staging and comparison.
+pub const BLOCK: u64 = 4096;
+
+/// The largest volume, in bytes.
+pub const VOLUME_SIZE_MAX: u64 = 1 << 50;
+
+/// A range of bytes in a volume, aligned to sectors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u64,
+    pub len: u64,
+}
+
+impl Extent {
+    pub fn of_blocks(blocks: std::ops::Range<u64>) -> Extent {
+        Extent { offset: blocks.start * BLOCK, len: (blocks.end - blocks.start) * BLOCK }
+    }
+
+    pub fn end(self) -> u64 {
+        self.offset.saturating_add(self.len)
+    }
+
+    pub fn overlaps(self, other: Extent) -> bool {
+        self.offset < other.end() && other.offset < self.end()
+    }
+
+    /// The blocks that it touches.
+    pub fn blocks(self) -> std::ops::Range<u64> {
+        self.offset / BLOCK..self.end().div_ceil(BLOCK)
+    }
+
+    /// Whether it is a whole, non-zero number of sectors inside a volume of `size` bytes.
+    pub fn fits(self, size: u64) -> bool {
+        self.len > 0 && (self.offset | self.len).is_multiple_of(SECTOR) && self.end() <= size
+    }
+}
+
+/// What a range holds.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    Data(Bytes),
+    /// This many bytes of zeros, which take no space.
+    Zero(u64),
+    /// This many bytes that failed their checksum. They stay unreadable until they are written.
+    Lost(u64),
+}
+
+impl std::fmt::Debug for Content {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Content::Data(data) => write!(f, "Data({})", data.len()),
+            Content::Zero(len) => write!(f, "Zero({len})"),
+            Content::Lost(len) => write!(f, "Lost({len})"),
+        }
+    }
+}
+
+/// Content at an offset.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub offset: u64,
+    pub content: Content,
+}
+
+impl Piece {
+    pub fn extent(&self) -> Extent {
+        let len = match &self.content {
+            Content::Data(data) => data.len() as u64,
+            Content::Zero(len) | Content::Lost(len) => *len,
+        };
+        Extent { offset: self.offset, len }
+    }
+
+    /// The bytes that it takes to carry.
+    pub fn payload(&self) -> u64 {
+        match &self.content {
+            Content::Data(data) => data.len() as u64,
+            Content::Zero(_) | Content::Lost(_) => 0,
+        }
+    }
+
+    pub fn is_lost(&self) -> bool {
+        matches!(self.content, Content::Lost(_))
+    }
+}
+
+/// A run of a volume that is either a hole, which reads as zeros, or may hold data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub len: u64,
+    pub hole: bool,
+}

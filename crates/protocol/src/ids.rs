@@ -1,0 +1,97 @@
+//! The names of things.
+
+use serde::{Deserialize, Serialize};
+
+/// Declares an integer that cannot be mistaken for another.
+macro_rules! newtype {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(serde::Serialize, serde::Deserialize)]
+        pub struct $name(pub $inner);
+    };
+}
+pub(crate) use newtype;
+
+newtype! {
+    /// A storage node. The name outlives the node's disk.
+    NodeId(u32)
+}
+newtype! {
+    /// A gateway. At most one process runs under this name at a time.
+    GatewayId(u32)
+}
+newtype! {
+    /// A witness. The lowest is tried first and the others are standbys.
+    WitnessId(u8)
+}
+newtype! {
+    /// A group. Drawn at random, so that a group created again is a different group.
+    GroupId(u64)
+}
+newtype! {
+    /// A volume. Drawn at random and never reused.
+    VolumeId(u64)
+}
+newtype! {
+    /// One of a group's shards, counted from zero.
+    ShardIndex(u16)
+}
+newtype! {
+    /// One run of a process, drawn at random when it starts.
+    Boot(u32)
+}
+newtype! {
+    /// The number of a record in a node's journal. The first is 1, and 0 means none.
+    Lsn(u64)
+}
+
+/// One of the two data sites.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Site {
+    A,
+    B,
+}
+
+impl Site {
+    pub const BOTH: [Site; 2] = [Site::A, Site::B];
+
+    pub fn other(self) -> Site {
+        match self {
+            Site::A => Site::B,
+            Site::B => Site::A,
+        }
+    }
+
+    /// The site's place in an array with one item for each site.
+    pub fn index(self) -> usize {
+        self as usize
+    }
+}
+
+impl std::fmt::Display for Site {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(["a", "b"][self.index()])
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the data sites are called a and b")]
+pub struct UnknownSite;
+
+impl std::str::FromStr for Site {
+    type Err = UnknownSite;
+
+    fn from_str(name: &str) -> Result<Site, UnknownSite> {
+        Site::BOTH.into_iter().find(|site| site.to_string() == name).ok_or(UnknownSite)
+    }
+}
+
+/// A process at the other end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Peer {
+    Node(NodeId),
+    Gateway(GatewayId),
+    Witness(WitnessId),
+}

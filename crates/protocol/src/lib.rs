@@ -1,0 +1,21 @@
+//! The mirror's rules, with no sockets, files, threads, clocks or hidden randomness.
+//!
+//! There are three [`Machine`]s: the [`node::Node`], the [`witness::Witness`] and the
+//! [`gateway::Gateway`]. Each takes events and gives effects. The daemons and the simulator drive
+//! the very same code.
+
+pub mod config;
+pub mod extent;
+pub mod gateway;
+pub mod ids;
+pub mod layout;
+pub mod machine;
+pub mod message;
+pub mod node;
+pub mod sabotage;
+pub mod status;
+pub mod store;
+pub mod time;
+pub mod witness;
+
+pub use machine::{Effect, Event, Machine};

@@ -1,0 +1,49 @@
+//! The shape that the node, the witness and the gateway share.
+
+use crate::ids::Peer;
+use crate::message::Message;
+use crate::time::Instant;
+
+/// A state machine with no I/O of its own.
+///
+/// A driver calls [`handle`](Machine::handle) for a batch of events, then
+/// [`poll`](Machine::poll) once, and carries out the effects in order. `now` never goes back, and
+/// is read after the event arrived: leases rely on that.
+///
+/// A **connection** to a peer has two [lanes](crate::message::Lane). Each delivers a prefix of
+/// what was sent on it, in order. They open and close together, and nothing sent on one
+/// connection is delivered on the next. The two ends may learn of a close at different times.
+pub trait Machine {
+    /// What the rest of the process tells the machine.
+    type Input;
+    /// What the machine asks of the rest of the process.
+    type Output;
+
+    fn handle(&mut self, now: Instant, event: Event<Self::Input>);
+
+    /// Does the work that the last events made possible and appends the effects to `effects`.
+    fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<Self::Output>>);
+}
+
+#[derive(Debug)]
+pub enum Event<Input> {
+    /// A connection opened. It replaces any earlier one to that peer.
+    Connected(Peer),
+    Disconnected(Peer),
+    Message(Peer, Message),
+    /// About [`crate::time::TICK`] has passed.
+    Tick,
+    Local(Input),
+}
+
+#[derive(Debug)]
+pub enum Effect<Output> {
+    /// From now on keep a connection open to this peer, dialling again whenever there is none.
+    /// Only one end of a pair ever asks for this.
+    Dial(Peer),
+    /// Close the connection. The machine has forgotten it already and expects no more of its
+    /// events.
+    Close(Peer),
+    Send(Peer, Message),
+    Local(Output),
+}

@@ -1,0 +1,73 @@
+//! Deliberate bugs, which prove that the simulator's checks can fail.
+//!
+//! They exist only where debug assertions do. In a release build [`active`] is the constant
+//! `false` and there is no switch.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// A member calls entries durable as soon as it has queued them for its journal.
+    AckBeforeSync,
+    /// An entry commits without waiting for the other members.
+    CommitAlone,
+    /// A member adopts a configuration without waiting out the leases that it gave.
+    SkipLeaseWait,
+    /// A lead serves without checking its leases.
+    IgnoreLeases,
+    /// A survivor serves without a lease from the witness or the other site.
+    ServeIsolated,
+    /// A read does not wait for the entries that overlap it.
+    ReadPastTail,
+    /// A request that is in the log twice is applied twice.
+    ApplyRetryTwice,
+    /// A write is numbered however late it arrives.
+    IgnoreExpiry,
+    /// Resync writes into the image instead of the staged layer.
+    ResyncInPlace,
+    /// A block written while its chunk is in flight is taken for copied.
+    ForgetRedirtied,
+    /// A copy that is out asks for the group and is given it.
+    JoinerClaims,
+    /// A restarted node takes its own disk on trust.
+    TrustOwnDisk,
+    /// A new term decides with the oaths of only some members.
+    SkipOaths,
+}
+
+impl Bug {
+    pub const ALL: [Bug; 13] = [
+        Bug::AckBeforeSync,
+        Bug::CommitAlone,
+        Bug::SkipLeaseWait,
+        Bug::IgnoreLeases,
+        Bug::ServeIsolated,
+        Bug::ReadPastTail,
+        Bug::ApplyRetryTwice,
+        Bug::IgnoreExpiry,
+        Bug::ResyncInPlace,
+        Bug::ForgetRedirtied,
+        Bug::JoinerClaims,
+        Bug::TrustOwnDisk,
+        Bug::SkipOaths,
+    ];
+}
+
+#[cfg(debug_assertions)]
+thread_local! {
+    static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+}
+
+/// Plants a bug in every machine that this thread drives, or removes it.
+#[cfg(debug_assertions)]
+pub fn plant(bug: Option<Bug>) {
+    PLANTED.set(bug);
+}
+
+#[cfg(debug_assertions)]
+pub fn active(bug: Bug) -> bool {
+    PLANTED.get() == Some(bug)
+}
+
+#[cfg(not(debug_assertions))]
+pub const fn active(_: Bug) -> bool {
+    false
+}

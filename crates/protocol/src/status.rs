@@ -1,0 +1,129 @@
+//! What nodes and witnesses tell the manager. Nothing here decides anything.
+
+use serde::{Deserialize, Serialize};
+
+use crate::config::Config;
+use crate::ids::{GroupId, NodeId, VolumeId};
+use crate::layout::Seat;
+use crate::time::WallTime;
+
+/// A node's account of one of its copies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyStatus {
+    pub group: GroupId,
+    pub seat: Seat,
+    pub layout_revision: u64,
+    /// The newest configuration that it durably knows to be in force. A blank copy has none.
+    pub config: Option<Config>,
+    pub state: CopyState,
+    /// The committed volume table, with sizes.
+    pub volumes: Vec<(VolumeId, u64)>,
+    /// This shard's share, while the members lie in one site.
+    pub at_risk: Exposure,
+    /// The absent copies for which this one is the source.
+    pub resyncs: Vec<ResyncStatus>,
+    /// The latest comparison that this copy ran as its shard's sequencer.
+    pub verify: Option<VerifyStatus>,
+    /// Bytes that failed their checksum and were fetched from another copy, since the node started.
+    pub repaired_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyState {
+    /// A member in an open view, holding the leases that it needs.
+    Serving,
+    /// A member, as far as it knows, that cannot serve yet.
+    Waiting(Wait),
+    /// Not current: removed, blank or rolled back.
+    Out,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wait {
+    /// For the witness to confirm or change the configuration, or for the one-site lease.
+    Witness,
+    /// For these members to open a view.
+    Members(Vec<NodeId>),
+    /// For the operator: the disk is older than what the witness last heard, and nobody has more.
+    Promotion,
+    /// For its own disk.
+    Disk,
+}
+
+/// Acknowledged writes that only one site holds; a lower bound.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Exposure {
+    pub writes: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResyncStatus {
+    pub joiner: NodeId,
+    /// Whether the joiner is in reach and being caught up.
+    pub running: bool,
+    /// Whether the copies are still being compared, so that more may turn out to remain.
+    pub comparing: bool,
+    pub remaining_bytes: u64,
+    pub copied_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VerifyStatus {
+    /// The [`crate::layout::Layout::verify`] that it answers.
+    pub request: u64,
+    pub done: bool,
+    /// How many copies took part.
+    pub copies: u32,
+    pub blocks_compared: u64,
+    /// Blocks that failed their checksum at some copies and were good at another, which mends them.
+    pub blocks_damaged: u64,
+    /// Blocks that failed their checksum at every copy.
+    pub blocks_lost: u64,
+    /// Blocks with good checksums that differ between copies. Only a bug can cause these.
+    pub blocks_different: u64,
+}
+
+/// A witness's account of one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub group: GroupId,
+    pub config: Config,
+    /// Members whose oath it needs before it can decide anything.
+    pub waiting_for: Vec<NodeId>,
+    /// Members that it hears from now.
+    pub heard: Vec<NodeId>,
+    /// Summed over the shards. It outlives the survivor.
+    pub at_risk: Exposure,
+}
+
+/// A configuration came into force.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arbitration {
+    pub group: GroupId,
+    pub at: WallTime,
+    pub config: Config,
+    pub rule: Rule,
+}
+
+/// Why the witness chose a configuration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Rule {
+    /// Both sites answered but could not work together, so the preferred one won.
+    Preference,
+    /// The copies removed did not answer the witness.
+    Silence,
+    /// The copies removed had an old or empty disk, or nobody could vouch for them.
+    Unfit,
+    /// Two copies in one site could not work together.
+    LocalCut,
+    /// Copies that had caught up were added.
+    Admission,
+    /// The same members again, because a change did not go through.
+    Reissue,
+    /// Every member had adopted it under an earlier term.
+    Inherited,
+    /// The operator's word.
+    Promotion,
+}

@@ -1,0 +1,92 @@
+//! The configuration file of each role: `twinsite ROLE --config FILE`.
+//!
+//! An address is `HOST:PORT` as seen from the process that reads the file, which is how the lab
+//! routes traffic through its link.
+
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::ids::{GatewayId, NodeId, Site, WitnessId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeSettings {
+    pub id: NodeId,
+    pub dir: PathBuf,
+    pub listen: String,
+    pub manager: String,
+    pub journal_bytes: Option<u64>,
+    pub cuts_file: Option<PathBuf>,
+    pub nodes: Vec<NodeEntry>,
+    pub witnesses: Vec<WitnessEntry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewaySettings {
+    pub id: GatewayId,
+    pub site: Site,
+    pub dir: PathBuf,
+    pub nbd: String,
+    pub manager: String,
+    pub cuts_file: Option<PathBuf>,
+    pub nodes: Vec<NodeEntry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WitnessSettings {
+    pub id: WitnessId,
+    pub dir: PathBuf,
+    pub listen: String,
+    pub manager: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ManagerSettings {
+    pub dir: PathBuf,
+    /// Serves the API to operators and to the other roles.
+    pub listen: String,
+    pub nodes: Vec<NodeEntry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeEntry {
+    pub id: NodeId,
+    pub name: String,
+    pub site: Site,
+    pub address: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WitnessEntry {
+    pub id: WitnessId,
+    pub address: String,
+}
+
+/// What a `cuts_file` holds, as JSON. The lab uses it to cut two processes of one site apart,
+/// because their traffic does not pass through its link. A missing file means no cuts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cuts {
+    /// Nothing is sent to these peers.
+    pub muted: Vec<twinsite_protocol::ids::Peer>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    #[error("cannot read {}: {reason}", path.display())]
+    Read { path: PathBuf, reason: std::io::Error },
+    #[error("{} is not valid: {reason}", path.display())]
+    Parse { path: PathBuf, reason: Box<toml::de::Error> },
+}
+
+pub fn load<T: DeserializeOwned>(path: &Path) -> Result<T, LoadError> {
+    let text = std::fs::read_to_string(path)
+        .map_err(|reason| LoadError::Read { path: path.into(), reason })?;
+    toml::from_str(&text)
+        .map_err(|reason| LoadError::Parse { path: path.into(), reason: Box::new(reason) })
+}

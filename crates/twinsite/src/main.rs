@@ -1,0 +1,3 @@
+//! The one binary: every role, the lab, the benchmark and the administration commands.
+
+fn main() {}
