@@ -1,3 +1,54 @@
 //! The one binary: every role, the lab, the benchmark and the administration commands.
 
-fn main() {}
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::EnvFilter;
+
+/// A block store that runs in two data centers at once.
+#[derive(Parser)]
+#[command(name = "twinsite", version)]
+struct Cli {
+    /// Administer the lab in this folder.
+    #[arg(long, global = true, value_name = "DIR", conflicts_with = "api")]
+    lab: Option<PathBuf>,
+    /// Administer the deployment whose manager is at this address.
+    #[arg(long, global = true, value_name = "URL")]
+    api: Option<String>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {}
+
+fn main() -> ExitCode {
+    start_logging();
+    match run(Cli::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("twinsite: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(cli: Cli) -> anyhow::Result<()> {
+    match cli.command {}
+}
+
+/// Logs go to stderr. `TWINSITE_LOG` filters them, as in `TWINSITE_LOG=twinsite_net=debug`.
+fn start_logging() {
+    let filter = EnvFilter::builder()
+        .with_default_directive(LevelFilter::INFO.into())
+        .with_env_var("TWINSITE_LOG")
+        .from_env_lossy();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_writer(std::io::stderr)
+        .init();
+}
