@@ -1,0 +1,165 @@
+//! A blocking client for operators and their tools.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use twinsite_protocol::ids::Site;
+use ureq::http::Method;
+
+use super::*;
+use crate::Name;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const READ_TIMEOUT: Duration = Duration::from_secs(15);
+/// Longer than the manager works on any change that makes no progress.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("no answer from the manager at {url}: {reason}; check that it is running")]
+    Unreachable { url: String, reason: ureq::Error },
+    #[error("{message}")]
+    Refused { status: u16, message: String },
+    #[error("{url} did not answer as a twinsite manager does: {reason}")]
+    Garbled { url: String, reason: serde_json::Error },
+}
+
+#[derive(Clone, Debug)]
+pub struct Client {
+    url: String,
+    agent: ureq::Agent,
+}
+
+impl Client {
+    /// Takes `http://HOST:PORT`, or just `HOST:PORT`.
+    pub fn new(url: &str) -> Client {
+        let scheme = if url.contains("://") { "" } else { "http://" };
+        let url = format!("{scheme}{}", url.trim_end_matches('/'));
+        Client { url, agent: crate::agent(CONNECT_TIMEOUT) }
+    }
+
+    pub fn status(&self) -> Result<Status, Error> {
+        self.get("status")
+    }
+
+    /// Who is in reach. Groups can be created once the nodes and a witness are.
+    pub fn roles(&self) -> Result<Roles, Error> {
+        self.get("roles")
+    }
+
+    pub fn group(&self, group: &Name) -> Result<GroupView, Error> {
+        self.get(&format!("groups/{group}"))
+    }
+
+    pub fn create_group(&self, request: &CreateGroup) -> Result<GroupView, Error> {
+        self.post("groups", request, Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn delete_group(&self, group: &Name) -> Result<(), Error> {
+        self.delete(&format!("groups/{group}"))
+    }
+
+    /// What [`Client::promote`] would give up.
+    pub fn loss(&self, group: &Name, site: Site) -> Result<Loss, Error> {
+        self.get(&format!("groups/{group}/loss/{site}"))
+    }
+
+    /// Accepts the loss, and returns once the group serves at `site`.
+    pub fn promote(&self, group: &Name, site: Site) -> Result<GroupView, Error> {
+        let request = Promote { site, accept_data_loss: true };
+        self.post(&format!("groups/{group}/promote"), &request, Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn resume(&self, group: &Name, site: Site) -> Result<GroupView, Error> {
+        self.post(&format!("groups/{group}/resume"), &ResumeSite { site }, Some(CHANGE_TIMEOUT))
+    }
+
+    /// Takes as long as reading the group does.
+    pub fn verify(&self, group: &Name) -> Result<Verification, Error> {
+        self.post(&format!("groups/{group}/verify"), &(), None)
+    }
+
+    pub fn volumes(&self, group: Option<&Name>) -> Result<Vec<VolumeView>, Error> {
+        self.get(&filtered("volumes", group))
+    }
+
+    pub fn create_volume(&self, request: &CreateVolume) -> Result<VolumeView, Error> {
+        self.post("volumes", request, Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn grow_volume(&self, volume: &Name, size_bytes: u64) -> Result<VolumeView, Error> {
+        let request = GrowVolume { size_bytes };
+        self.post(&format!("volumes/{volume}/grow"), &request, Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn delete_volume(&self, volume: &Name) -> Result<(), Error> {
+        self.delete(&format!("volumes/{volume}"))
+    }
+
+    pub fn import(&self, request: &Import) -> Result<Imported, Error> {
+        self.post("import", request, None)
+    }
+
+    pub fn wait_in_sync(&self, timeout: Duration) -> Result<(), Error> {
+        let timeout_ms = u64::try_from(timeout.as_millis()).unwrap_or(u64::MAX);
+        let patience = Duration::from_millis(timeout_ms) + READ_TIMEOUT;
+        self.post("wait/in-sync", &WaitInSync { timeout_ms }, Some(patience))
+    }
+
+    /// Oldest first.
+    pub fn events(&self, group: Option<&Name>) -> Result<Vec<Event>, Error> {
+        self.get(&filtered("events", group))
+    }
+
+    fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        self.call(Method::GET, path, (), Some(READ_TIMEOUT))
+    }
+
+    fn delete(&self, path: &str) -> Result<(), Error> {
+        self.call(Method::DELETE, path, (), Some(CHANGE_TIMEOUT))
+    }
+
+    fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        timeout: Option<Duration>,
+    ) -> Result<T, Error> {
+        let body = serde_json::to_vec(body).expect("requests are plain data");
+        self.call(Method::POST, path, body, timeout)
+    }
+
+    fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: impl ureq::AsSendBody,
+        timeout: Option<Duration>,
+    ) -> Result<T, Error> {
+        let unreachable = |reason| Error::Unreachable { url: self.url.clone(), reason };
+        let request = ureq::http::Request::builder()
+            .method(method)
+            .uri(format!("{}/v1/{path}", self.url))
+            .header("content-type", "application/json")
+            .body(body)
+            .map_err(|reason| unreachable(reason.into()))?;
+        let request = self.agent.configure_request(request).timeout_global(timeout).build();
+        let mut response = self.agent.run(request).map_err(unreachable)?;
+        let body = crate::read_body(&mut response).map_err(unreachable)?;
+        let status = response.status();
+        if !status.is_success() {
+            let message = match serde_json::from_slice::<ErrorBody>(&body) {
+                Ok(body) => body.error,
+                Err(_) => format!("{} answered {status}", self.url),
+            };
+            return Err(Error::Refused { status: status.as_u16(), message });
+        }
+        serde_json::from_slice(&body)
+            .map_err(|reason| Error::Garbled { url: self.url.clone(), reason })
+    }
+}
+
+fn filtered(path: &str, group: Option<&Name>) -> String {
+    group.map_or_else(|| path.to_owned(), |group| format!("{path}?group={group}"))
+}

@@ -1,0 +1,95 @@
+//! The bodies of requests.
+
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::ids::Site;
+use twinsite_protocol::layout::WhenStale;
+
+use crate::Name;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateGroup {
+    pub name: Name,
+    pub prefer: Site,
+    #[serde(flatten)]
+    pub options: GroupOptions,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct GroupOptions {
+    pub copies_per_site: u8,
+    pub shards: u16,
+    pub when_stale: WhenStale,
+    pub resume: ResumeMode,
+}
+
+impl Default for GroupOptions {
+    fn default() -> GroupOptions {
+        GroupOptions {
+            copies_per_site: 1,
+            shards: 1,
+            when_stale: WhenStale::Forward,
+            resume: ResumeMode::Auto,
+        }
+    }
+}
+
+/// Whether the hosts of a site that lost need the operator's word to use the group again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ResumeMode {
+    Auto,
+    Manual,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateVolume {
+    pub name: Name,
+    pub group: Name,
+    pub size_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GrowVolume {
+    pub size_bytes: u64,
+}
+
+/// Many volumes at once. Nothing is done unless every row is valid.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Import {
+    pub rows: Vec<ImportRow>,
+    /// For the groups that do not exist yet.
+    #[serde(flatten)]
+    pub options: GroupOptions,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportRow {
+    pub group: Name,
+    pub volume: Name,
+    pub size_bytes: u64,
+    pub prefer_site: Site,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Promote {
+    pub site: Site,
+    /// Also the operator's word that the survivor is off.
+    pub accept_data_loss: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ResumeSite {
+    pub site: Site,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WaitInSync {
+    pub timeout_ms: u64,
+}
+
+/// The query string of a listing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GroupFilter {
+    pub group: Option<Name>,
+}

@@ -1,0 +1,170 @@
+//! The bodies of replies. Times are in RFC 3339.
+
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::ids::Site;
+use twinsite_protocol::status::Rule;
+
+use super::GroupOptions;
+use crate::Name;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub groups: Vec<GroupView>,
+    #[serde(flatten)]
+    pub roles: Roles,
+}
+
+/// Every configured node, and the gateways and witnesses that this run of the manager has met.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roles {
+    pub nodes: Vec<RoleView>,
+    pub gateways: Vec<RoleView>,
+    pub witnesses: Vec<RoleView>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoleView {
+    pub name: String,
+    /// Whether it has reported just now.
+    pub reachable: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupView {
+    pub name: Name,
+    pub state: GroupState,
+    /// The sites that have a current copy of every shard in service.
+    pub serving_sites: Vec<Site>,
+    pub copies: Vec<CopyView>,
+    pub at_risk: Option<AtRisk>,
+    pub resync: Option<Resync>,
+    /// Why it is not in sync, in words.
+    pub reason: Option<String>,
+    /// Who an unavailable group waits for: names of nodes, `witness` or `operator`.
+    pub waiting_for: Vec<String>,
+    /// Sites whose hosts are kept out until `group resume`.
+    pub held_sites: Vec<Site>,
+    pub prefer: Site,
+    #[serde(flatten)]
+    pub options: GroupOptions,
+    pub volumes: usize,
+    pub size_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum GroupState {
+    InSync,
+    /// Both sites are current, but a copy is missing.
+    Degraded,
+    Resyncing,
+    SingleSite,
+    Unavailable,
+}
+
+impl std::fmt::Display for GroupState {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(match self {
+            GroupState::InSync => "in-sync",
+            GroupState::Degraded => "degraded",
+            GroupState::Resyncing => "resyncing",
+            GroupState::SingleSite => "single-site",
+            GroupState::Unavailable => "unavailable",
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyView {
+    pub node: String,
+    pub site: Site,
+    pub shard: u16,
+    /// A member of the newest configuration that has just said that it serves.
+    pub in_sync: bool,
+    /// Bytes that failed their checksum and were mended from another copy, since the node started.
+    pub repaired_bytes: u64,
+}
+
+/// Acknowledged writes that only one site holds; a lower bound.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AtRisk {
+    pub since: String,
+    pub writes: u64,
+    pub bytes: u64,
+    /// The site that holds them.
+    pub site: Site,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resync {
+    pub remaining_bytes: u64,
+    pub copied_bytes: u64,
+    /// The copies are still being compared, so more may turn out to remain.
+    pub comparing: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeView {
+    pub name: Name,
+    pub group: Name,
+    pub shard: u16,
+    pub size_bytes: u64,
+    /// A creation, growth or deletion has been ordered and is not known to be committed.
+    pub pending: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Imported {
+    pub groups: usize,
+    pub volumes: usize,
+}
+
+/// What a promotion would give up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// Since when the other site has run alone, if it has.
+    pub since: Option<String>,
+    /// At least this many acknowledged writes.
+    pub writes: u64,
+    pub bytes: u64,
+}
+
+/// A comparison of a group's copies, summed over its shards.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verification {
+    /// The fewest copies that took part in any shard.
+    pub copies_compared: u32,
+    /// How many copies each shard should have.
+    pub copies_wanted: u32,
+    pub blocks_compared: u64,
+    /// Bad at some copies and mended from another.
+    pub blocks_damaged: u64,
+    /// Bad at every copy.
+    pub blocks_lost: u64,
+    pub blocks_different: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    pub at: String,
+    pub kind: EventKind,
+    pub group: Option<Name>,
+    /// For an arbitration: why the witness chose as it did.
+    pub rule: Option<Rule>,
+    /// For an arbitration: the site that carries on alone, if one does.
+    pub winner: Option<Site>,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum EventKind {
+    Arbitration,
+    Administration,
+}
+
+/// The body of every reply whose status is not a success.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrorBody {
+    pub error: String,
+}

@@ -1,0 +1,28 @@
+//! The manager's HTTP interface, seen from outside.
+//!
+//! Operators use [`admin`], which speaks JSON. Nodes, gateways and witnesses use [`sync`], which
+//! speaks a compact encoding and sends only what changed. Everybody dials the manager, and no I/O
+//! or failover waits for it.
+
+pub mod admin;
+mod name;
+pub mod sync;
+
+pub use name::{BadName, Name};
+
+/// An HTTP client that goes straight to the manager and leaves error statuses to its caller.
+fn agent(connect_timeout: std::time::Duration) -> ureq::Agent {
+    ureq::Agent::config_builder()
+        .proxy(None)
+        .http_status_as_error(false)
+        .timeout_connect(Some(connect_timeout))
+        .build()
+        .into()
+}
+
+/// The largest body of any request or reply.
+pub const BODY_BYTES_MAX: usize = 256 << 20;
+
+fn read_body(response: &mut ureq::http::Response<ureq::Body>) -> Result<Vec<u8>, ureq::Error> {
+    response.body_mut().with_config().limit(BODY_BYTES_MAX as u64).read_to_vec()
+}

@@ -1,0 +1,49 @@
+//! A gateway's list of volumes.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::gateway::VolumeAddress;
+use twinsite_protocol::layout::Seat;
+
+use super::wire::GatewayOrder;
+use crate::Name;
+
+/// A gateway keeps it on disk, so that it can start while the manager is down. A volume leaves it
+/// only by an explicit order, so a manager with an old or empty catalog takes nothing away.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directory {
+    pub volumes: BTreeMap<Name, Listing>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub address: VolumeAddress,
+    pub size: u64,
+    /// Those of the whole group.
+    pub seats: Vec<Seat>,
+}
+
+impl Directory {
+    /// Returns whether anything changed.
+    pub(super) fn apply(&mut self, order: GatewayOrder) -> bool {
+        match order {
+            GatewayOrder::Publish(name, mut listing) => {
+                if let Some(known) = self.volumes.get(&name) {
+                    if known.address == listing.address {
+                        listing.size = listing.size.max(known.size);
+                    }
+                    if *known == listing {
+                        return false;
+                    }
+                }
+                self.volumes.insert(name, listing);
+                true
+            }
+            GatewayOrder::Withdraw(name, volume) => {
+                self.volumes.get(&name).is_some_and(|known| known.address.volume == volume)
+                    && self.volumes.remove(&name).is_some()
+            }
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! The loop that every role runs against the manager.
+
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::wire::{Call, Cursor, HOLD, Reply, Report, Run, Stamp};
+
+/// A cut link says nothing, so this is also how soon the manager hears of a heal.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// For a whole call, whose bodies may be megabytes.
+const CALL_TIMEOUT: Duration = Duration::from_secs(8);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// However the manager hurries it, a role rests this many times as long as it takes to report.
+const REST_FACTOR: u32 = 20;
+
+pub(super) trait Role: Send + 'static {
+    const PATH: &str;
+    type Id: Copy + Serialize + Send;
+    type News: Serialize;
+    type Order: DeserializeOwned;
+
+    fn news(&mut self, whole: bool) -> Option<Self::News>;
+    /// The manager has taken the last news.
+    fn confirm(&mut self);
+    fn obey(&mut self, orders: Vec<Self::Order>);
+}
+
+/// Dropping it ends the thread, which starts no new exchange afterwards.
+#[must_use = "the role stops talking to the manager when this is dropped"]
+#[derive(Debug)]
+pub struct SyncThread {
+    _alive: mpsc::SyncSender<()>,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum CallError {
+    #[error(transparent)]
+    Http(#[from] ureq::Error),
+    #[error("it answered {0}: {1}")]
+    Refused(ureq::http::StatusCode, String),
+    #[error("its reply makes no sense: {0}")]
+    Garbled(#[from] postcard::Error),
+}
+
+struct Exchange<R: Role> {
+    role: R,
+    id: R::Id,
+    run: Run,
+    agent: ureq::Agent,
+    url: String,
+    /// Each stamp dates one report. Without one, the next call is a greeting.
+    stamp: Option<Stamp>,
+    obeyed: Option<Cursor>,
+    wants_whole: bool,
+}
+
+pub(super) fn spawn<R: Role>(manager: &str, id: R::Id, role: R) -> SyncThread {
+    let exchange = Exchange {
+        role,
+        id,
+        run: Run(rand::random()),
+        agent: crate::agent(CONNECT_TIMEOUT),
+        url: format!("http://{manager}{}", R::PATH),
+        stamp: None,
+        obeyed: None,
+        wants_whole: true,
+    };
+    let (alive, dropped) = mpsc::sync_channel(0);
+    std::thread::Builder::new()
+        .name("manager-sync".into())
+        .spawn(move || exchange.repeat(&dropped))
+        .expect("a process that is starting can spawn a thread");
+    SyncThread { _alive: alive }
+}
+
+impl<R: Role> Exchange<R> {
+    fn repeat(mut self, dropped: &mpsc::Receiver<()>) {
+        let mut pause = Duration::ZERO;
+        let mut in_reach = None;
+        while dropped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
+            let result = self.once();
+            if in_reach.replace(result.is_ok()) != Some(result.is_ok()) {
+                match &result {
+                    Ok(_) => tracing::info!(url = self.url, "the manager is in reach"),
+                    Err(error) => {
+                        tracing::warn!(url = self.url, %error, "no word from the manager")
+                    }
+                }
+            }
+            pause = result.unwrap_or(RETRY_PAUSE);
+        }
+    }
+
+    /// Returns how long to rest before the next exchange.
+    fn once(&mut self) -> Result<Duration, CallError> {
+        let began = Instant::now();
+        let greeting = self.stamp.is_none();
+        let report = self.stamp.take().and_then(|gathered_after| {
+            let news = self.role.news(self.wants_whole)?;
+            Some(Report { gathered_after, whole: self.wants_whole, news })
+        });
+        let reported = report.is_some();
+        let period = if reported || greeting { began.elapsed() * REST_FACTOR } else { HOLD };
+
+        let reply = self.call(&Call { id: self.id, run: self.run, obeyed: self.obeyed, report })?;
+        if reported && !reply.wants_whole {
+            self.role.confirm();
+        }
+        if !reply.orders.is_empty() {
+            self.role.obey(reply.orders);
+        }
+        self.stamp = Some(reply.stamp);
+        self.obeyed = Some(reply.cursor);
+        self.wants_whole = reply.wants_whole;
+        Ok(period.min(HOLD).saturating_sub(began.elapsed()))
+    }
+
+    fn call(&self, call: &Call<R::Id, R::News>) -> Result<Reply<R::Order>, CallError> {
+        let mut response = self
+            .agent
+            .post(&self.url)
+            .config()
+            .timeout_recv_response(Some(ANSWER_TIMEOUT))
+            .timeout_global(Some(CALL_TIMEOUT))
+            .build()
+            .send(postcard::to_stdvec(call)?)?;
+        let body = crate::read_body(&mut response)?;
+        if !response.status().is_success() {
+            let reason = String::from_utf8_lossy(&body).into_owned();
+            return Err(CallError::Refused(response.status(), reason));
+        }
+        Ok(postcard::from_bytes(&body)?)
+    }
+}

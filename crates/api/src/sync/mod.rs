@@ -1,0 +1,17 @@
+//! How nodes, gateways and witnesses keep in step with the manager.
+//!
+//! Each role calls its function once: [`node`], [`gateway`] or [`witness`]. That starts a thread
+//! which dials the manager for as long as the returned handle lives, and calls the role back, one
+//! call at a time. The callbacks may block, for example on a channel to the role's own thread.
+//! A role that blocks for long looks silent, as it should.
+
+mod directory;
+mod exchange;
+mod roles;
+mod tracker;
+pub mod wire;
+
+pub use directory::{Directory, Listing};
+pub use exchange::SyncThread;
+pub use roles::{WitnessSync, gateway, node, witness};
+pub use wire::{NodeOrder, WitnessOrder};

@@ -1,0 +1,191 @@
+//! What each role reports and is told.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, WitnessId};
+use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
+use twinsite_protocol::witness::PromotionRefused;
+
+use super::Directory;
+use super::exchange::{self, Role, SyncThread};
+use super::tracker::Tracker;
+use super::wire::{self, Changes, GatewayOrder, NodeOrder, Notice, WitnessNews, WitnessOrder};
+
+/// How many notices a witness keeps for a manager that is away: a few stampedes' worth.
+const NOTICES_MAX: usize = 65_536;
+
+/// Keeps a node in step with the manager at `HOST:PORT`.
+///
+/// `status` must look at the node after it is called, never return an earlier snapshot, because
+/// `wait in-sync` relies on that. `None` skips the report. `obey` gets every order once in each run
+/// of the node and of the manager, and must not drop any.
+pub fn node(
+    manager: &str,
+    id: NodeId,
+    status: impl FnMut() -> Option<Vec<CopyStatus>> + Send + 'static,
+    obey: impl FnMut(Vec<NodeOrder>) + Send + 'static,
+) -> SyncThread {
+    let tracker = Tracker::new(|status: &CopyStatus| status.group);
+    exchange::spawn(manager, id, Node { status: Box::new(status), obey: Box::new(obey), tracker })
+}
+
+/// Keeps a gateway's directory current, starting from the one that it had on disk.
+///
+/// `publish` gets the whole directory after each change. Once it returns, the operator is told that
+/// the change is done, so hosts must see it by then.
+pub fn gateway(
+    manager: &str,
+    id: GatewayId,
+    directory: Directory,
+    publish: impl FnMut(&Directory) + Send + 'static,
+) -> SyncThread {
+    exchange::spawn(manager, id, Gateway { directory, publish: Box::new(publish) })
+}
+
+/// Keeps a witness in step with the manager. The callbacks are as for a [`node`].
+pub fn witness(
+    manager: &str,
+    id: WitnessId,
+    status: impl FnMut() -> Option<Vec<GroupStatus>> + Send + 'static,
+    obey: impl FnMut(Vec<WitnessOrder>) + Send + 'static,
+) -> WitnessSync {
+    let outbox = Arc::new(Outbox::default());
+    let role = Witness {
+        status: Box::new(status),
+        obey: Box::new(obey),
+        tracker: Tracker::new(|status: &GroupStatus| status.group),
+        outbox: outbox.clone(),
+        sent_up_to: 0,
+    };
+    WitnessSync { outbox, _thread: exchange::spawn(manager, id, role) }
+}
+
+/// Takes a witness's outputs to the manager. Its methods never wait for the network.
+#[must_use = "the witness stops talking to the manager when this is dropped"]
+#[derive(Debug)]
+pub struct WitnessSync {
+    outbox: Arc<Outbox>,
+    _thread: SyncThread,
+}
+
+impl WitnessSync {
+    pub fn arbitration(&self, arbitration: Arbitration) {
+        self.outbox.push(Notice::Arbitration(arbitration));
+    }
+
+    pub fn promotion(&self, group: GroupId, result: Result<(), PromotionRefused>) {
+        self.outbox.push(Notice::Promotion(group, result));
+    }
+}
+
+#[derive(Debug, Default)]
+struct Outbox(Mutex<Notices>);
+
+#[derive(Debug, Default)]
+struct Notices {
+    last: u64,
+    queue: VecDeque<(u64, Notice)>,
+}
+
+impl Outbox {
+    fn lock(&self) -> MutexGuard<'_, Notices> {
+        self.0.lock().expect("nothing panics while it holds the outbox")
+    }
+
+    fn push(&self, notice: Notice) {
+        let notices = &mut *self.lock();
+        if notices.queue.len() == NOTICES_MAX {
+            notices.queue.pop_front();
+        }
+        notices.last += 1;
+        notices.queue.push_back((notices.last, notice));
+    }
+}
+
+type Gather<Status> = Box<dyn FnMut() -> Option<Vec<Status>> + Send>;
+type Obey<Order> = Box<dyn FnMut(Vec<Order>) + Send>;
+
+struct Node {
+    status: Gather<CopyStatus>,
+    obey: Obey<NodeOrder>,
+    tracker: Tracker<CopyStatus>,
+}
+
+impl Role for Node {
+    const PATH: &str = wire::NODE_PATH;
+    type Id = NodeId;
+    type News = Changes<CopyStatus>;
+    type Order = NodeOrder;
+
+    fn news(&mut self, whole: bool) -> Option<Self::News> {
+        Some(self.tracker.changes((self.status)()?, whole))
+    }
+
+    fn confirm(&mut self) {
+        self.tracker.confirm();
+    }
+
+    fn obey(&mut self, orders: Vec<NodeOrder>) {
+        (self.obey)(orders);
+    }
+}
+
+struct Gateway {
+    directory: Directory,
+    publish: Box<dyn FnMut(&Directory) + Send>,
+}
+
+impl Role for Gateway {
+    const PATH: &str = wire::GATEWAY_PATH;
+    type Id = GatewayId;
+    type News = ();
+    type Order = GatewayOrder;
+
+    fn news(&mut self, _whole: bool) -> Option<()> {
+        Some(())
+    }
+
+    fn confirm(&mut self) {}
+
+    fn obey(&mut self, orders: Vec<GatewayOrder>) {
+        let mut changed = false;
+        for order in orders {
+            changed |= self.directory.apply(order);
+        }
+        if changed {
+            (self.publish)(&self.directory);
+        }
+    }
+}
+
+struct Witness {
+    status: Gather<GroupStatus>,
+    obey: Obey<WitnessOrder>,
+    tracker: Tracker<GroupStatus>,
+    outbox: Arc<Outbox>,
+    sent_up_to: u64,
+}
+
+impl Role for Witness {
+    const PATH: &str = wire::WITNESS_PATH;
+    type Id = WitnessId;
+    type News = WitnessNews;
+    type Order = WitnessOrder;
+
+    fn news(&mut self, whole: bool) -> Option<WitnessNews> {
+        let groups = self.tracker.changes((self.status)()?, whole);
+        let notices = self.outbox.lock();
+        self.sent_up_to = notices.last;
+        Some(WitnessNews { groups, notices: notices.queue.iter().cloned().collect() })
+    }
+
+    fn confirm(&mut self) {
+        self.tracker.confirm();
+        self.outbox.lock().queue.retain(|(number, _)| *number > self.sent_up_to);
+    }
+
+    fn obey(&mut self, orders: Vec<WitnessOrder>) {
+        (self.obey)(orders);
+    }
+}

@@ -1,0 +1,80 @@
+//! Works out which statuses the manager may not have.
+
+use std::collections::{HashMap, HashSet};
+
+use twinsite_protocol::ids::GroupId;
+
+use super::wire::Changes;
+
+pub(super) struct Tracker<Status> {
+    group_of: fn(&Status) -> GroupId,
+    latest: HashMap<GroupId, Status>,
+    /// Changed since the last report that was surely taken. One whose reply was lost may have been
+    /// taken too, so a status that has changed back is still sent.
+    unconfirmed: HashSet<GroupId>,
+}
+
+impl<Status: Clone + PartialEq> Tracker<Status> {
+    pub(super) fn new(group_of: fn(&Status) -> GroupId) -> Self {
+        Tracker { group_of, latest: HashMap::new(), unconfirmed: HashSet::new() }
+    }
+
+    pub(super) fn changes(&mut self, statuses: Vec<Status>, whole: bool) -> Changes<Status> {
+        let mut before =
+            std::mem::replace(&mut self.latest, HashMap::with_capacity(statuses.len()));
+        for status in statuses {
+            let group = (self.group_of)(&status);
+            if before.remove(&group).as_ref() != Some(&status) || whole {
+                self.unconfirmed.insert(group);
+            }
+            self.latest.insert(group, status);
+        }
+        self.unconfirmed.extend(before.into_keys());
+
+        let mut changes = Changes { changed: Vec::new(), gone: Vec::new() };
+        for group in &self.unconfirmed {
+            match self.latest.get(group) {
+                Some(status) => changes.changed.push(status.clone()),
+                None => changes.gone.push(*group),
+            }
+        }
+        changes
+    }
+
+    pub(super) fn confirm(&mut self) {
+        self.unconfirmed = HashSet::new();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn tracker_knowing(statuses: &[(u64, char)]) -> Tracker<(u64, char)> {
+        let mut tracker = Tracker::new(|status: &(u64, char)| GroupId(status.0));
+        tracker.changes(statuses.to_vec(), true);
+        tracker.confirm();
+        tracker
+    }
+
+    #[test]
+    fn only_differences_are_sent() {
+        let mut tracker = tracker_knowing(&[(1, 'a'), (2, 'a'), (3, 'a')]);
+        let changes = tracker.changes(vec![(1, 'a'), (2, 'b')], false);
+        assert_eq!(changes, Changes { changed: vec![(2, 'b')], gone: vec![GroupId(3)] });
+    }
+
+    #[test]
+    fn a_change_undone_after_a_lost_reply_is_sent() {
+        let mut tracker = tracker_knowing(&[(1, 'a')]);
+        tracker.changes(vec![(1, 'b')], false);
+        tracker.changes(vec![(1, 'a')], false);
+        assert_eq!(tracker.changes(vec![(1, 'a')], false).changed, [(1, 'a')]);
+    }
+
+    #[test]
+    fn a_whole_report_repeats_what_was_confirmed() {
+        let mut tracker = tracker_knowing(&[(1, 'a')]);
+        assert_eq!(tracker.changes(vec![(1, 'a')], true).changed, [(1, 'a')]);
+    }
+}

@@ -1,0 +1,108 @@
+//! The one exchange that every role repeats: a [`Call`] with its news, and a [`Reply`] with the
+//! manager's. The manager holds the reply until it has orders or wants the next report.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Site, VolumeId, WitnessId};
+use twinsite_protocol::layout::Layout;
+use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
+use twinsite_protocol::witness::PromotionRefused;
+
+use super::Listing;
+use crate::Name;
+
+// Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
+pub const NODE_PATH: &str = "/sync/1/node";
+pub const GATEWAY_PATH: &str = "/sync/1/gateway";
+pub const WITNESS_PATH: &str = "/sync/1/witness";
+
+/// The longest that the manager holds a reply.
+pub const HOLD: Duration = Duration::from_millis(400);
+
+pub type NodeCall = Call<NodeId, Changes<CopyStatus>>;
+pub type GatewayCall = Call<GatewayId, ()>;
+pub type WitnessCall = Call<WitnessId, WitnessNews>;
+
+/// One run of a process, drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run(pub u64);
+
+/// A moment on the clock of one run of the manager.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub manager: Run,
+    pub elapsed: Duration,
+}
+
+/// How far a role has got through the orders of one run of the manager.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub manager: Run,
+    pub version: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call<Id, News> {
+    pub id: Id,
+    pub run: Run,
+    pub obeyed: Option<Cursor>,
+    /// None in a greeting, which is answered at once.
+    pub report: Option<Report<News>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report<News> {
+    /// From the last reply. It dates the report however long the network keeps it.
+    pub gathered_after: Stamp,
+    /// Whether it says everything, rather than what changed since the last one taken.
+    pub whole: bool,
+    pub news: News,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reply<Order> {
+    pub stamp: Stamp,
+    /// The report, if there was one, has been dropped, and the next must be whole.
+    pub wants_whole: bool,
+    pub orders: Vec<Order>,
+    pub cursor: Cursor,
+}
+
+/// How a set of statuses, one for each group, has changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes<Status> {
+    pub changed: Vec<Status>,
+    pub gone: Vec<GroupId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WitnessNews {
+    pub groups: Changes<GroupStatus>,
+    /// Numbered from 1 within the witness's run, and repeated until a report is taken.
+    pub notices: Vec<(u64, Notice)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    Arbitration(Arbitration),
+    Promotion(GroupId, Result<(), PromotionRefused>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeOrder {
+    Layout(Layout),
+    DeleteGroup(GroupId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GatewayOrder {
+    Publish(Name, Listing),
+    Withdraw(Name, VolumeId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WitnessOrder {
+    Promote { group: GroupId, site: Site },
+    DeleteGroup(GroupId),
+}
