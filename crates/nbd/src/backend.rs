@@ -1,0 +1,95 @@
+//! What the server asks of whatever holds the data.
+
+use bytes::Bytes;
+
+use crate::Reply;
+
+/// The store behind the server. It lives on the server's thread, so it need not be `Send`.
+pub trait Backend {
+    /// Whatever the backend needs to find an export's data again.
+    type Volume;
+
+    /// The names of all exports.
+    fn list(&self) -> Vec<String>;
+
+    /// Looks an export up during the handshake, which may wait a few seconds for the answer.
+    fn find(&self, name: &str) -> impl Future<Output = Option<Export<Self::Volume>>>;
+
+    /// Starts a command, which is aligned, not empty and inside the export. The reply may be sent
+    /// at once or later, in any order.
+    fn submit(&self, volume: &Self::Volume, command: Command, reply: Reply);
+
+    /// The connection has ended while the backend still holds some of its replies, which nobody
+    /// will read. See [`Reply::connection`].
+    fn abandon(&self, connection: ConnectionId);
+}
+
+#[derive(Clone, Debug)]
+pub struct Export<V> {
+    /// In bytes. A connection keeps the size that it was told at first.
+    pub size: u64,
+    pub volume: V,
+}
+
+/// Names a connection among all that one server has had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command {
+    /// Answered by [`Answer::Read`].
+    Read { offset: u64, len: u64 },
+    /// Answered by [`Answer::Written`].
+    Write { offset: u64, data: Bytes },
+    /// Trim or write-zeroes, of up to 4 GiB. Answered by [`Answer::Written`].
+    Zero { offset: u64, len: u64 },
+    /// Block status, of up to 4 GiB. Answered by [`Answer::Map`].
+    Map { offset: u64, len: u64 },
+}
+
+#[derive(Clone, Debug)]
+pub enum Answer {
+    /// Covers the range exactly, in order.
+    Read(Vec<Chunk>),
+    /// The change is durable.
+    Written,
+    /// Covers a prefix of the range, which is not empty.
+    Map(Vec<Run>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Chunk {
+    Data(Bytes),
+    /// This many bytes of zeros.
+    Zero(u64),
+}
+
+impl Chunk {
+    pub(crate) fn len(&self) -> u64 {
+        match self {
+            Chunk::Data(data) => data.len() as u64,
+            Chunk::Zero(len) => *len,
+        }
+    }
+}
+
+/// A stretch that is either a hole, which reads as zeros, or may hold data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Run {
+    pub len: u64,
+    pub hole: bool,
+}
+
+/// Why a request failed. The connection stays open. Clients that use structured replies are also
+/// given the text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// `EIO`
+    Io(&'static str),
+    /// `EINVAL`
+    Invalid(&'static str),
+    /// `ENOSPC`
+    NoSpace(&'static str),
+    /// `EOVERFLOW`
+    TooLong(&'static str),
+}

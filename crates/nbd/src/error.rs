@@ -1,0 +1,31 @@
+//! What ends a connection early.
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectionError {
+    #[error("the client went away")]
+    Gone,
+    #[error("the client stalled in the handshake")]
+    HandshakeTimeout,
+    #[error("the client does not speak fixed newstyle NBD (its flags are {0:#x})")]
+    ClientFlags(u32),
+    #[error("an option starts with {0:#x}, which is not NBD")]
+    OptionMagic(u64),
+    #[error("an option of {0} bytes is too long")]
+    OptionTooLong(u32),
+    #[error("no volume is called {0:?}")]
+    UnknownExport(String),
+    #[error("a request starts with {0:#x}, which is not NBD")]
+    RequestMagic(u32),
+    #[error(transparent)]
+    Socket(std::io::Error),
+}
+
+impl From<std::io::Error> for ConnectionError {
+    fn from(error: std::io::Error) -> ConnectionError {
+        use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        match error.kind() {
+            BrokenPipe | ConnectionReset | UnexpectedEof => ConnectionError::Gone,
+            _ => ConnectionError::Socket(error),
+        }
+    }
+}

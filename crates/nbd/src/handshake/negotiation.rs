@@ -1,0 +1,190 @@
+//! Answers each option, and remembers what has been agreed. It touches no socket.
+
+use bytes::BufMut;
+
+use super::options::{ClientOption, Contexts, Inquiry};
+use super::{Session, Terms};
+use crate::wire::{allocation, export_flag, info, magic, option, option_reply};
+use crate::{BLOCK_MIN, BLOCK_PREFERRED, Backend, ConnectionError, Export, PAYLOAD_MAX};
+
+/// The reserved bytes that the oldest clients expect after `EXPORT_NAME`.
+const PADDING: usize = 124;
+
+pub(super) enum Step<V> {
+    Continue,
+    Leave,
+    Transmit(Session<V>),
+}
+
+pub(super) struct Negotiation<'a, B> {
+    backend: &'a B,
+    padded: bool,
+    structured: bool,
+    /// The export for which the client selected block status.
+    block_status_of: Option<String>,
+}
+
+impl<'a, B: Backend> Negotiation<'a, B> {
+    pub(super) fn new(backend: &'a B, padded: bool) -> Self {
+        Negotiation { backend, padded, structured: false, block_status_of: None }
+    }
+
+    /// Returns what to send, and what to do afterwards.
+    pub(super) async fn handle(
+        &mut self,
+        code: u32,
+        data: &[u8],
+    ) -> Result<(Vec<u8>, Step<B::Volume>), ConnectionError> {
+        let mut out = Replies { code, bytes: Vec::new() };
+        let mut step = Step::Continue;
+        if code == option::SET_META_CONTEXT {
+            // Even a selection that fails replaces the last one.
+            self.block_status_of = None;
+        }
+        match ClientOption::decode(code, data) {
+            Some(ClientOption::ExportName(name)) => {
+                step = Step::Transmit(self.open_by_name(name, &mut out.bytes).await?);
+            }
+            Some(ClientOption::Abort) => {
+                out.ack();
+                step = Step::Leave;
+            }
+            Some(ClientOption::List) => self.list(&mut out),
+            Some(ClientOption::Info(inquiry)) => drop(self.describe(&inquiry, &mut out).await),
+            Some(ClientOption::Go(inquiry)) => {
+                if let Some(export) = self.describe(&inquiry, &mut out).await {
+                    step = Step::Transmit(self.session(inquiry.export, export));
+                }
+            }
+            Some(ClientOption::StructuredReply) => {
+                self.structured = true;
+                out.ack();
+            }
+            Some(ClientOption::ListContexts(asked)) => self.list_contexts(&asked, &mut out).await,
+            Some(ClientOption::SetContexts(asked)) => self.set_contexts(&asked, &mut out).await,
+            Some(ClientOption::Unsupported) => {
+                out.error(option_reply::UNSUPPORTED, "this option is not supported");
+            }
+            None if code == option::EXPORT_NAME => return Err(unknown_export(data)),
+            None => out.error(option_reply::INVALID, "the option is malformed"),
+        }
+        Ok((out.bytes, step))
+    }
+
+    /// The old way in, which has no means to report an error but to hang up.
+    async fn open_by_name(
+        &self,
+        name: &str,
+        out: &mut Vec<u8>,
+    ) -> Result<Session<B::Volume>, ConnectionError> {
+        let export =
+            self.backend.find(name).await.ok_or_else(|| unknown_export(name.as_bytes()))?;
+        out.put_u64(export.size);
+        out.put_u16(self.export_flags());
+        out.put_bytes(0, if self.padded { PADDING } else { 0 });
+        Ok(self.session(name, export))
+    }
+
+    fn list(&self, out: &mut Replies) {
+        for name in self.backend.list() {
+            out.add(option_reply::SERVER, &[&(name.len() as u32).to_be_bytes(), name.as_bytes()]);
+        }
+        out.ack();
+    }
+
+    async fn describe(&self, asked: &Inquiry<'_>, out: &mut Replies) -> Option<Export<B::Volume>> {
+        let export = self.find(asked.export, out).await?;
+        let sizes = [BLOCK_MIN, BLOCK_PREFERRED, PAYLOAD_MAX].map(u32::to_be_bytes);
+        let (size, flags) = (export.size.to_be_bytes(), self.export_flags().to_be_bytes());
+        out.add(option_reply::INFO, &[&info::EXPORT.to_be_bytes(), &size, &flags]);
+        out.add(option_reply::INFO, &[&info::BLOCK_SIZE.to_be_bytes(), sizes.as_flattened()]);
+        if asked.wants_name {
+            out.add(option_reply::INFO, &[&info::NAME.to_be_bytes(), asked.export.as_bytes()]);
+        }
+        out.ack();
+        Some(export)
+    }
+
+    async fn list_contexts(&self, asked: &Contexts<'_>, out: &mut Replies) {
+        if self.find(asked.export, out).await.is_none() {
+            return;
+        }
+        let matches = |query| [allocation::NAME, allocation::NAMESPACE].contains(query);
+        if asked.queries.is_empty() || asked.queries.iter().any(matches) {
+            out.allocation_context(0);
+        }
+        out.ack();
+    }
+
+    async fn set_contexts(&mut self, asked: &Contexts<'_>, out: &mut Replies) {
+        if !self.structured {
+            return out.error(option_reply::INVALID, "block status needs structured replies");
+        }
+        if self.find(asked.export, out).await.is_none() {
+            return;
+        }
+        if asked.queries.contains(&allocation::NAME) {
+            self.block_status_of = Some(asked.export.to_owned());
+            out.allocation_context(allocation::ID);
+        }
+        out.ack();
+    }
+
+    /// Tells the client if there is no such export.
+    async fn find(&self, name: &str, out: &mut Replies) -> Option<Export<B::Volume>> {
+        let export = self.backend.find(name).await;
+        if export.is_none() {
+            let message = match name {
+                "" => "there is no default export: give the name of a volume".to_owned(),
+                name => unknown_export(name.as_bytes()).to_string(),
+            };
+            out.error(option_reply::UNKNOWN, &message);
+        }
+        export
+    }
+
+    fn export_flags(&self) -> u16 {
+        use export_flag::*;
+        let always = HAS_FLAGS | FLUSH | FUA | TRIM | WRITE_ZEROES | FAST_ZERO | MULTI_CONN;
+        if self.structured { always | DONT_FRAGMENT } else { always }
+    }
+
+    fn session(&self, name: &str, export: Export<B::Volume>) -> Session<B::Volume> {
+        let block_status = self.block_status_of.as_deref() == Some(name);
+        let terms = Terms { size: export.size, structured: self.structured, block_status };
+        Session { volume: export.volume, terms }
+    }
+}
+
+/// Shortens the name, which ends up in a log and in a message of limited length.
+fn unknown_export(name: &[u8]) -> ConnectionError {
+    ConnectionError::UnknownExport(String::from_utf8_lossy(name).chars().take(256).collect())
+}
+
+/// The replies to one option.
+struct Replies {
+    code: u32,
+    bytes: Vec<u8>,
+}
+
+impl Replies {
+    fn add(&mut self, kind: u32, parts: &[&[u8]]) {
+        self.bytes.put_u64(magic::OPTION_REPLY);
+        self.bytes.put_u32(self.code);
+        self.bytes.put_u32(kind);
+        self.bytes.put_u32(parts.iter().map(|part| part.len() as u32).sum());
+        parts.iter().for_each(|part| self.bytes.put_slice(part));
+    }
+
+    fn ack(&mut self) {
+        self.add(option_reply::ACK, &[]);
+    }
+
+    fn error(&mut self, kind: u32, message: &str) {
+        self.add(kind, &[message.as_bytes()]);
+    }
+
+    fn allocation_context(&mut self, id: u32) {
+        self.add(option_reply::META_CONTEXT, &[&id.to_be_bytes(), allocation::NAME.as_bytes()]);
+    }
+}

@@ -1,0 +1,30 @@
+//! An NBD server that knows nothing of what it serves.
+//!
+//! Implement [`Backend`] and run [`serve`] inside a [`tokio::task::LocalSet`]. A connection is one
+//! task on the backend's own thread. It checks each request, hands it over with a [`Reply`], and
+//! writes whatever replies have gathered with one system call.
+//!
+//! The backend must make every write durable and visible to all connections before it answers.
+//! That is why FUA and flush cost nothing here, and why clients may open several connections.
+
+mod backend;
+mod error;
+mod handshake;
+pub mod memory;
+mod server;
+mod transmission;
+pub mod wire;
+
+pub use backend::{Answer, Backend, Chunk, Command, ConnectionId, Export, Failure, Run};
+pub use error::ConnectionError;
+pub use server::{Limits, serve, serve_connection};
+pub use transmission::Reply;
+
+/// Offsets and lengths are multiples of this.
+pub const BLOCK_MIN: u32 = 512;
+
+/// What clients are asked to align to.
+pub const BLOCK_PREFERRED: u32 = 4096;
+
+/// The longest read or write. Requests that carry no data may be longer.
+pub const PAYLOAD_MAX: u32 = 32 << 20;

@@ -1,0 +1,69 @@
+//! Bytes on their way to a socket: headers packed together, payloads by reference.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+
+use bytes::{Buf, Bytes, BytesMut};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+
+/// How many pieces go into one system call.
+const SLICES: usize = 128;
+
+static ZEROS: [u8; 64 << 10] = [0; 64 << 10];
+
+#[derive(Default)]
+pub(super) struct Frames {
+    pieces: VecDeque<Bytes>,
+    /// Headers, which come after all of `pieces`.
+    tail: BytesMut,
+}
+
+impl Frames {
+    pub(super) fn header(&mut self) -> &mut BytesMut {
+        &mut self.tail
+    }
+
+    pub(super) fn data(&mut self, data: Bytes) {
+        self.seal_tail();
+        self.pieces.push_back(data);
+    }
+
+    pub(super) fn zeros(&mut self, mut len: usize) {
+        while len > 0 {
+            let piece = len.min(ZEROS.len());
+            self.data(Bytes::from_static(&ZEROS[..piece]));
+            len -= piece;
+        }
+    }
+
+    pub(super) async fn write_to(&mut self, out: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        self.seal_tail();
+        while !self.pieces.is_empty() {
+            let mut slices = [IoSlice::new(&[]); SLICES];
+            for (slice, piece) in slices.iter_mut().zip(&self.pieces) {
+                *slice = IoSlice::new(piece);
+            }
+            match out.write_vectored(&slices[..self.pieces.len().min(SLICES)]).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => self.advance(written),
+            }
+        }
+        out.flush().await
+    }
+
+    fn seal_tail(&mut self) {
+        if !self.tail.is_empty() {
+            self.pieces.push_back(self.tail.split().freeze());
+        }
+    }
+
+    fn advance(&mut self, mut written: usize) {
+        while let Some(piece) = self.pieces.front_mut() {
+            if piece.len() > written {
+                return piece.advance(written);
+            }
+            written -= piece.len();
+            self.pieces.pop_front();
+        }
+    }
+}

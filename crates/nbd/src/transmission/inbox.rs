@@ -1,0 +1,70 @@
+//! Reads many requests with one system call, and hands out payloads without copying them.
+
+use std::io;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::ConnectionError;
+use crate::wire::RequestHeader;
+
+/// Small payloads share an allocation of this size, which lives as long as any of them.
+const SLAB: usize = 128 << 10;
+
+/// After this many bytes the other connections of the thread get their turn.
+const TURN: usize = 256 << 10;
+
+pub(super) struct Inbox<R> {
+    reader: R,
+    buffer: BytesMut,
+    read_this_turn: usize,
+}
+
+impl<R: AsyncRead + Unpin> Inbox<R> {
+    pub(super) fn new(reader: R) -> Inbox<R> {
+        Inbox { reader, buffer: BytesMut::new(), read_this_turn: 0 }
+    }
+
+    pub(super) async fn header(&mut self) -> Result<RequestHeader, ConnectionError> {
+        self.fill(RequestHeader::SIZE).await?;
+        let mut bytes = [0; RequestHeader::SIZE];
+        self.buffer.copy_to_slice(&mut bytes);
+        RequestHeader::decode(&bytes)
+    }
+
+    pub(super) async fn payload(&mut self, len: usize) -> io::Result<Bytes> {
+        self.fill(len).await?;
+        Ok(self.buffer.split_to(len).freeze())
+    }
+
+    /// Skips the payload of a refused write, however long it is.
+    pub(super) async fn discard(&mut self, mut len: usize) -> io::Result<()> {
+        while len > 0 {
+            self.fill(1).await?;
+            let skipped = len.min(self.buffer.len());
+            self.buffer.advance(skipped);
+            len -= skipped;
+        }
+        Ok(())
+    }
+
+    async fn fill(&mut self, len: usize) -> io::Result<()> {
+        if self.buffer.capacity() < len {
+            // Not `reserve`, which would keep the allocation of a large payload for ever.
+            let mut fresh = BytesMut::with_capacity(len.max(SLAB));
+            fresh.extend_from_slice(&self.buffer);
+            self.buffer = fresh;
+        }
+        while self.buffer.len() < len {
+            if self.read_this_turn >= TURN {
+                self.read_this_turn = 0;
+                tokio::task::yield_now().await;
+            }
+            match self.reader.read_buf(&mut (&mut self.buffer).limit(TURN)).await? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                read => self.read_this_turn += read,
+            }
+        }
+        Ok(())
+    }
+}

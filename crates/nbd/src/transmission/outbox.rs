@@ -1,0 +1,153 @@
+//! Where a connection's replies gather, and the count of what it has in flight.
+
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::{fmt, io, mem};
+
+use tokio::io::AsyncWrite;
+use tokio::sync::Notify;
+
+use super::encode;
+use super::frames::Frames;
+use super::request::Ticket;
+use crate::{Answer, ConnectionId, Failure, Limits};
+
+/// The duty to answer one request. Dropping it answers with `EIO`.
+pub struct Reply {
+    outbox: Rc<Outbox>,
+    /// Taken when the reply is sent.
+    ticket: Option<Ticket>,
+}
+
+impl Reply {
+    pub fn connection(&self) -> ConnectionId {
+        self.outbox.connection
+    }
+
+    /// Never blocks, and never calls the backend. Replies sent before the connection's task next
+    /// runs share one write. If the connection has ended it does nothing.
+    ///
+    /// # Panics
+    /// If the answer is not what the [`Command`](crate::Command) calls for.
+    pub fn send(mut self, result: Result<Answer, Failure>) {
+        self.finish(result);
+    }
+
+    fn finish(&mut self, result: Result<Answer, Failure>) {
+        if let Some(ticket) = self.ticket.take() {
+            self.outbox.post(&ticket, result);
+        }
+    }
+}
+
+impl Drop for Reply {
+    fn drop(&mut self) {
+        self.finish(Err(Failure::Io("the server gave up on the request")));
+    }
+}
+
+impl fmt::Debug for Reply {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Reply").field(&self.connection()).field(&self.ticket).finish()
+    }
+}
+
+pub(super) struct Outbox {
+    pub(super) connection: ConnectionId,
+    limits: Limits,
+    state: RefCell<State>,
+    posted: Notify,
+    delivered: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    frames: Frames,
+    /// The requests that `frames` answers.
+    posted: Load,
+    /// Every request whose reply has not reached the socket. So a client that does not read its
+    /// replies is not read from either.
+    in_flight: Load,
+    unanswered: usize,
+    closed: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Load {
+    requests: usize,
+    bytes: u64,
+}
+
+impl Load {
+    fn add(&mut self, ticket: &Ticket) {
+        self.requests += 1;
+        self.bytes += ticket.weight;
+    }
+
+    fn remove(&mut self, part: Load) {
+        self.requests -= part.requests;
+        self.bytes -= part.bytes;
+    }
+}
+
+impl Outbox {
+    pub(super) fn new(connection: ConnectionId, limits: Limits) -> Rc<Outbox> {
+        let (posted, delivered) = (Notify::new(), Notify::new());
+        Rc::new(Outbox { connection, limits, state: RefCell::default(), posted, delivered })
+    }
+
+    pub(super) async fn room_for(&self, weight: u64) {
+        let Limits { requests, bytes, .. } = self.limits;
+        let fits = |load: Load| load.requests < requests && load.bytes + weight <= bytes;
+        self.until(|load| load.requests == 0 || fits(load)).await;
+    }
+
+    pub(super) async fn drained(&self) {
+        self.until(|load| load.requests == 0).await;
+    }
+
+    async fn until(&self, holds: impl Fn(Load) -> bool) {
+        while !holds(self.state.borrow().in_flight) {
+            self.delivered.notified().await;
+        }
+    }
+
+    pub(super) fn admit(self: &Rc<Self>, ticket: Ticket) -> Reply {
+        let mut state = self.state.borrow_mut();
+        state.in_flight.add(&ticket);
+        state.unanswered += 1;
+        Reply { outbox: self.clone(), ticket: Some(ticket) }
+    }
+
+    fn post(&self, ticket: &Ticket, result: Result<Answer, Failure>) {
+        let mut state = self.state.borrow_mut();
+        if state.closed {
+            return;
+        }
+        encode::reply(&mut state.frames, ticket, result);
+        state.unanswered -= 1;
+        state.posted.add(ticket);
+        if state.posted.requests == 1 {
+            self.posted.notify_one();
+        }
+    }
+
+    /// Writes replies as they are posted, until the socket fails.
+    pub(super) async fn deliver(&self, mut out: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
+        let mut frames = Frames::default();
+        loop {
+            self.posted.notified().await;
+            mem::swap(&mut frames, &mut self.state.borrow_mut().frames);
+            let batch = mem::take(&mut self.state.borrow_mut().posted);
+            frames.write_to(&mut out).await?;
+            self.state.borrow_mut().in_flight.remove(batch);
+            self.delivered.notify_one();
+        }
+    }
+
+    /// Returns how many replies the backend still holds.
+    pub(super) fn close(&self) -> usize {
+        self.state.replace(State { closed: true, ..State::default() }).unanswered
+    }
+}

@@ -1,0 +1,147 @@
+//! The numbers of the NBD protocol, and its request header. Everything is big-endian.
+
+use bytes::{Buf, BufMut};
+
+use crate::ConnectionError;
+
+pub mod magic {
+    pub const GREETING: u64 = u64::from_be_bytes(*b"NBDMAGIC");
+    pub const OPTION: u64 = u64::from_be_bytes(*b"IHAVEOPT");
+    pub const OPTION_REPLY: u64 = 0x0003_e889_0455_65a9;
+    pub const REQUEST: u32 = 0x2560_9513;
+    pub const SIMPLE_REPLY: u32 = 0x6744_6698;
+    pub const STRUCTURED_REPLY: u32 = 0x668e_33ef;
+}
+
+/// The server sends these in 16 bits, and the client answers in 32.
+pub mod handshake_flag {
+    pub const FIXED_NEWSTYLE: u16 = 1 << 0;
+    pub const NO_ZEROES: u16 = 1 << 1;
+}
+
+pub mod option {
+    pub const EXPORT_NAME: u32 = 1;
+    pub const ABORT: u32 = 2;
+    pub const LIST: u32 = 3;
+    pub const INFO: u32 = 6;
+    pub const GO: u32 = 7;
+    pub const STRUCTURED_REPLY: u32 = 8;
+    pub const LIST_META_CONTEXT: u32 = 9;
+    pub const SET_META_CONTEXT: u32 = 10;
+}
+
+pub mod option_reply {
+    pub const ACK: u32 = 1;
+    pub const SERVER: u32 = 2;
+    pub const INFO: u32 = 3;
+    pub const META_CONTEXT: u32 = 4;
+    /// Set in every error.
+    pub const ERROR: u32 = 1 << 31;
+    pub const UNSUPPORTED: u32 = ERROR | 1;
+    pub const INVALID: u32 = ERROR | 3;
+    pub const UNKNOWN: u32 = ERROR | 6;
+}
+
+pub mod info {
+    pub const EXPORT: u16 = 0;
+    pub const NAME: u16 = 1;
+    pub const BLOCK_SIZE: u16 = 3;
+}
+
+pub mod export_flag {
+    pub const HAS_FLAGS: u16 = 1 << 0;
+    pub const FLUSH: u16 = 1 << 2;
+    pub const FUA: u16 = 1 << 3;
+    pub const TRIM: u16 = 1 << 5;
+    pub const WRITE_ZEROES: u16 = 1 << 6;
+    pub const DONT_FRAGMENT: u16 = 1 << 7;
+    pub const MULTI_CONN: u16 = 1 << 8;
+    pub const FAST_ZERO: u16 = 1 << 11;
+}
+
+pub mod command {
+    pub const READ: u16 = 0;
+    pub const WRITE: u16 = 1;
+    pub const DISCONNECT: u16 = 2;
+    pub const FLUSH: u16 = 3;
+    pub const TRIM: u16 = 4;
+    pub const WRITE_ZEROES: u16 = 6;
+    pub const BLOCK_STATUS: u16 = 7;
+}
+
+pub mod command_flag {
+    pub const FUA: u16 = 1 << 0;
+    pub const NO_HOLE: u16 = 1 << 1;
+    pub const DONT_FRAGMENT: u16 = 1 << 2;
+    pub const ONE_RUN: u16 = 1 << 3;
+    pub const FAST_ZERO: u16 = 1 << 4;
+}
+
+/// The parts of a structured reply.
+pub mod chunk {
+    /// The flag on the last one.
+    pub const DONE: u16 = 1;
+
+    pub const DATA: u16 = 1;
+    pub const HOLE: u16 = 2;
+    pub const BLOCK_STATUS: u16 = 5;
+    pub const ERROR: u16 = (1 << 15) | 1;
+}
+
+/// The one metadata context that is served.
+pub mod allocation {
+    pub const NAME: &str = "base:allocation";
+    pub const NAMESPACE: &str = "base:";
+    /// The server's own choice.
+    pub const ID: u32 = 1;
+    pub const HOLE: u32 = 1 << 0;
+    pub const ZERO: u32 = 1 << 1;
+}
+
+pub mod errno {
+    pub const EIO: u32 = 5;
+    pub const EINVAL: u32 = 22;
+    pub const ENOSPC: u32 = 28;
+    pub const EOVERFLOW: u32 = 75;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestHeader {
+    pub flags: u16,
+    pub command: u16,
+    pub cookie: u64,
+    pub offset: u64,
+    pub len: u32,
+}
+
+impl RequestHeader {
+    pub const SIZE: usize = 28;
+
+    pub fn decode(bytes: &[u8; Self::SIZE]) -> Result<RequestHeader, ConnectionError> {
+        let mut bytes = &bytes[..];
+        match bytes.get_u32() {
+            magic::REQUEST => Ok(RequestHeader {
+                flags: bytes.get_u16(),
+                command: bytes.get_u16(),
+                cookie: bytes.get_u64(),
+                offset: bytes.get_u64(),
+                len: bytes.get_u32(),
+            }),
+            other => Err(ConnectionError::RequestMagic(other)),
+        }
+    }
+
+    pub fn encode(&self, out: &mut impl BufMut) {
+        out.put_u32(magic::REQUEST);
+        out.put_u16(self.flags);
+        out.put_u16(self.command);
+        out.put_u64(self.cookie);
+        out.put_u64(self.offset);
+        out.put_u32(self.len);
+    }
+
+    /// How many bytes follow the header, whether or not the request is valid.
+    pub fn payload(&self) -> usize {
+        if self.command == command::WRITE { self.len as usize } else { 0 }
+    }
+}

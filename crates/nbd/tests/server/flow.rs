@@ -1,0 +1,131 @@
+//! Requests in flight: their order, their bounds, and what becomes of them at the end.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use tokio::io::AsyncWriteExt;
+use twinsite_nbd::wire::command::*;
+use twinsite_nbd::wire::errno;
+use twinsite_nbd::{Answer, Backend, Chunk, Command, ConnectionId, Export, Failure, Limits, Reply};
+
+use crate::client::*;
+
+/// Leaves the answering to the test.
+#[derive(Default)]
+struct Holder {
+    held: RefCell<Vec<Reply>>,
+    abandoned: RefCell<Vec<ConnectionId>>,
+}
+
+impl Backend for Holder {
+    type Volume = ();
+
+    fn list(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    async fn find(&self, _: &str) -> Option<Export<()>> {
+        Some(Export { size: SIZE, volume: () })
+    }
+
+    fn submit(&self, (): &(), _: Command, reply: Reply) {
+        self.held.borrow_mut().push(reply);
+    }
+
+    fn abandon(&self, connection: ConnectionId) {
+        self.abandoned.borrow_mut().push(connection);
+    }
+}
+
+impl Holder {
+    async fn count(&self) -> usize {
+        settle().await;
+        self.held.borrow().len()
+    }
+
+    fn latest(&self) -> Reply {
+        self.held.borrow_mut().pop().unwrap()
+    }
+}
+
+/// A client that has sent `count` requests of 4 KiB, whose cookies are their offsets.
+async fn busy(limits: Limits, command: u16, count: u64) -> (Rc<Holder>, Client) {
+    let holder = Rc::new(Holder::default());
+    let window = if command == WRITE { 1 << 20 } else { 1024 };
+    let mut client = Client::raw(holder.clone(), limits, window).open(false).await;
+    for index in 0..count {
+        client.send(header(command, index * 4096, 4096), 1).await;
+    }
+    settle().await;
+    (holder, client)
+}
+
+#[test]
+fn replies_come_in_the_order_they_are_given() {
+    run(async {
+        let (holder, mut client) = busy(Limits::default(), WRITE, 3).await;
+        holder.latest().send(Ok(Answer::Written));
+        holder.latest().send(Err(Failure::Io("fenced")));
+        drop(holder.latest());
+        for expected in [(8192, 0), (4096, errno::EIO), (0, errno::EIO)] {
+            let response = client.receive(header(WRITE, 0, 0)).await;
+            assert_eq!((response.cookie, response.error), expected);
+        }
+    });
+}
+
+#[test]
+fn each_limit_holds_requests_back_until_there_is_room() {
+    let few = Limits { requests: 3, ..Limits::default() };
+    let small = Limits { bytes: 8192, ..Limits::default() };
+    let tiny = Limits { bytes: 512, ..Limits::default() };
+    for (limits, admitted) in [(few, 3), (small, 2), (tiny, 1)] {
+        run(async {
+            let (holder, _client) = busy(limits, WRITE, 10).await;
+            assert_eq!(holder.count().await, admitted);
+            holder.latest().send(Ok(Answer::Written));
+            assert_eq!(holder.count().await, admitted);
+        });
+    }
+}
+
+#[test]
+fn a_client_that_does_not_read_is_not_served() {
+    run(async {
+        let (holder, mut client) = busy(Limits { requests: 1, ..Limits::default() }, READ, 5).await;
+        holder.latest().send(Ok(Answer::Read(vec![Chunk::Zero(4096)])));
+        assert_eq!(holder.count().await, 0);
+        client.receive(header(READ, 0, 4096)).await;
+        assert_eq!(holder.count().await, 1);
+    });
+}
+
+#[test]
+fn a_goodbye_finishes_what_is_in_flight() {
+    run(async {
+        let (holder, mut client) = busy(Limits::default(), WRITE, 1).await;
+        client.send(header(DISCONNECT, 0, 0), 0).await;
+        client.stream.shutdown().await.unwrap();
+        settle().await;
+        holder.latest().send(Ok(Answer::Written));
+        assert_eq!(client.receive(header(WRITE, 0, 0)).await.error, 0);
+        client.ending().await.unwrap();
+        assert_eq!(holder.abandoned.take(), []);
+    });
+}
+
+#[test]
+fn the_backend_hears_of_a_client_that_vanishes() {
+    run(async {
+        let (holder, mut client) = busy(Limits::default(), WRITE, 1).await;
+        let mut half = Vec::new();
+        header(WRITE, 0, 4096).encode(&mut half);
+        client.put(&[half, vec![1; 2048]].concat()).await;
+        drop(client);
+
+        assert_eq!(holder.count().await, 1, "half a write must not be submitted");
+        let reply = holder.latest();
+        assert_eq!(holder.abandoned.take(), [reply.connection()]);
+        reply.send(Ok(Answer::Written));
+    });
+}

@@ -1,0 +1,78 @@
+use twinsite_nbd::ConnectionError;
+use twinsite_nbd::wire::{allocation, command, errno, option, option_reply};
+
+use crate::client::*;
+
+#[test]
+fn refused_options_leave_the_handshake_usable() {
+    run(async {
+        let mut client = Client::new(memory()).greet(3).await;
+        let unknown = (option_reply::UNKNOWN, b"no volume is called \"nope\"".to_vec());
+        assert_eq!(client.option(option::GO, &inquiry("nope")).await, [unknown]);
+        let too_early = contexts("disk", allocation::NAME);
+        for (code, data, verdict) in [
+            (option::INFO, &inquiry("")[..], option_reply::UNKNOWN),
+            (option::GO, &[0xff; 9], option_reply::INVALID),
+            (option::GO, &inquiry(&"x".repeat(4097)), option_reply::INVALID),
+            (option::LIST, &[0], option_reply::INVALID),
+            (option::SET_META_CONTEXT, &too_early, option_reply::INVALID),
+            (999, &[1, 2, 3], option_reply::UNSUPPORTED),
+            (option::GO, &inquiry("disk"), option_reply::ACK),
+        ] {
+            assert_eq!(client.verdict(code, data).await, verdict, "option {code}");
+        }
+        assert_eq!(client.call(header(command::READ, 0, 512), 0).await.data, [0; 512]);
+    });
+}
+
+#[test]
+fn the_old_way_in_pads_unless_asked_not_to() {
+    for (flags, padding) in [(1, 124), (3, 0)] {
+        run(async {
+            let mut client = Client::new(memory()).greet(flags).await;
+            client.put(&encode_option(option::EXPORT_NAME, b"disk")).await;
+            assert_eq!(client.take(10 + padding).await[..8], SIZE.to_be_bytes());
+            assert_eq!(client.call(header(command::WRITE, 0, 512), 1).await.error, 0);
+        });
+    }
+}
+
+#[test]
+fn block_status_holds_only_for_the_export_it_was_selected_for() {
+    run(async {
+        let mut client = Client::new(memory()).greet(3).await;
+        client.option(option::STRUCTURED_REPLY, &[]).await;
+        client.option(option::SET_META_CONTEXT, &contexts("other", allocation::NAME)).await;
+        client.option(option::GO, &inquiry("disk")).await;
+        let response = client.call(header(command::BLOCK_STATUS, 0, 512), 0).await;
+        assert_eq!(response.error, errno::EINVAL);
+    });
+}
+
+#[test]
+fn abort_is_acknowledged() {
+    run(async {
+        let mut client = Client::new(memory()).greet(3).await;
+        assert_eq!(client.verdict(option::ABORT, &[]).await, option_reply::ACK);
+        client.ending().await.unwrap();
+    });
+}
+
+#[test]
+fn each_hopeless_handshake_ends_with_its_reason() {
+    use ConnectionError::*;
+    let ending = |flags, bytes: &[u8]| {
+        run(async {
+            let mut client = Client::new(memory()).greet(flags).await;
+            client.put(bytes).await;
+            client.ending().await.unwrap_err()
+        })
+    };
+    assert!(matches!(ending(0, b""), ClientFlags(0)));
+    assert!(matches!(ending(7, b""), ClientFlags(7)));
+    assert!(matches!(ending(3, b""), HandshakeTimeout));
+    assert!(matches!(ending(3, b"IHAVEOPT\0\0"), HandshakeTimeout));
+    assert!(matches!(ending(3, b"GET / HTTP/1.1"), OptionMagic(_)));
+    assert!(matches!(ending(3, b"IHAVEOPT\0\0\0\x07\xff\xff\xff\xff"), OptionTooLong(_)));
+    assert!(matches!(ending(3, &encode_option(option::EXPORT_NAME, b"nope")), UnknownExport(_)));
+}

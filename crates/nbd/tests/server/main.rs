@@ -1,0 +1,8 @@
+//! The server as its clients see it.
+
+mod client;
+mod flow;
+mod handshake;
+mod real_clients;
+mod requests;
+mod streams;
