@@ -1,0 +1,18 @@
+//! The clocks that machines are told about.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use rustix::time::{ClockId, clock_gettime};
+use twinsite_protocol::time::{Instant, WallTime};
+
+/// The time on a clock that counts while the computer is suspended, so that a lease cannot be
+/// slept through.
+pub fn now() -> Instant {
+    let time = clock_gettime(ClockId::Boottime);
+    Instant(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000)
+}
+
+pub fn wall_time() -> WallTime {
+    let since_1970 = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    WallTime(since_1970.as_millis() as u64)
+}

@@ -1,0 +1,114 @@
+//! Runs a machine.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::task::{Context, Poll};
+
+use tokio::task::coop::unconstrained;
+use tokio::time::{Interval, MissedTickBehavior};
+use twinsite_protocol::message::Message;
+use twinsite_protocol::time::TICK;
+use twinsite_protocol::{Effect, Event, Machine};
+
+use crate::{Arrival, Network, clock};
+
+/// The rest of the process, as a machine's driver sees it. No method may block.
+pub trait Host<M: Machine> {
+    /// What stops the process.
+    type Error;
+
+    /// Appends a bounded batch of inputs. If there are none, `cx` is woken when there may be.
+    /// `machine` has taken all earlier inputs.
+    fn poll_inputs(
+        &mut self,
+        machine: &M,
+        cx: &mut Context<'_>,
+        inputs: &mut Vec<M::Input>,
+    ) -> Result<(), Self::Error>;
+
+    /// Appends the inputs that come with every tick.
+    fn tick(&mut self, _inputs: &mut Vec<M::Input>) {}
+
+    fn output(&mut self, output: M::Output);
+
+    /// Ends a turn. Its outputs have been given and its messages are on their way.
+    fn end_turn(&mut self) {}
+}
+
+/// Runs `machine` until its host fails. It is meant for a task of a single-threaded runtime.
+pub async fn drive<M: Machine, H: Host<M>>(
+    machine: M,
+    network: Network<Message>,
+    host: H,
+) -> Result<Infallible, H::Error> {
+    let mut ticks = tokio::time::interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (inputs, events, effects) = Default::default();
+    let mut driver = Driver { machine, network, host, ticks, inputs, events, effects };
+    // Turns are bounded already, and the runtime's own budget would only put off their writes.
+    unconstrained(async move {
+        loop {
+            poll_fn(|cx| driver.poll_events(cx)).await?;
+            driver.take_turn();
+            // The runtime asks the kernel what is ready, so that the next turn misses no beat.
+            tokio::task::yield_now().await;
+        }
+    })
+    .await
+}
+
+struct Driver<M: Machine, H> {
+    machine: M,
+    network: Network<Message>,
+    host: H,
+    ticks: Interval,
+    inputs: Vec<M::Input>,
+    events: Vec<Event<M::Input>>,
+    effects: Vec<Effect<M::Output>>,
+}
+
+impl<M: Machine, H: Host<M>> Driver<M, H> {
+    fn poll_events(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), H::Error>> {
+        self.network.receive(cx, |arrival| self.events.push(event_of(arrival)));
+        self.host.poll_inputs(&self.machine, cx, &mut self.inputs)?;
+        let ticked = self.ticks.poll_tick(cx).is_ready();
+        if ticked {
+            self.host.tick(&mut self.inputs);
+        }
+        self.events.extend(self.inputs.drain(..).map(Event::Local));
+        // The tick comes last, so that no peer is judged silent while its beat is in the batch.
+        self.events.extend(ticked.then_some(Event::Tick));
+        if self.events.is_empty() {
+            self.network.flush();
+            return Poll::Pending;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn take_turn(&mut self) {
+        // Leases rely on the clock being read after the events arrived.
+        let now = clock::now();
+        for event in self.events.drain(..) {
+            self.machine.handle(now, event);
+        }
+        self.machine.poll(now, &mut self.effects);
+        for effect in self.effects.drain(..) {
+            match effect {
+                Effect::Dial(peer) => self.network.dial(peer),
+                Effect::Close(peer) => self.network.close(peer),
+                Effect::Send(peer, message) => self.network.send(peer, &message),
+                Effect::Local(output) => self.host.output(output),
+            }
+        }
+        self.network.flush();
+        self.host.end_turn();
+    }
+}
+
+fn event_of<Input>(arrival: Arrival<Message>) -> Event<Input> {
+    match arrival {
+        Arrival::Connected(peer) => Event::Connected(peer),
+        Arrival::Disconnected(peer) => Event::Disconnected(peer),
+        Arrival::Message(peer, message) => Event::Message(peer, message),
+    }
+}

@@ -1,0 +1,217 @@
+//! A process's open connections, at most one to each peer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::marker::PhantomData;
+use std::path::PathBuf;
+use std::task::{Context, Poll};
+
+use tokio::net::TcpListener;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use twinsite_protocol::ids::Peer;
+use twinsite_protocol::message::Lane;
+
+use crate::Error;
+use crate::cuts::Mutes;
+use crate::open::{Endpoint, Opened, accept_forever, dial_forever};
+use crate::ready::Ready;
+use crate::stream::Stream;
+use crate::wire::Payload;
+
+/// What one [`Network::receive`] reads from a lane, shared among the peers that have something.
+/// It bounds how long data can keep a beat waiting.
+const READ_BUDGET: usize = 256 << 10;
+
+/// The least share of that budget.
+const READ_SHARE_MIN: usize = 32 << 10;
+
+const OPENED_QUEUE_LEN: usize = 64;
+
+pub struct Options {
+    pub me: Peer,
+    /// `None` for a process that only dials.
+    pub listener: Option<TcpListener>,
+    /// Where to dial each peer.
+    pub addresses: BTreeMap<Peer, String>,
+    /// See [`twinsite_settings::Cuts`].
+    pub cuts_file: Option<PathBuf>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Arrival<P> {
+    /// It replaces any earlier connection to that peer.
+    Connected(Peer),
+    Disconnected(Peer),
+    Message(Peer, P),
+}
+
+/// Its owner works in turns: [`receive`](Network::receive), any number of
+/// [`send`](Network::send)s, then [`flush`](Network::flush). Nothing is read ahead, so once a
+/// connection is closed or replaced, nothing more of it arrives.
+pub struct Network<P> {
+    endpoint: Endpoint,
+    undialled: BTreeMap<Peer, String>,
+    dialled: BTreeSet<Peer>,
+    openers: JoinSet<()>,
+    opened: mpsc::Receiver<Opened>,
+    connections: BTreeMap<Peer, Connection>,
+    ready: Ready,
+    /// Scratch space for the peers that `ready` names.
+    woken: Vec<Peer>,
+    unflushed: Vec<Peer>,
+    payload: PhantomData<fn(P) -> P>,
+}
+
+struct Connection {
+    beat: Stream,
+    data: Stream,
+    _in_use: Option<oneshot::Sender<()>>,
+}
+
+impl Connection {
+    fn stream(&mut self, lane: Lane) -> &mut Stream {
+        match lane {
+            Lane::Beat => &mut self.beat,
+            Lane::Data => &mut self.data,
+        }
+    }
+
+    fn flush(&mut self) {
+        self.beat.flush();
+        self.data.flush();
+    }
+}
+
+impl<P: Payload> Network<P> {
+    /// Starts to accept, on the current runtime.
+    pub fn start(options: Options) -> io::Result<Network<P>> {
+        let (sender, opened) = mpsc::channel(OPENED_QUEUE_LEN);
+        let mutes = Mutes::follow(options.cuts_file)?;
+        let endpoint = Endpoint { me: options.me, mutes, opened: sender };
+        let mut openers = JoinSet::new();
+        if let Some(listener) = options.listener {
+            openers.spawn(accept_forever(endpoint.clone(), listener));
+        }
+        Ok(Network {
+            endpoint,
+            undialled: options.addresses,
+            dialled: BTreeSet::new(),
+            openers,
+            opened,
+            connections: BTreeMap::new(),
+            ready: Ready::default(),
+            woken: Vec::new(),
+            unflushed: Vec::new(),
+            payload: PhantomData,
+        })
+    }
+
+    /// From now on keeps a connection open to `peer`. Repeats are harmless.
+    pub fn dial(&mut self, peer: Peer) {
+        if !self.dialled.insert(peer) {
+            return;
+        }
+        let Some(address) = self.undialled.remove(&peer) else {
+            return tracing::error!(?peer, "the configuration file gives no address for a peer");
+        };
+        self.openers.spawn(dial_forever(self.endpoint.clone(), peer, address));
+    }
+
+    /// Delivers a bounded batch of arrivals, beats first, and wakes `cx` when there may be more.
+    ///
+    /// Only the first of a batch can be [`Arrival::Connected`]. Whatever the owner decides during
+    /// the batch therefore concerns the connection that it will be applied to.
+    pub fn receive(&mut self, cx: &mut Context<'_>, mut deliver: impl FnMut(Arrival<P>)) {
+        self.ready.register(cx.waker());
+        if let Poll::Ready(Some(opened)) = self.opened.poll_recv(cx) {
+            deliver(Arrival::Connected(opened.peer));
+            self.adopt(opened);
+            cx.waker().wake_by_ref();
+        }
+        self.receive_on(Lane::Beat, &mut deliver);
+        self.receive_on(Lane::Data, &mut deliver);
+    }
+
+    /// Queues a message. It is dropped if there is no connection.
+    pub fn send(&mut self, peer: Peer, message: &P) {
+        let Some(connection) = self.connections.get_mut(&peer) else { return };
+        let stream = connection.stream(message.lane());
+        if !stream.has_unsent() {
+            self.unflushed.push(peer);
+        }
+        stream.queue(message);
+    }
+
+    /// Writes what is queued. What a cut holds back goes with the first call after the heal.
+    pub fn flush(&mut self) {
+        self.unflushed.sort_unstable();
+        self.unflushed.dedup();
+        self.unflushed.retain(|&peer| {
+            let muted = self.endpoint.mutes.has(peer);
+            if !muted && let Some(connection) = self.connections.get_mut(&peer) {
+                connection.flush();
+            }
+            muted
+        });
+    }
+
+    /// Closes the connection to `peer`, if there is one, with no [`Arrival::Disconnected`].
+    pub fn close(&mut self, peer: Peer) {
+        if self.remove(peer) {
+            tracing::info!(?peer, "closed the connection");
+        }
+    }
+
+    fn adopt(&mut self, Opened { peer, beat, data, in_use }: Opened) {
+        let replacing = self.remove(peer);
+        tracing::info!(?peer, replacing, "connected");
+        let stream = |socket, lane| Stream::new(socket, lane, self.ready.waker(peer, lane));
+        let (beat, data) = (stream(beat, Lane::Beat), stream(data, Lane::Data));
+        self.connections.insert(peer, Connection { beat, data, _in_use: in_use });
+    }
+
+    fn receive_on(&mut self, lane: Lane, deliver: &mut impl FnMut(Arrival<P>)) {
+        let mut woken = std::mem::take(&mut self.woken);
+        self.ready.take(lane, &mut woken);
+        let share = (READ_BUDGET / woken.len().max(1)).max(READ_SHARE_MIN);
+        for &peer in &woken {
+            let Some(connection) = self.connections.get_mut(&peer) else { continue };
+            let stream = connection.stream(lane);
+            match stream.receive(share, |message| deliver(Arrival::Message(peer, message))) {
+                Ok(()) if stream.has_unsent() => self.unflushed.push(peer),
+                Ok(()) => {}
+                Err(error) => {
+                    log_loss(peer, &error);
+                    self.remove(peer);
+                    deliver(Arrival::Disconnected(peer));
+                }
+            }
+        }
+        self.woken = woken;
+    }
+
+    /// Whether there was a connection.
+    fn remove(&mut self, peer: Peer) -> bool {
+        let Some(mut connection) = self.connections.remove(&peer) else { return false };
+        if self.endpoint.mutes.has(peer) {
+            // A silent cut does not let the peer hear of the close either.
+            let mutes = self.endpoint.mutes.clone();
+            tokio::spawn(async move {
+                mutes.lifted(peer).await;
+                drop(connection);
+            });
+        } else {
+            connection.flush();
+        }
+        true
+    }
+}
+
+fn log_loss(peer: Peer, error: &Error) {
+    if error.is_routine() {
+        tracing::info!(?peer, %error, "lost the connection");
+    } else {
+        tracing::warn!(?peer, %error, "dropped the connection");
+    }
+}

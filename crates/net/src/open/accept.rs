@@ -1,0 +1,118 @@
+//! The end of a connection that is asked for it.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use twinsite_protocol::ids::Peer;
+use twinsite_protocol::message::Lane;
+
+use super::{
+    CONFIRMATION, Endpoint, HANDSHAKE_PATIENCE, LastFailure, Opened, Socket, prepare, read_hello,
+};
+use crate::Error;
+use crate::wire::{ConnectionId, Hello};
+
+/// Longer than the dialler's patience, so that the dialler is the one to give up.
+const PATIENCE: Duration = HANDSHAKE_PATIENCE.saturating_mul(2);
+
+/// Streams beyond this many wait in the kernel's backlog.
+const HANDSHAKES_MAX: usize = 2048;
+
+/// How long to stop accepting when the process is out of file descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+pub(crate) async fn accept_forever(endpoint: Endpoint, listener: TcpListener) {
+    let mut handshakes = JoinSet::new();
+    let mut pairing = Pairing::default();
+    let mut last_failure = LastFailure::default();
+    loop {
+        let has_room = handshakes.len() + pairing.single.len() < HANDSHAKES_MAX;
+        tokio::select! {
+            accepted = listener.accept(), if has_room => match accepted {
+                Ok((stream, _)) => {
+                    handshakes.spawn(timeout(PATIENCE, answer(endpoint.clone(), stream)));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept");
+                    sleep(ACCEPT_PAUSE).await;
+                }
+            },
+            Some(Ok(outcome)) = handshakes.join_next() => {
+                match outcome.unwrap_or(Err(Error::TimedOut)).map(|half| pairing.add(half)) {
+                    Ok(Some(opened)) => drop(endpoint.opened.send(opened).await),
+                    Ok(None) => {}
+                    Err(error) if error.is_routine() || !last_failure.is_news(&error) => {}
+                    Err(error) => tracing::warn!(%error, "refused a connection"),
+                }
+            }
+            () = pairing.expire() => {}
+        }
+    }
+}
+
+/// One confirmed lane.
+struct Half {
+    hello: Hello,
+    answered: Instant,
+    socket: Socket,
+}
+
+async fn answer(endpoint: Endpoint, stream: TcpStream) -> Result<Half, Error> {
+    let mut socket = prepare(stream)?;
+    let hello = read_hello(&mut socket).await?;
+    endpoint.mutes.lifted(hello.from).await;
+    let answered = Instant::now();
+    // Even a misdirected dialler is answered, so that it can say whom it reached.
+    socket.write_all(&hello.answer(endpoint.me).encode()).await?;
+    if hello.to != endpoint.me {
+        return Err(Error::Misdirected { expected: hello.to, found: endpoint.me });
+    }
+    match socket.read_u8().await? {
+        CONFIRMATION => Ok(Half { hello, answered, socket }),
+        _ => Err(Error::Handshake),
+    }
+}
+
+/// Joins lanes into connections, and drops those that were overtaken by newer ones.
+///
+/// A dialler confirms an attempt, if ever, before it starts the next. So confirmed attempts were
+/// answered in the order they were made, even if their confirmations arrive in another.
+#[derive(Default)]
+struct Pairing {
+    single: HashMap<(Peer, ConnectionId), Half>,
+    newest_answered: HashMap<Peer, Instant>,
+}
+
+impl Pairing {
+    fn add(&mut self, half: Half) -> Option<Opened> {
+        let Hello { from: peer, connection, .. } = half.hello;
+        let Some(other) = self.single.remove(&(peer, connection)) else {
+            self.single.insert((peer, connection), half);
+            return None;
+        };
+        let (beat, data) = match (half.hello.lane, other.hello.lane) {
+            (Lane::Beat, Lane::Data) => (half, other),
+            (Lane::Data, Lane::Beat) => (other, half),
+            _ => return None,
+        };
+        let newest = self.newest_answered.entry(peer).or_insert(beat.answered);
+        if beat.answered < *newest {
+            return None;
+        }
+        *newest = beat.answered;
+        Some(Opened { peer, beat: beat.socket, data: data.socket, in_use: None })
+    }
+
+    /// Waits until some lanes have been single for too long, and drops them.
+    async fn expire(&mut self) {
+        let Some(oldest) = self.single.values().map(|half| half.answered).min() else {
+            return std::future::pending().await;
+        };
+        sleep_until(oldest + PATIENCE).await;
+        self.single.retain(|_, half| half.answered > oldest);
+    }
+}

@@ -1,0 +1,67 @@
+//! Opens connections.
+//!
+//! On each of two streams the dialler sends a hello and the acceptor answers with its own. When
+//! it has both answers, the dialler confirms on both. An attempt that the dialler gave up is
+//! never confirmed, so however late its hellos arrive, it replaces nothing.
+
+mod accept;
+mod dial;
+
+use std::time::Duration;
+
+pub(crate) use accept::accept_forever;
+pub(crate) use dial::dial_forever;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio::sync::{mpsc, oneshot};
+use twinsite_protocol::ids::Peer;
+
+use crate::Error;
+use crate::cuts::Mutes;
+use crate::wire::Hello;
+
+/// What a lane runs on. Beyond this module it is used only as `AsyncRead` and `AsyncWrite`, so
+/// that TLS can take its place.
+pub(crate) type Socket = TcpStream;
+
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(1);
+
+const CONFIRMATION: u8 = b'!';
+
+/// What the tasks that open connections know of their network.
+#[derive(Clone)]
+pub(crate) struct Endpoint {
+    pub(crate) me: Peer,
+    pub(crate) mutes: Mutes,
+    pub(crate) opened: mpsc::Sender<Opened>,
+}
+
+/// A connection whose handshake is complete.
+pub(crate) struct Opened {
+    pub(crate) peer: Peer,
+    pub(crate) beat: Socket,
+    pub(crate) data: Socket,
+    /// Dropped with the connection, which tells its dialler to dial again.
+    pub(crate) in_use: Option<oneshot::Sender<()>>,
+}
+
+fn prepare(stream: TcpStream) -> Result<Socket, Error> {
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
+
+async fn read_hello(socket: &mut Socket) -> Result<Hello, Error> {
+    let mut bytes = [0; Hello::LEN];
+    socket.read_exact(&mut bytes).await?;
+    Ok(Hello::decode(&bytes)?)
+}
+
+/// Keeps a failure that recurs with every attempt from flooding the log.
+#[derive(Default)]
+struct LastFailure(String);
+
+impl LastFailure {
+    fn is_news(&mut self, error: &Error) -> bool {
+        std::mem::replace(&mut self.0, error.to_string()) != self.0
+    }
+}

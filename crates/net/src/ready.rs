@@ -1,0 +1,68 @@
+//! Which streams want attention, so that a turn costs nothing for the idle ones.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Wake, Waker};
+
+use twinsite_protocol::ids::Peer;
+use twinsite_protocol::message::Lane;
+
+#[derive(Clone, Default)]
+pub(crate) struct Ready(Arc<Mutex<Woken>>);
+
+#[derive(Default)]
+struct Woken {
+    beat: Vec<Peer>,
+    data: Vec<Peer>,
+    owner: Option<Waker>,
+}
+
+impl Ready {
+    /// A waker that marks one stream as ready and wakes the owner.
+    pub(crate) fn waker(&self, peer: Peer, lane: Lane) -> Waker {
+        Arc::new(StreamWaker { ready: self.clone(), peer, lane }).into()
+    }
+
+    /// Wakes `owner` when the next stream becomes ready.
+    pub(crate) fn register(&self, owner: &Waker) {
+        self.lock().owner = Some(owner.clone());
+    }
+
+    /// Replaces `peers` with those whose stream on `lane` is ready.
+    pub(crate) fn take(&self, lane: Lane, peers: &mut Vec<Peer>) {
+        peers.clear();
+        std::mem::swap(self.lock().on(lane), peers);
+        peers.sort_unstable();
+        peers.dedup();
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Woken> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Woken {
+    fn on(&mut self, lane: Lane) -> &mut Vec<Peer> {
+        match lane {
+            Lane::Beat => &mut self.beat,
+            Lane::Data => &mut self.data,
+        }
+    }
+}
+
+struct StreamWaker {
+    ready: Ready,
+    peer: Peer,
+    lane: Lane,
+}
+
+impl Wake for StreamWaker {
+    fn wake(self: Arc<Self>) {
+        let mut woken = self.ready.lock();
+        woken.on(self.lane).push(self.peer);
+        let owner = woken.owner.take();
+        drop(woken);
+        if let Some(owner) = owner {
+            owner.wake();
+        }
+    }
+}

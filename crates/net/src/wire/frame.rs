@@ -1,0 +1,160 @@
+//! Frames, each of which carries one or more messages.
+//!
+//! A frame is three little-endian `u32`s (the body's length, that length's complement, and the
+//! body's CRC-32C) and a body of postcard messages laid end to end. The complement exposes a
+//! damaged length at once; without it the reader would wait for a body that never comes.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, BufMut, BytesMut};
+use twinsite_protocol::message::{Lane, Message};
+
+use super::{Payload, crc32c};
+
+const HEADER_LEN: usize = 12;
+
+/// A frame this long takes no more messages. Its first cannot be used until its last has arrived.
+const FRAME_FULL: usize = 32 << 10;
+
+const BODY_LEN_MAX: usize = FRAME_FULL + Message::LEN_MAX;
+
+/// A buffer that has grown beyond this is freed once it is empty.
+const BUFFER_KEPT_MAX: usize = 4 << 20;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    #[error("a frame's header is damaged")]
+    Header,
+    #[error("a frame of {0} bytes is too long")]
+    TooLong(usize),
+    #[error("a frame failed its checksum")]
+    Checksum,
+    #[error("a message is malformed: {0}")]
+    Message(#[from] postcard::Error),
+    #[error("a message came on the wrong lane")]
+    WrongLane,
+}
+
+/// Turns messages into bytes, and keeps them until a socket has taken them.
+#[derive(Default)]
+pub struct Outbox {
+    sealed: VecDeque<Vec<u8>>,
+    /// How much of the first sealed frame has been taken.
+    taken: usize,
+    /// The frame being filled, or nothing.
+    open: Vec<u8>,
+    /// A used buffer for the next frame.
+    spare: Vec<u8>,
+    len: usize,
+}
+
+impl Outbox {
+    pub fn push(&mut self, message: &impl Payload) {
+        let before = self.open.len();
+        if self.open.is_empty() {
+            self.open = std::mem::take(&mut self.spare);
+            self.open.put_bytes(0, HEADER_LEN);
+        }
+        postcard::to_io(message, &mut self.open).expect("every message can be encoded");
+        self.len += self.open.len() - before;
+        if self.open.len() >= FRAME_FULL {
+            self.seal();
+        }
+    }
+
+    /// The bytes not yet taken.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// Everything pushed and not yet taken, in order.
+    pub fn chunks(&mut self) -> impl Iterator<Item = &[u8]> {
+        self.seal();
+        let mut taken = self.taken;
+        self.sealed.iter().map(move |frame| &frame[std::mem::take(&mut taken)..])
+    }
+
+    /// Forgets the first `len` bytes of [`Outbox::chunks`].
+    pub fn advance(&mut self, len: usize) {
+        self.len -= len;
+        self.taken += len;
+        while self.sealed.front().is_some_and(|frame| frame.len() <= self.taken) {
+            let mut frame = self.sealed.pop_front().expect("it was just seen");
+            self.taken -= frame.len();
+            if frame.capacity() <= BUFFER_KEPT_MAX {
+                frame.clear();
+                self.spare = frame;
+            }
+        }
+    }
+
+    fn seal(&mut self) {
+        let Some((mut header, body)) = self.open.split_at_mut_checked(HEADER_LEN) else { return };
+        assert!(body.len() <= BODY_LEN_MAX, "a message is longer than Message::LEN_MAX");
+        header.put_u32_le(body.len() as u32);
+        header.put_u32_le(!(body.len() as u32));
+        header.put_u32_le(crc32c(body));
+        self.sealed.push_back(std::mem::take(&mut self.open));
+    }
+}
+
+/// Turns bytes into messages. It grows with the bytes that arrive, never with what they claim.
+pub struct Inbox {
+    lane: Lane,
+    buffer: BytesMut,
+    outgrown: bool,
+}
+
+impl Inbox {
+    pub fn new(lane: Lane) -> Inbox {
+        Inbox { lane, buffer: BytesMut::new(), outgrown: false }
+    }
+
+    /// Room for the next `len` bytes of the stream.
+    pub fn room(&mut self, len: usize) -> impl BufMut + '_ {
+        self.outgrown |= self.buffer.len() > BUFFER_KEPT_MAX;
+        self.buffer.reserve(len);
+        (&mut self.buffer).limit(len)
+    }
+
+    /// Delivers the messages of every complete frame. After an error the stream is useless.
+    pub fn drain<P: Payload>(&mut self, mut deliver: impl FnMut(P)) -> Result<(), FrameError> {
+        while let Some(mut body) = first_body(&self.buffer)? {
+            let frame_len = HEADER_LEN + body.len();
+            while !body.is_empty() {
+                let message: P;
+                (message, body) = postcard::take_from_bytes(body)?;
+                if message.lane() != self.lane {
+                    return Err(FrameError::WrongLane);
+                }
+                deliver(message);
+            }
+            self.buffer.advance(frame_len);
+        }
+        if self.outgrown && self.buffer.is_empty() {
+            *self = Inbox::new(self.lane);
+        }
+        Ok(())
+    }
+}
+
+/// The body of the frame at the start of `bytes`, if all of it is there.
+fn first_body(bytes: &[u8]) -> Result<Option<&[u8]>, FrameError> {
+    let Some((mut header, rest)) = bytes.split_at_checked(HEADER_LEN) else { return Ok(None) };
+    let len = header.get_u32_le();
+    if header.get_u32_le() != !len {
+        return Err(FrameError::Header);
+    }
+    let len = len as usize;
+    if len > BODY_LEN_MAX {
+        return Err(FrameError::TooLong(len));
+    }
+    match rest.get(..len) {
+        Some(body) if crc32c(body) != header.get_u32_le() => Err(FrameError::Checksum),
+        body => Ok(body),
+    }
+}

@@ -1,0 +1,101 @@
+//! The first bytes that each end of a stream sends.
+
+use bytes::{Buf, BufMut};
+use twinsite_protocol::ids::{GatewayId, NodeId, Peer, WitnessId};
+use twinsite_protocol::message::Lane;
+
+use super::crc32c;
+
+const MAGIC: [u8; 8] = *b"twinsite";
+
+/// Raised with every change to the hello, the frames or the messages.
+const VERSION: u16 = 1;
+
+/// Drawn at random for each attempt to dial. It pairs the two lanes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ConnectionId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hello {
+    pub from: Peer,
+    pub to: Peer,
+    pub lane: Lane,
+    pub connection: ConnectionId,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HelloError {
+    #[error("the peer does not speak twinsite's protocol")]
+    Foreign,
+    #[error("the peer speaks version {0} of the protocol, and this process version {VERSION}")]
+    Version(u16),
+    #[error("the peer's hello is damaged")]
+    Damaged,
+}
+
+impl Hello {
+    pub const LEN: usize = 33;
+    const CHECKED_LEN: usize = Hello::LEN - size_of::<u32>();
+
+    pub fn encode(&self) -> [u8; Hello::LEN] {
+        let mut bytes = [0; Hello::LEN];
+        let mut fields = &mut bytes[..];
+        fields.put_slice(&MAGIC);
+        fields.put_u16_le(VERSION);
+        put_peer(&mut fields, self.from);
+        put_peer(&mut fields, self.to);
+        fields.put_u8(u8::from(self.lane == Lane::Data));
+        fields.put_u64_le(self.connection.0);
+        let (checked, mut checksum) = bytes.split_at_mut(Hello::CHECKED_LEN);
+        checksum.put_u32_le(crc32c(checked));
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8; Hello::LEN]) -> Result<Hello, HelloError> {
+        let (checked, mut checksum) = bytes.split_at(Hello::CHECKED_LEN);
+        let mut fields = checked.strip_prefix(&MAGIC).ok_or(HelloError::Foreign)?;
+        match fields.get_u16_le() {
+            VERSION if checksum.get_u32_le() == crc32c(checked) => {}
+            VERSION => return Err(HelloError::Damaged),
+            other => return Err(HelloError::Version(other)),
+        }
+        Ok(Hello {
+            from: get_peer(&mut fields)?,
+            to: get_peer(&mut fields)?,
+            lane: get_lane(&mut fields)?,
+            connection: ConnectionId(fields.get_u64_le()),
+        })
+    }
+
+    /// What `me` says in reply.
+    pub fn answer(&self, me: Peer) -> Hello {
+        Hello { from: me, to: self.from, ..*self }
+    }
+}
+
+fn put_peer(fields: &mut impl BufMut, peer: Peer) {
+    let (role, id) = match peer {
+        Peer::Node(NodeId(id)) => (b'n', id),
+        Peer::Gateway(GatewayId(id)) => (b'g', id),
+        Peer::Witness(WitnessId(id)) => (b'w', id.into()),
+    };
+    fields.put_u8(role);
+    fields.put_u32_le(id);
+}
+
+fn get_peer(fields: &mut impl Buf) -> Result<Peer, HelloError> {
+    match (fields.get_u8(), fields.get_u32_le()) {
+        (b'n', id) => Ok(Peer::Node(NodeId(id))),
+        (b'g', id) => Ok(Peer::Gateway(GatewayId(id))),
+        (b'w', id @ ..=255) => Ok(Peer::Witness(WitnessId(id as u8))),
+        _ => Err(HelloError::Damaged),
+    }
+}
+
+fn get_lane(fields: &mut impl Buf) -> Result<Lane, HelloError> {
+    match fields.get_u8() {
+        0 => Ok(Lane::Beat),
+        1 => Ok(Lane::Data),
+        _ => Err(HelloError::Damaged),
+    }
+}

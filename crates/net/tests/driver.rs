@@ -1,0 +1,99 @@
+//! Two toy machines, each on a thread of its own, that play ping-pong.
+
+use std::task::Context;
+
+use twinsite_net::{Host, Network, Options, clock, drive};
+use twinsite_protocol::ids::{NodeId, Peer};
+use twinsite_protocol::message::Message;
+use twinsite_protocol::time::Instant;
+use twinsite_protocol::{Effect, Event, Machine};
+
+const SERVER: Peer = Peer::Node(NodeId(1));
+const RETURNER: Peer = Peer::Node(NodeId(2));
+const ROUNDS: usize = 20_000;
+
+/// Returns every message. The server starts the rally, and reports when each message came.
+struct Player {
+    serves: bool,
+    effects: Vec<Effect<Instant>>,
+}
+
+impl Machine for Player {
+    /// When the input was made.
+    type Input = Instant;
+    type Output = Instant;
+
+    fn handle(&mut self, now: Instant, event: Event<Instant>) {
+        match event {
+            Event::Tick if self.serves => self.effects.push(Effect::Dial(RETURNER)),
+            Event::Connected(peer) if self.serves => self.effects.push(Effect::Send(peer, ball())),
+            Event::Message(peer, message) => {
+                self.effects.extend([Effect::Send(peer, message), Effect::Local(now)]);
+            }
+            Event::Local(made) => assert!(made <= now, "the clock was read too early"),
+            _ => {}
+        }
+    }
+
+    fn poll(&mut self, _now: Instant, effects: &mut Vec<Effect<Instant>>) {
+        effects.append(&mut self.effects);
+    }
+}
+
+/// Any message will do, so this is the one that is all zeros.
+fn ball() -> Message {
+    postcard::from_bytes(&[0; 256]).unwrap()
+}
+
+/// Stops the game after enough rounds, with the time of each.
+struct Umpire {
+    rounds: usize,
+    hits: Vec<Instant>,
+}
+
+impl Host<Player> for Umpire {
+    type Error = Vec<Instant>;
+
+    fn poll_inputs(
+        &mut self,
+        _: &Player,
+        _: &mut Context<'_>,
+        _: &mut Vec<Instant>,
+    ) -> Result<(), Vec<Instant>> {
+        if self.hits.len() < self.rounds { Ok(()) } else { Err(std::mem::take(&mut self.hits)) }
+    }
+
+    fn tick(&mut self, inputs: &mut Vec<Instant>) {
+        inputs.push(clock::now());
+    }
+
+    fn output(&mut self, hit: Instant) {
+        self.hits.push(hit);
+    }
+}
+
+fn play(me: Peer, listener: Option<std::net::TcpListener>, address: &str) -> Vec<Instant> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let _context = runtime.enter();
+    let listener = listener.map(|listener| tokio::net::TcpListener::from_std(listener).unwrap());
+    let addresses = [(RETURNER, address.to_owned())].into();
+    let network = Network::start(Options { me, listener, addresses, cuts_file: None }).unwrap();
+    let player = Player { serves: me == SERVER, effects: Vec::new() };
+    let rounds = if me == SERVER { ROUNDS } else { usize::MAX };
+    let umpire = Umpire { rounds, hits: Vec::new() };
+    let Err(hits) = runtime.block_on(runtime.spawn(drive(player, network, umpire))).unwrap();
+    hits
+}
+
+#[test]
+fn machines_dial_tick_and_talk() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(|| play(RETURNER, Some(listener), ""));
+    let hits = play(SERVER, None, &address);
+    assert!(hits.is_sorted());
+    let mut trips: Vec<_> = hits.windows(2).map(|pair| pair[1].since(pair[0])).collect();
+    trips.sort();
+    println!("round trip: p50 {:?}, p99 {:?}", trips[ROUNDS / 2], trips[ROUNDS * 99 / 100]);
+}

@@ -1,0 +1,164 @@
+//! The decoders, fed with good, damaged and hostile bytes.
+
+use bytes::{BufMut, Bytes};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use serde::{Deserialize, Serialize};
+use twinsite_net::wire::{ConnectionId, FrameError, Hello, HelloError, Inbox, Outbox, Payload};
+use twinsite_protocol::ids::{GatewayId, NodeId, Peer, WitnessId};
+use twinsite_protocol::message::{Lane, Message};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Blob(Bytes);
+
+impl Payload for Blob {
+    fn lane(&self) -> Lane {
+        Lane::Data
+    }
+}
+
+/// Takes the outbox's bytes at most `step` at a time, as a socket might.
+fn encode(blobs: &[Blob], step: usize) -> Vec<u8> {
+    let (mut outbox, mut bytes) = (Outbox::default(), Vec::new());
+    let mut take_some = |outbox: &mut Outbox| {
+        let before = bytes.len();
+        bytes.extend(outbox.chunks().flatten().take(step));
+        outbox.advance(bytes.len() - before);
+    };
+    for batch in blobs.chunks(3) {
+        batch.iter().for_each(|blob| outbox.push(blob));
+        take_some(&mut outbox);
+    }
+    while !outbox.is_empty() {
+        take_some(&mut outbox);
+    }
+    bytes
+}
+
+fn decode<P: Payload>(lane: Lane, bytes: &[u8], step: usize) -> (Vec<P>, Result<(), FrameError>) {
+    let (mut inbox, mut messages) = (Inbox::new(lane), Vec::new());
+    let outcome = bytes.chunks(step).try_for_each(|chunk| {
+        inbox.room(chunk.len()).put_slice(chunk);
+        inbox.drain(|message| messages.push(message))
+    });
+    (messages, outcome)
+}
+
+fn header(len: u32, checksum: u32) -> Vec<u8> {
+    [len, !len, checksum].map(u32::to_le_bytes).concat()
+}
+
+fn blobs() -> impl Strategy<Value = Vec<Blob>> {
+    let blob = (any::<u8>(), prop_oneof![0..50usize, 0..40_000usize]);
+    vec(blob.prop_map(|(byte, len)| Blob(vec![byte; len].into())), 1..10)
+}
+
+fn hello() -> impl Strategy<Value = Hello> {
+    let peer = || {
+        prop_oneof![
+            any::<u32>().prop_map(|id| Peer::Node(NodeId(id))),
+            any::<u32>().prop_map(|id| Peer::Gateway(GatewayId(id))),
+            any::<u8>().prop_map(|id| Peer::Witness(WitnessId(id))),
+        ]
+    };
+    (peer(), peer(), prop_oneof![Just(Lane::Beat), Just(Lane::Data)], any::<u64>())
+        .prop_map(|(from, to, lane, id)| Hello { from, to, lane, connection: ConnectionId(id) })
+}
+
+/// Mostly small numbers, which get past a message's tags, and now and then a huge length.
+fn hostile_body() -> impl Strategy<Value = Vec<u8>> {
+    let token = prop_oneof![
+        8 => (0..3u8).prop_map(|byte| vec![byte]),
+        3 => (0..40u8).prop_map(|byte| vec![byte]),
+        1 => any::<u8>().prop_map(|byte| vec![byte]),
+        1 => (3..9usize).prop_map(|len| [vec![0xff; len], vec![1]].concat()),
+    ];
+    vec(token, 0..120).prop_map(|tokens| tokens.concat())
+}
+
+proptest! {
+    #[test]
+    fn messages_survive_any_splitting(blobs in blobs(), out in 100..70_000usize, step in 1..70_000usize) {
+        prop_assert_eq!(decode(Lane::Data, &encode(&blobs, out), step), (blobs, Ok(())));
+    }
+
+    #[test]
+    fn a_flipped_bit_is_noticed(blobs in blobs(), at: prop::sample::Index, bit in 0..8) {
+        let mut bytes = encode(&blobs, usize::MAX);
+        *at.get_mut(&mut bytes) ^= 1u8 << bit;
+        let (delivered, outcome) = decode(Lane::Data, &bytes, 1000);
+        prop_assert!(outcome.is_err());
+        prop_assert!(blobs.starts_with(&delivered));
+    }
+
+    #[test]
+    fn noise_delivers_nothing(bytes in vec(any::<u8>(), 12..200)) {
+        let (delivered, outcome) = decode::<Message>(Lane::Data, &bytes, 7);
+        prop_assert!(delivered.is_empty() && outcome.is_err());
+    }
+
+    #[test]
+    fn a_hello_survives_but_not_a_flipped_bit(hello in hello(), at in 0..Hello::LEN, bit in 0..8) {
+        let mut bytes = hello.encode();
+        prop_assert_eq!(Hello::decode(&bytes), Ok(hello));
+        bytes[at] ^= 1u8 << bit;
+        prop_assert!(Hello::decode(&bytes).is_err());
+    }
+
+    #[test]
+    fn a_hello_has_only_one_encoding(hello in hello(), at in 0..Hello::LEN - 4, byte: u8) {
+        let mut bytes = hello.encode();
+        bytes[at] = byte;
+        let (checked, mut checksum) = bytes.split_at_mut(Hello::LEN - 4);
+        checksum.put_u32_le(crc_fast::crc32_iscsi(checked));
+        if let Ok(decoded) = Hello::decode(&bytes) {
+            prop_assert_eq!(decoded.encode(), bytes);
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+    #[test]
+    fn a_hostile_message_costs_little_memory(body in hostile_body()) {
+        let frame = [header(body.len() as u32, crc_fast::crc32_iscsi(&body)), body].concat();
+        let allocated = allocation_counter::measure(|| {
+            for lane in [Lane::Beat, Lane::Data] {
+                drop(decode::<Message>(lane, &frame, frame.len()));
+            }
+        });
+        prop_assert!(allocated.bytes_max < 4 << 20);
+    }
+}
+
+#[test]
+fn a_claimed_length_reserves_nothing() {
+    let allocated = allocation_counter::measure(|| {
+        assert_eq!(decode::<Blob>(Lane::Data, &header(40 << 20, 0), 5), (vec![], Ok(())));
+    });
+    assert!(allocated.bytes_max < 4096);
+    let (_, outcome) = decode::<Blob>(Lane::Data, &header(1 << 30, 0), 5);
+    assert_eq!(outcome, Err(FrameError::TooLong(1 << 30)));
+}
+
+#[test]
+fn a_message_on_the_wrong_lane_is_refused() {
+    let bytes = encode(&[Blob(Bytes::new())], 100);
+    assert_eq!(decode::<Blob>(Lane::Beat, &bytes, 100), (vec![], Err(FrameError::WrongLane)));
+}
+
+#[test]
+fn the_format_is_pinned() {
+    // postcard gives a string of 49 bytes the prefix 49, which is the digit 1.
+    let blob = Blob([b'1'; 49].as_slice().into());
+    let expected = [header(50, crc_fast::crc32_iscsi(&[b'1'; 50])), vec![b'1'; 50]].concat();
+    assert_eq!(encode(&[blob], 100), expected);
+    assert_eq!(crc_fast::crc32_iscsi(b"123456789"), 0xe306_9283);
+
+    let (from, to) = (Peer::Gateway(GatewayId(1)), Peer::Node(NodeId(2)));
+    let mut bytes = Hello { from, to, lane: Lane::Data, connection: ConnectionId(3) }.encode();
+    assert_eq!(&bytes[..29], b"twinsite\x01\0g\x01\0\0\0n\x02\0\0\0\x01\x03\0\0\0\0\0\0\0");
+    bytes[8] = 9;
+    assert_eq!(Hello::decode(&bytes), Err(HelloError::Version(9)));
+}
