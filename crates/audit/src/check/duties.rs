@@ -1,0 +1,42 @@
+//! What a group owes while particular faults are in force.
+
+use std::ops::Range;
+
+use super::{GroupRecord, PROMISED_STALL, Promise, Violation, exposure, timing};
+use crate::history::{Duty, Rule, State, Time};
+
+pub(super) fn check(record: &GroupRecord, Duty { during, rule, .. }: &Duty) -> Option<Violation> {
+    let mut ops = record.ops_within(during);
+    let (promise, evidence) = match *rule {
+        Rule::OneWinner => (Promise::OneWinner, second_winner(record, during)?),
+        Rule::Exposed => (Promise::ExposureReported, exposure::misreport(record, during)?),
+        Rule::Isolated(site) => {
+            let write = ops.find(|op| op.site == site && op.is_acknowledged_write())?;
+            (Promise::Isolation, write.to_string())
+        }
+        Rule::Fenced(site) => {
+            let served = ops.find(|op| op.site == site && op.succeeded())?;
+            (Promise::StaleSiteIsFenced, served.to_string())
+        }
+        Rule::Serves(site) => {
+            let stall = timing::stall(record, during, site);
+            let too_long = stall.end - stall.start > PROMISED_STALL;
+            (Promise::ShortStall, too_long.then(|| format!("no writes during {stall:.3?}"))?)
+        }
+        Rule::NoErrors => (Promise::Undisturbed, ops.find(|op| !op.succeeded())?.to_string()),
+        Rule::NoSplit => {
+            let sample = record.samples_within(during).find(|s| s.state != State::InSync)?;
+            (Promise::Undisturbed, format!("{:?} at {:.3?}", sample.state, sample.during))
+        }
+    };
+    Some(Violation::of(promise, format!("{rule:?} during {during:.3?}, yet {evidence}")))
+}
+
+/// Once one site has acknowledged a write alone, the other may neither write nor read.
+fn second_winner(record: &GroupRecord, during: &Range<Time>) -> Option<String> {
+    let win = record.ops_within(during).find(|op| op.is_acknowledged_write())?;
+    let rival = record.ops_within(during).find(|op| {
+        op.site != win.site && op.succeeded() && (op.written().is_some() || op.start > win.end)
+    })?;
+    Some(format!("both {win} and {rival}"))
+}

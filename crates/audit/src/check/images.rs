@@ -1,0 +1,83 @@
+//! Whole copies: each holds every acknowledged write (P1), is closed under write order (P4), and
+//! equals the other site's.
+//!
+//! The first two ask the same question with different horizons: is any write missing that was
+//! acknowledged before the image was read, or before the newest write in the image was issued?
+
+use std::collections::HashMap;
+
+use super::{GroupRecord, Promise, Violation};
+use crate::history::{Image, Op, Time, Value, Values, VolumeId};
+
+type Writes<'h> = HashMap<Value, &'h Op>;
+
+pub(super) fn check(record: &GroupRecord) -> Vec<Violation> {
+    let stamped = record.ops.iter().filter_map(|&op| Some((op.written()?, op)));
+    let writes: Writes = stamped.filter(|(value, _)| *value != Value::Zeros).collect();
+    let mut found = Vec::new();
+    for (index, image) in record.images.iter().enumerate() {
+        let title = format!("the image at {} of {:.3?}", image.site, image.quiet_since);
+        if let Some(gap) = missing(record, &writes, image, image.quiet_since) {
+            found.push(Violation::of(Promise::Durable, format!("{title} lacks {gap}")));
+        }
+        let held = image.volumes.iter().flat_map(Values::iter).filter_map(|v| writes.get(&v));
+        if let Some(newest) = held.max_by_key(|write| write.start)
+            && let Some(gap) = missing(record, &writes, image, newest.start)
+        {
+            let evidence = format!("{title} holds {newest} but lacks {gap}");
+            found.push(Violation::of(Promise::WriteOrder, evidence));
+        }
+        let twins = record.images[..index].iter().filter(|i| i.quiet_since == image.quiet_since);
+        found.extend(twins.filter_map(|twin| difference(record, twin, image)));
+    }
+    found
+}
+
+/// Describes a write acknowledged before `horizon` whose sector in `image` holds something older.
+fn missing(record: &GroupRecord, writes: &Writes, image: &Image, horizon: Time) -> Option<String> {
+    record.group.volumes.iter().zip(&image.volumes).find_map(|(&volume, values)| {
+        let values: Vec<_> = values.iter().collect();
+        let written_by = written_by(record, writes, volume, &values, image.quiet_since);
+        let mut owed = record.ops_on(volume).filter(|op| {
+            op.is_acknowledged_write() && op.end < horizon && !record.given_up(op, horizon)
+        });
+        owed.find_map(|op| {
+            let sector = op.sectors.clone().find(|&at| written_by[at as usize] < op.start)?;
+            let held = values[sector as usize];
+            Some(format!("{op}: {} sector {sector} holds {held:?}", record.name(volume)))
+        })
+    })
+}
+
+/// For each sector, a time after which any write that was issued would have replaced its value.
+fn written_by(
+    record: &GroupRecord,
+    writes: &Writes,
+    volume: VolumeId,
+    values: &[Value],
+    read_at: Time,
+) -> Vec<Time> {
+    // When a failed write may land is the business of the linearizability check.
+    let settled = |op: &Op| if op.succeeded() { op.end } else { Time::MAX };
+    let mut times: Vec<_> =
+        values.iter().map(|value| writes.get(value).map_or(Time::ZERO, |op| settled(op))).collect();
+    let zeroings = record.ops_on(volume).filter(|op| op.written() == Some(Value::Zeros));
+    for op in zeroings.filter(|op| op.start < read_at) {
+        for at in op.sectors.clone().map(|at| at as usize).filter(|&at| values[at] == Value::Zeros)
+        {
+            times[at] = times[at].max(settled(op));
+        }
+    }
+    times
+}
+
+fn difference(record: &GroupRecord, one: &Image, other: &Image) -> Option<Violation> {
+    let mut volumes = record.group.volumes.iter().zip(one.volumes.iter().zip(&other.volumes));
+    volumes.find_map(|(&volume, (ours, theirs))| {
+        let (sector, (x, y)) =
+            ours.iter().zip(theirs.iter()).enumerate().find(|(_, (x, y))| x != y)?;
+        let (name, here, there) = (record.name(volume), one.site, other.site);
+        let evidence = format!("{name} sector {sector} is {x:?} at {here} and {y:?} at {there}");
+        Some(Violation::of(Promise::IdenticalCopies, evidence))
+    })
+}

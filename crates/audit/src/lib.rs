@@ -1,0 +1,15 @@
+//! The black-box audit: real clients, real processes, real faults, and a check of the record.
+//!
+//! It is written from the promises and the public interface alone, and shares no code with the
+//! system it judges.
+//!
+//! - [`history`] is the record: what was sent, what came back, and what was owed when.
+//! - [`record`] makes one, given only NBD addresses.
+//! - [`check`] judges one, given nothing else.
+//! - [`scenarios`] stage faults in a lab, through the command line, while clients record.
+
+pub mod check;
+pub mod history;
+pub mod record;
+pub mod scenarios;
+mod stage;

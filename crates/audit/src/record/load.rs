@@ -1,0 +1,149 @@
+//! The background clients. Each group gets the same set at both sites.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::{Client, MIB, Recorder, Request};
+use crate::history::{GroupId, Site};
+
+/// The ordinary load stays below this sector, which leaves the rest of a volume cold.
+pub const BUSY_SECTORS: u64 = 2 * MIB;
+
+const HOT: Range<u64> = 0..16;
+const CHAINS: Range<u64> = 16..1024;
+const THINK_TIME: Duration = Duration::from_millis(4);
+const BACK_OFF: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Pattern {
+    /// Two blocks that both sites fight over, whole or in part.
+    Hot,
+    /// 512 B to 1 MiB at any alignment, zeros included.
+    Mixed,
+    /// A database's habit: each write follows the last one's acknowledgement, on the next volume.
+    Chain,
+    /// 4 MiB writes with no pause, anywhere in the volume.
+    Flood,
+}
+
+impl Pattern {
+    pub const ORDINARY: [Pattern; 4] = [Pattern::Hot, Pattern::Hot, Pattern::Mixed, Pattern::Chain];
+}
+
+/// Running clients. Dropping it stops them, once their last requests are answered.
+pub struct Load {
+    stop: Arc<AtomicBool>,
+    workers: Vec<JoinHandle<()>>,
+}
+
+impl Load {
+    pub fn start(
+        recorder: &Arc<Recorder>,
+        groups: &[GroupId],
+        patterns: &[Pattern],
+        seed: u64,
+    ) -> Load {
+        let mut seeds = StdRng::seed_from_u64(seed);
+        let mut load = Load { stop: Arc::default(), workers: Vec::new() };
+        for &group in groups {
+            for site in Site::BOTH {
+                for &pattern in patterns {
+                    let worker =
+                        Worker { pattern, site, step: 0, rng: StdRng::from_rng(&mut seeds) };
+                    let (recorder, stop) = (recorder.clone(), load.stop.clone());
+                    load.workers.push(thread::spawn(move || worker.run(&recorder, group, &stop)));
+                }
+            }
+        }
+        load
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.stop.store(true, Ordering::Relaxed);
+        for worker in self.workers.drain(..) {
+            worker.join().expect("a client panicked, so the record is incomplete");
+        }
+    }
+}
+
+struct Worker {
+    pattern: Pattern,
+    site: Site,
+    /// Requests that have succeeded.
+    step: u64,
+    rng: StdRng,
+}
+
+impl Worker {
+    fn run(mut self, recorder: &Recorder, group: GroupId, stop: &AtomicBool) {
+        let volumes = &recorder.group(group).volumes;
+        let mut clients: Vec<_> =
+            volumes.iter().map(|&volume| Client::new(recorder, self.site, volume)).collect();
+        while !stop.load(Ordering::Relaxed) {
+            let index = match self.pattern {
+                Pattern::Chain => self.step as usize % volumes.len(),
+                _ => self.rng.random_range(0..volumes.len()),
+            };
+            let (request, sectors) = self.choose(recorder.volume(volumes[index]).sectors);
+            if clients[index].ask(request, sectors).is_none() {
+                thread::sleep(BACK_OFF);
+                continue;
+            }
+            self.step += 1;
+            if !matches!(self.pattern, Pattern::Flood) {
+                thread::sleep(THINK_TIME.mul_f64(self.rng.random_range(0.0..2.0)));
+            }
+        }
+    }
+
+    fn choose(&mut self, volume_sectors: u64) -> (Request, Range<u64>) {
+        match self.pattern {
+            Pattern::Hot if self.rng.random_bool(0.7) => {
+                let start = HOT.start + 8 * self.rng.random_range(0..2);
+                (self.any_request(), start..start + 8)
+            }
+            Pattern::Hot => {
+                let length = self.rng.random_range(1..=HOT.end);
+                (self.any_request(), self.somewhere(HOT, length))
+            }
+            Pattern::Mixed => {
+                let longest = match self.rng.random_range(0..100) {
+                    0 => MIB,
+                    1..10 => MIB / 4,
+                    10..40 => 64,
+                    _ => 8,
+                };
+                let length = self.rng.random_range(1..=longest);
+                (self.any_request(), self.somewhere(CHAINS.end..BUSY_SECTORS, length))
+            }
+            Pattern::Chain => {
+                // An odd number of slots, so that with two volumes each slot is used on both.
+                let slots = (CHAINS.end - CHAINS.start) / 16;
+                let start = CHAINS.start + self.step % slots * 16 + self.site as u64 * 8;
+                (Request::Write, start..start + 8)
+            }
+            Pattern::Flood => (Request::Write, self.somewhere(0..volume_sectors, 4 * MIB)),
+        }
+    }
+
+    fn any_request(&mut self) -> Request {
+        match self.rng.random_range(0..20) {
+            0 => Request::Zero,
+            1..10 => Request::Write,
+            _ => Request::Read,
+        }
+    }
+
+    fn somewhere(&mut self, area: Range<u64>, length: u64) -> Range<u64> {
+        let start = self.rng.random_range(area.start..=area.end - length);
+        start..start + length
+    }
+}

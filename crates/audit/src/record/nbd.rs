@@ -1,0 +1,113 @@
+//! Just enough of an NBD client: fixed newstyle, `NBD_OPT_GO`, simple replies, one request at a time.
+
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
+
+const GREETING: &[u8; 16] = b"NBDMAGICIHAVEOPT";
+const FIXED_NEWSTYLE: u32 = 1;
+const OPT_GO: u32 = 7;
+const OPTION_REPLY_MAGIC: u64 = 0x0003_e889_0455_65a9;
+const REP_ACK: u32 = 1;
+const REP_ERROR_BIT: u32 = 1 << 31;
+const REQUEST_MAGIC: u32 = 0x2560_9513;
+const SIMPLE_REPLY_MAGIC: u32 = 0x6744_6698;
+
+/// Well past the 10 s promise, so that a late answer is told apart from none.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy)]
+pub(super) enum Command {
+    Read = 0,
+    Write = 1,
+    WriteZeroes = 6,
+}
+
+pub(super) struct Connection {
+    stream: TcpStream,
+    cookie: u64,
+}
+
+impl Connection {
+    pub(super) fn open(address: SocketAddr, export: &str) -> io::Result<Connection> {
+        let stream = TcpStream::connect_timeout(&address, GIVE_UP_AFTER)?;
+        stream.set_nodelay(true)?;
+        stream.set_read_timeout(Some(GIVE_UP_AFTER))?;
+        stream.set_write_timeout(Some(GIVE_UP_AFTER))?;
+        let mut connection = Connection { stream, cookie: 0 };
+        connection.negotiate(export)?;
+        Ok(connection)
+    }
+
+    fn negotiate(&mut self, export: &str) -> io::Result<()> {
+        expect(self.take::<18>()?.starts_with(GREETING), "not a newstyle NBD server")?;
+        let length = export.len() as u32;
+        let go: [&[u8]; 7] = [
+            &FIXED_NEWSTYLE.to_be_bytes(),
+            b"IHAVEOPT",
+            &OPT_GO.to_be_bytes(),
+            &(length + 6).to_be_bytes(),
+            &length.to_be_bytes(),
+            export.as_bytes(),
+            &0u16.to_be_bytes(),
+        ];
+        self.stream.write_all(&go.concat())?;
+        loop {
+            expect(u64::from_be_bytes(self.take()?) == OPTION_REPLY_MAGIC, "bad option reply")?;
+            expect(self.take_u32()? == OPT_GO, "reply to another option")?;
+            let (kind, length) = (self.take_u32()?, self.take_u32()?);
+            let mut body = Vec::new();
+            (&self.stream).take(length.into()).read_to_end(&mut body)?;
+            expect(kind & REP_ERROR_BIT == 0, &String::from_utf8_lossy(&body))?;
+            if kind == REP_ACK {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Never sets FUA and never flushes: every acknowledged write is promised durable without.
+    pub(super) fn send(
+        &mut self,
+        command: Command,
+        offset: u64,
+        length: u32,
+        payload: &[u8],
+    ) -> io::Result<()> {
+        self.cookie += 1;
+        let request: [&[u8]; 7] = [
+            &REQUEST_MAGIC.to_be_bytes(),
+            &0u16.to_be_bytes(),
+            &(command as u16).to_be_bytes(),
+            &self.cookie.to_be_bytes(),
+            &offset.to_be_bytes(),
+            &length.to_be_bytes(),
+            payload,
+        ];
+        self.stream.write_all(&request.concat())
+    }
+
+    /// Returns the NBD error number, and fills `data` if that is zero.
+    pub(super) fn receive(&mut self, data: &mut [u8]) -> io::Result<u32> {
+        expect(self.take_u32()? == SIMPLE_REPLY_MAGIC, "bad reply")?;
+        let error = self.take_u32()?;
+        expect(u64::from_be_bytes(self.take()?) == self.cookie, "reply to another request")?;
+        if error == 0 {
+            self.stream.read_exact(data)?;
+        }
+        Ok(error)
+    }
+
+    fn take_u32(&mut self) -> io::Result<u32> {
+        self.take().map(u32::from_be_bytes)
+    }
+
+    fn take<const N: usize>(&mut self) -> io::Result<[u8; N]> {
+        let mut bytes = [0; N];
+        self.stream.read_exact(&mut bytes)?;
+        Ok(bytes)
+    }
+}
+
+fn expect(condition: bool, complaint: &str) -> io::Result<()> {
+    if condition { Ok(()) } else { Err(io::Error::new(io::ErrorKind::InvalidData, complaint)) }
+}

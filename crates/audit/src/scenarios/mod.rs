@@ -1,0 +1,122 @@
+//! The named scenarios. Each begins in sync and under load, and ends by comparing the copies.
+
+mod disks;
+mod network;
+mod processes;
+mod resync;
+mod runner;
+mod scale;
+mod soak;
+mod witness;
+
+use anyhow::Result;
+
+pub use self::runner::{Options, Report};
+use crate::stage::{Fault, Plan, Stage};
+
+const LINK: Fault = Fault::Cut("a", "b");
+const NODES: [&str; 2] = ["a-node-0", "b-node-0"];
+
+const MANUAL_RESUME: Plan = Plan { group_options: &["--resume", "manual"], ..Plan::USUAL };
+const TWO_WITNESSES: Plan = Plan { lab_options: &["--witnesses", "2"], ..Plan::USUAL };
+const TWO_COPIES: Plan = Plan {
+    lab_options: &["--nodes-per-site", "2"],
+    group_options: &["--copies-per-site", "2"],
+    ..Plan::USUAL
+};
+
+#[derive(Clone, Copy)]
+pub struct Scenario {
+    pub name: &'static str,
+    script: fn(&mut Stage) -> Result<()>,
+    plan: Plan,
+    /// Whether the 2 s target applies, as it does to cuts and lost sites.
+    timed: bool,
+    /// Whether it needs the machine to itself.
+    heavy: bool,
+    /// Whether it destroys data for good, so that the copies cannot be compared at the end.
+    ruinous: bool,
+}
+
+impl Scenario {
+    pub fn named(name: &str) -> Option<&'static Scenario> {
+        ALL.iter().find(|scenario| scenario.name == name)
+    }
+
+    const fn new(name: &'static str, script: fn(&mut Stage) -> Result<()>) -> Scenario {
+        Scenario { name, script, plan: Plan::USUAL, timed: false, heavy: false, ruinous: false }
+    }
+
+    const fn on(self, plan: Plan) -> Scenario {
+        Scenario { plan, ..self }
+    }
+
+    const fn timed(self) -> Scenario {
+        Scenario { timed: true, ..self }
+    }
+
+    const fn heavy(self) -> Scenario {
+        Scenario { heavy: true, ..self }
+    }
+
+    const fn ruinous(self) -> Scenario {
+        Scenario { ruinous: true, ..self }
+    }
+}
+
+macro_rules! scenario {
+    ($module:ident::$script:ident) => {
+        Scenario::new(stringify!($script), $module::$script)
+    };
+}
+
+const fn stampede(name: &'static str, crowd: usize) -> Scenario {
+    Scenario::new(name, scale::stampede).on(Plan { crowd, ..Plan::USUAL }).timed().heavy()
+}
+
+pub const ALL: &[Scenario] = &[
+    scenario!(network::link_cut).timed(),
+    scenario!(network::one_way_cut).timed(),
+    scenario!(network::partial_cut).timed(),
+    scenario!(network::flapping_link),
+    scenario!(network::site_isolation).timed(),
+    scenario!(network::events_name_winner_and_rule).timed(),
+    scenario!(network::manual_resume).on(MANUAL_RESUME).timed(),
+    scenario!(processes::site_loss).timed(),
+    scenario!(processes::long_pause).timed(),
+    scenario!(processes::node_power_loss).timed(),
+    scenario!(processes::quick_restarts),
+    scenario!(processes::total_power_loss),
+    scenario!(processes::gateway_restart).timed(),
+    scenario!(processes::manager_down).timed(),
+    scenario!(processes::two_copies_lose_each_node).on(TWO_COPIES).timed(),
+    scenario!(processes::two_copies_split).on(TWO_COPIES).timed(),
+    scenario!(witness::witness_down).timed(),
+    scenario!(witness::witness_and_link_down_link_returns),
+    scenario!(witness::witness_and_link_down_witness_returns),
+    scenario!(witness::survivor_loses_witness),
+    scenario!(witness::witness_old_disk),
+    scenario!(witness::witness_empty_disk),
+    scenario!(witness::standby_witness).on(TWO_WITNESSES).timed(),
+    scenario!(witness::a_witness_for_each_site).on(TWO_WITNESSES),
+    scenario!(disks::node_old_disk),
+    scenario!(disks::node_empty_disk),
+    scenario!(disks::node_old_disk_alone),
+    scenario!(disks::node_empty_disk_alone),
+    scenario!(disks::hung_disk),
+    scenario!(disks::full_disk),
+    scenario!(disks::failed_sync),
+    scenario!(disks::bit_rot_is_never_returned),
+    scenario!(disks::bit_rot_in_every_copy).ruinous(),
+    scenario!(disks::verify_repairs_bit_rot),
+    scenario!(disks::verify_raises_no_false_alarm),
+    scenario!(resync::resync_copies_only_changes).on(resync::ROOMY),
+    scenario!(resync::resync_interrupted).on(resync::SLOW_LINK),
+    scenario!(resync::survivor_lost_mid_resync).on(resync::SLOW_LINK),
+    scenario!(resync::ex_survivor_returns).on(resync::ROOMY),
+    scenario!(soak::soak),
+    Scenario::new("soak_two_copies", soak::soak).on(TWO_COPIES),
+    scenario!(scale::overload).on(scale::NARROW_LINK).heavy(),
+    stampede("stampede_600_groups", 600),
+    stampede("stampede_12000_groups", 12_000),
+];

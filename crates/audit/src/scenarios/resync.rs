@@ -1,0 +1,132 @@
+//! Catching up, and losing the survivor before that is done.
+
+use anyhow::{Result, ensure};
+
+use super::LINK;
+use super::network::PAST_REPORTING_LAG;
+use crate::history::{AcceptedLoss, GroupId, Rule, Site, VolumeId};
+use crate::record::{BUSY_SECTORS, MIB, Request, SECTOR, eventually};
+use crate::stage::{At, Fault, Moment, PAST_ANY_LEASE, Plan, Stage};
+
+/// One group that prefers site a, with 96 MiB of cold space.
+pub(super) const ROOMY: Plan =
+    Plan { groups: &[(Site::A, "refuse")], volume_sectors: BUSY_SECTORS + 48 * MIB, ..Plan::USUAL };
+
+/// Copying all the cold space takes eight seconds, which leaves time to interrupt it.
+pub(super) const SLOW_LINK: Plan = Plan { lab_options: &["--bandwidth", "100Mbit"], ..ROOMY };
+
+const GROUP: GroupId = GroupId(0);
+const SURVIVOR_DIES: Fault = Fault::PowerLoss("a");
+
+fn volumes(stage: &Stage) -> Vec<VolumeId> {
+    stage.recorder.group(GROUP).volumes.clone()
+}
+
+fn fill(stage: &Stage) -> Result<()> {
+    volumes(stage).into_iter().try_for_each(|volume| {
+        let cold = BUSY_SECTORS..ROOMY.volume_sectors;
+        stage.recorder.sweep(Site::A, volume, Request::Write, cold).map(drop)
+    })
+}
+
+/// One block in every 128 KiB changes, so copying by regions or copying everything would show.
+pub(super) fn resync_copies_only_changes(stage: &mut Stage) -> Result<()> {
+    /// For heartbeats, and for the writes that were in flight when the load stopped.
+    const ALLOWANCE: u64 = 2 << 20;
+    fill(stage)?;
+    stage.stop_load();
+    stage.await_in_sync()?;
+    stage.inject(LINK)?;
+    let mut changed = 0;
+    for volume in volumes(stage) {
+        for start in (BUSY_SECTORS..ROOMY.volume_sectors).step_by(256) {
+            // A block that changes often must still cross only once.
+            for _ in 0..3 {
+                stage.recorder.sweep(Site::A, volume, Request::Write, start..start + 8)?;
+            }
+            changed += 8 * SECTOR as u64;
+        }
+    }
+    stage.await_status("exposure", |group| group.at_risk.is_some())?;
+    let before = stage.lab.bytes_sent_by(Site::A)?;
+    stage.undo(LINK)?;
+    stage.await_in_sync()?;
+    let copied = stage.lab.bytes_sent_by(Site::A)? - before;
+    let finding = format!("{changed} bytes changed and {copied} crossed the link");
+    stage.note(&finding);
+    ensure!((changed..=changed * 5 / 4 + ALLOWANCE).contains(&copied), "P8: {finding}");
+    stage.start_load();
+    Ok(())
+}
+
+/// Splits, dirties all the cold space, and heals. Returns the cut once a resync is under way.
+fn begin_long_resync(stage: &Stage) -> Result<Moment> {
+    let cut = stage.inject(LINK)?;
+    stage.rides_out(cut, At::Only(Site::A))?;
+    fill(stage)?;
+    stage.undo(LINK)?;
+    await_copying(stage)?;
+    Ok(cut)
+}
+
+fn await_copying(stage: &Stage) -> Result<()> {
+    let before = stage.lab.bytes_sent_by(Site::A)?;
+    eventually("the resync to get under way", || {
+        let copied = stage.lab.bytes_sent_by(Site::A)? - before;
+        ensure!(copied > 12 << 20, "{copied} bytes have crossed");
+        Ok(())
+    })
+}
+
+pub(super) fn resync_interrupted(stage: &mut Stage) -> Result<()> {
+    let cut = begin_long_resync(stage)?;
+    stage.owed(Rule::Exposed, cut.after);
+    for fault in [LINK, Fault::PowerLoss("b"), SURVIVOR_DIES] {
+        stage.inject(fault)?;
+        stage.hold(PAST_ANY_LEASE);
+        stage.undo(fault)?;
+        await_copying(stage)?;
+    }
+    Ok(())
+}
+
+/// The half-copied site never wins by itself. Promoted, it holds a consistent past.
+pub(super) fn survivor_lost_mid_resync(stage: &mut Stage) -> Result<()> {
+    let cut = begin_long_resync(stage)?;
+    promote_b_then_return_a(stage, cut).map(drop)
+}
+
+/// The ex-survivor holds writes that the operator gave up, and must drop them.
+pub(super) fn ex_survivor_returns(stage: &mut Stage) -> Result<()> {
+    let cut = stage.inject(LINK)?;
+    stage.rides_out(cut, At::Only(Site::A))?;
+    fill(stage)?;
+    let refused = promote_b(stage).is_err();
+    ensure!(refused, "P5: site b was promoted while the survivor was serving");
+    let returned = promote_b_then_return_a(stage, cut)?;
+    stage.owed(Rule::Fenced(Site::A), returned.before);
+    stage.undo(LINK).map(drop)
+}
+
+fn promote_b(stage: &Stage) -> Result<String> {
+    let name = &stage.recorder.group(GROUP).name;
+    stage.note("promoting site b");
+    stage.lab.admin(&["group", "promote", name, "--site", "b", "--accept-data-loss"])
+}
+
+fn promote_b_then_return_a(stage: &mut Stage, cut: Moment) -> Result<Moment> {
+    stage.inject(SURVIVOR_DIES)?;
+    stage.hold(PAST_REPORTING_LAG);
+    stage.stop_load();
+    stage.owed(Rule::Exposed, cut.after);
+    stage.owed(Rule::Fenced(Site::B), cut.after + PAST_ANY_LEASE);
+    let during = cut.before..stage.now();
+    stage.recorder.history().accepted_losses.push(AcceptedLoss { group: GROUP, during });
+    promote_b(stage)?;
+    stage.recorder.take_images(&[GROUP], &[Site::B])?;
+    stage.start_load();
+    stage.await_writes(At::Only(Site::B))?;
+    let returned = stage.undo(SURVIVOR_DIES)?;
+    stage.rides_out(returned, At::Only(Site::B))?;
+    Ok(returned)
+}
