@@ -17,6 +17,7 @@ pub struct NodeSettings {
     pub listen: String,
     pub manager: String,
     pub journal_bytes: Option<u64>,
+    pub disk_faults_file: Option<PathBuf>,
     pub cuts_file: Option<PathBuf>,
     pub nodes: Vec<NodeEntry>,
     pub witnesses: Vec<WitnessEntry>,
@@ -74,6 +75,19 @@ pub struct WitnessEntry {
 pub struct Cuts {
     /// Nothing is sent to these peers.
     pub muted: Vec<twinsite_protocol::ids::Peer>,
+}
+
+/// What a `disk_faults_file` holds, as JSON. Tests use it to break a running node's disk without
+/// root. It is read 20 times a second, and a missing file means no faults.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DiskFaults {
+    /// No operation returns.
+    pub hang: bool,
+    /// Every write fails with ENOSPC.
+    pub full: bool,
+    /// Every sync fails with EIO.
+    pub fail_sync: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
