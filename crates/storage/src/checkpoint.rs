@@ -1,0 +1,106 @@
+//! The point from which recovery replays.
+//!
+//! A checkpoint is kept twice, and each copy is replaced atomically, one after the other. Nothing
+//! that the previous checkpoint needs is reused until both are in place. So whichever copy
+//! survives, everything that it needs does too.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::ids::Lsn;
+
+use crate::checksum;
+use crate::disk::{Disk, DiskError, FileId};
+use crate::journal::{Journal, Mark};
+use crate::recovery::OpenError;
+use crate::store::{Snapshot, Store};
+
+/// The most that is written between two syncs, so that a big map does not hog the disk.
+const SYNC_STEP: usize = 4 << 20;
+
+/// Taken in three steps, between which the journal and the store carry on. One at a time.
+#[derive(Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub(crate) mark: Mark,
+    pub(crate) snapshot: Snapshot,
+    pub(crate) state: Bytes,
+}
+
+impl Checkpoint {
+    /// Captures the store. To be called at the place of `StoreOp::Checkpoint` among the changes.
+    pub fn begin(journal: &mut Journal, store: &mut Store, lsn: Lsn, state: Bytes) -> Checkpoint {
+        Checkpoint {
+            mark: journal.begin_checkpoint(lsn),
+            snapshot: store.begin_checkpoint(),
+            state,
+        }
+    }
+
+    /// The slow part.
+    pub fn save(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
+        self.snapshot.sync(disk)?;
+        disk.sync_folder()?;
+        let encoded = self.encode();
+        write_copy(disk, 0, &encoded)?;
+        write_copy(disk, 1, &encoded)
+    }
+
+    /// After a successful [`save`](Checkpoint::save), frees what only the previous checkpoint
+    /// needed.
+    pub fn finish(
+        self,
+        journal: &mut Journal,
+        store: &mut Store,
+        disk: &mut impl Disk,
+    ) -> Result<(), DiskError> {
+        journal.finish_checkpoint(disk)?;
+        store.finish_checkpoint(disk)
+    }
+
+    /// Loads the newest good copy. An older good one is replaced before it can be invalidated.
+    pub(crate) fn load(disk: &mut impl Disk) -> Result<Checkpoint, OpenError> {
+        let (first, second) = (read_copy(disk, 0)?, read_copy(disk, 1)?);
+        match Checkpoint::decode(&first) {
+            // Copy 0 is always written first, so it is never the older.
+            Some(newest) if first == second => Ok(newest),
+            Some(newest) => Ok(write_copy(disk, 1, &first).map(|()| newest)?),
+            None => Checkpoint::decode(&second).ok_or(OpenError::NoCheckpoint),
+        }
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut encoded = postcard::to_stdvec(self).expect("a checkpoint can be encoded");
+        encoded.extend(checksum::of_bytes(&encoded).to_le_bytes());
+        encoded
+    }
+
+    fn decode(encoded: &[u8]) -> Option<Checkpoint> {
+        let (body, sum) = encoded.split_last_chunk()?;
+        if checksum::of_bytes(body) != u64::from_le_bytes(*sum) {
+            return None;
+        }
+        postcard::from_bytes(body).ok()
+    }
+}
+
+fn write_copy(disk: &mut impl Disk, copy: u8, encoded: &[u8]) -> Result<(), DiskError> {
+    disk.remove(FileId::CheckpointDraft)?;
+    for (part, offset) in encoded.chunks(SYNC_STEP).zip((0..).step_by(SYNC_STEP)) {
+        disk.write_at(FileId::CheckpointDraft, offset, part)?;
+        disk.sync(FileId::CheckpointDraft)?;
+    }
+    disk.rename(FileId::CheckpointDraft, FileId::Checkpoint(copy))?;
+    disk.sync_folder()
+}
+
+/// A copy that is missing or unreadable comes back empty.
+fn read_copy(disk: &mut impl Disk, copy: u8) -> Result<Vec<u8>, DiskError> {
+    let file = FileId::Checkpoint(copy);
+    let mut encoded = vec![0; disk.size(file)?.unwrap_or(0) as usize];
+    for (part, offset) in encoded.chunks_mut(SYNC_STEP).zip((0..).step_by(SYNC_STEP)) {
+        match disk.read_at(file, offset, part) {
+            Err(DiskError::Unreadable(_)) => return Ok(Vec::new()),
+            other => other?,
+        }
+    }
+    Ok(encoded)
+}

@@ -1,0 +1,235 @@
+//! A real folder.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use rustix::fs::{Advice, FallocateFlags, Mode, OFlags};
+use rustix::io::Errno;
+
+use super::health::Access;
+use super::{Disk, DiskError, FileId, FileKind, Health};
+
+/// What direct I/O needs of buffers, offsets and lengths.
+const DIRECT_ALIGN: usize = 4096;
+
+/// The most that one call writes to the journal, so that a slow disk is not taken for a hung one.
+const JOURNAL_STEP: usize = 4 << 20;
+
+/// Clones share their open files, so each thread may have its own.
+///
+/// The journal's files are opened for direct, synchronous writes, which makes a batch one system
+/// call. Their offsets and lengths must be multiples of 4 KiB. A write that finds the disk full
+/// waits for space, so [`DiskError::Full`] never comes from here.
+#[derive(Clone)]
+pub struct FileDisk {
+    dir: Arc<PathBuf>,
+    open: Arc<Mutex<BTreeMap<FileId, Arc<File>>>>,
+    health: Arc<Health>,
+    bounce: Vec<u8>,
+}
+
+impl FileDisk {
+    pub fn new(dir: &Path) -> FileDisk {
+        FileDisk::watched(dir, Arc::new(Health::new(|_| ())))
+    }
+
+    pub(crate) fn watched(dir: &Path, health: Arc<Health>) -> FileDisk {
+        FileDisk { dir: Arc::new(dir.into()), open: Arc::default(), health, bounce: Vec::new() }
+    }
+
+    fn path(&self, id: FileId) -> PathBuf {
+        self.dir.join(id.to_string())
+    }
+
+    fn open_files(&self) -> MutexGuard<'_, BTreeMap<FileId, Arc<File>>> {
+        self.open.lock().expect("no holder of the lock panics")
+    }
+
+    fn open(&self, id: FileId, create: OFlags) -> io::Result<Arc<File>> {
+        if let Some(file) = self.open_files().get(&id) {
+            return Ok(file.clone());
+        }
+        let open = |flags| {
+            let flags = flags | create | OFlags::RDWR | OFlags::CLOEXEC;
+            rustix::fs::open(self.path(id), flags, Mode::from_raw_mode(0o600))
+        };
+        let file = match id.kind() {
+            FileKind::Journal => match open(OFlags::DSYNC | OFlags::DIRECT) {
+                Err(Errno::INVAL) => open(OFlags::DSYNC)?,
+                other => other?,
+            },
+            _ => open(OFlags::empty())?,
+        };
+        if matches!(id.kind(), FileKind::Data | FileKind::Checksums) {
+            // What follows a slot belongs to someone else, so reading ahead is waste.
+            rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+        }
+        Ok(self.open_files().entry(id).or_insert(Arc::new(file.into())).clone())
+    }
+
+    /// Runs `operation` on a file, unless it is missing.
+    fn if_present<T>(
+        &self,
+        id: FileId,
+        access: Access,
+        mut operation: impl FnMut(&File) -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
+        self.health.watch(access, || match self.open(id, OFlags::empty()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            file => operation(&*file?).map(Some),
+        })
+    }
+
+    fn read(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
+        match self.if_present(id, Access::Other, |file| read_until_end(file, offset, buffer)) {
+            Ok(len) => {
+                buffer[len.unwrap_or(0)..].fill(0);
+                Ok(())
+            }
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                Err(DiskError::Unreadable(id))
+            }
+            Err(error) => Err(failed("read", &self.path(id), error)),
+        }
+    }
+
+    fn write(&self, id: FileId, offset: u64, data: &[u8], access: Access) -> Result<(), DiskError> {
+        self.health
+            .watch(access, || self.open(id, OFlags::CREATE)?.write_all_at(data, offset))
+            .map_err(|error| failed("write", &self.path(id), error))
+    }
+
+    /// Lends out `len` bytes that are aligned for direct I/O.
+    fn with_bounce<T>(&mut self, len: usize, work: impl FnOnce(&Self, &mut [u8]) -> T) -> T {
+        let mut bounce = std::mem::take(&mut self.bounce);
+        bounce.resize(bounce.len().max(len + DIRECT_ALIGN), 0);
+        let start = bounce.as_ptr().addr().wrapping_neg() % DIRECT_ALIGN;
+        let result = work(self, &mut bounce[start..start + len]);
+        self.bounce = bounce;
+        result
+    }
+}
+
+impl Disk for FileDisk {
+    fn read_at(&mut self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
+        if id.kind() != FileKind::Journal {
+            return self.read(id, offset, buffer);
+        }
+        for (part, offset) in buffer.chunks_mut(JOURNAL_STEP).zip((offset..).step_by(JOURNAL_STEP))
+        {
+            self.with_bounce(part.len(), |disk, aligned| {
+                disk.read(id, offset, aligned).map(|()| part.copy_from_slice(aligned))
+            })?;
+        }
+        Ok(())
+    }
+
+    fn write_at(&mut self, id: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError> {
+        if id.kind() != FileKind::Journal {
+            return self.write(id, offset, data, Access::Write);
+        }
+        for (part, offset) in data.chunks(JOURNAL_STEP).zip((offset..).step_by(JOURNAL_STEP)) {
+            self.with_bounce(part.len(), |disk, aligned| {
+                aligned.copy_from_slice(part);
+                disk.write(id, offset, aligned, Access::DurableWrite)
+            })?;
+        }
+        Ok(())
+    }
+
+    fn punch(&mut self, id: FileId, offset: u64, len: u64) -> Result<(), DiskError> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        self.if_present(id, Access::Other, |file| {
+            Ok(rustix::fs::fallocate(file, flags, offset, len)?)
+        })
+        .map(drop)
+        .map_err(|error| failed("punch a hole in", &self.path(id), error))
+    }
+
+    /// Writes real zeros. After `fallocate`, each first write would still change metadata.
+    fn reserve(&mut self, id: FileId, len: u64) -> Result<(), DiskError> {
+        let start = self.size(id)?.unwrap_or(0) / DIRECT_ALIGN as u64 * DIRECT_ALIGN as u64;
+        let zeros = vec![0; JOURNAL_STEP];
+        for offset in (start..len).step_by(JOURNAL_STEP) {
+            self.write_at(id, offset, &zeros[..JOURNAL_STEP.min((len - offset) as usize)])?;
+        }
+        Ok(())
+    }
+
+    fn sync(&mut self, id: FileId) -> Result<(), DiskError> {
+        // Once a journal file is open, it has been synced, and each write syncs itself.
+        if id.kind() == FileKind::Journal && self.open_files().contains_key(&id) {
+            return Ok(());
+        }
+        self.if_present(id, Access::Sync, File::sync_data)
+            .map(drop)
+            .map_err(|error| failed("sync", &self.path(id), error))
+    }
+
+    fn size(&mut self, id: FileId) -> Result<Option<u64>, DiskError> {
+        match self.health.watch(Access::Other, || std::fs::metadata(self.path(id))) {
+            Ok(metadata) => Ok(Some(metadata.len())),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(failed("inspect", &self.path(id), error)),
+        }
+    }
+
+    fn rename(&mut self, from: FileId, to: FileId) -> Result<(), DiskError> {
+        // Closing a replaced file frees its blocks, which must not happen under the lock.
+        let _closed = [from, to].map(|id| self.open_files().remove(&id));
+        self.health
+            .watch(Access::Other, || std::fs::rename(self.path(from), self.path(to)))
+            .map_err(|error| failed("rename", &self.path(from), error))
+    }
+
+    fn remove(&mut self, id: FileId) -> Result<(), DiskError> {
+        let _closed = self.open_files().remove(&id);
+        match self.health.watch(Access::Other, || std::fs::remove_file(self.path(id))) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                Err(failed("remove", &self.path(id), error))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn sync_folder(&mut self) -> Result<(), DiskError> {
+        self.health
+            .watch(Access::Sync, || File::open(&*self.dir)?.sync_all())
+            .map_err(|error| failed("sync", &self.dir, error))
+    }
+
+    /// Overlooks what a fresh file system or a supervisor puts in a folder that nobody has used.
+    fn any_name(&mut self) -> Result<Option<String>, DiskError> {
+        let list = || {
+            for entry in std::fs::read_dir(&*self.dir)? {
+                let name = entry?.file_name().to_string_lossy().into_owned();
+                if name != "lost+found" && name != "log" && !name.ends_with(".log") {
+                    return Ok(Some(name));
+                }
+            }
+            Ok(None)
+        };
+        self.health.watch(Access::Other, list).map_err(|error| failed("list", &self.dir, error))
+    }
+}
+
+fn read_until_end(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+    let mut done = 0;
+    while done < buffer.len() {
+        match file.read_at(&mut buffer[done..], offset + done as u64) {
+            Ok(0) => break,
+            Ok(len) => done += len,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(done)
+}
+
+fn failed(action: &'static str, path: &Path, reason: io::Error) -> DiskError {
+    DiskError::Failed { action, name: path.display().to_string(), reason }
+}

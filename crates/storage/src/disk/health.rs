@@ -1,0 +1,135 @@
+//! Notices a real disk that is full or has hung, and injects such faults for tests.
+
+use std::io;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use rustix::io::Errno;
+use twinsite_protocol::time::DISK_PATIENCE;
+use twinsite_settings::DiskFaults;
+
+/// Every operation on a [`super::FileDisk`] runs through [`Health::watch`].
+pub(crate) struct Health {
+    state: Mutex<State>,
+    /// Told whenever the disk becomes stalled or stops being so.
+    report: Box<dyn Fn(bool) + Send + Sync>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Time is counted in ticks, so that a process that was paused does not blame its disk.
+    ticks: u64,
+    /// The tick at which each outstanding operation began.
+    outstanding: Vec<u64>,
+    waiting_for_space: usize,
+    stalled: bool,
+    closed: bool,
+    faults: DiskFaults,
+}
+
+/// What an operation does, as far as faults care.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Access {
+    Other,
+    Write,
+    /// A write that includes its own sync.
+    DurableWrite,
+    Sync,
+}
+
+impl Health {
+    pub(crate) const TICK: Duration = Duration::from_millis(50);
+    const PATIENCE_TICKS: u64 = (DISK_PATIENCE.as_millis() / Health::TICK.as_millis()) as u64;
+
+    pub(crate) fn new(report: impl Fn(bool) + Send + Sync + 'static) -> Health {
+        Health { state: Mutex::default(), report: Box::new(report) }
+    }
+
+    /// To be called every [`Health::TICK`], with the faults to inject from now on.
+    pub(crate) fn tick(&self, faults: DiskFaults) {
+        self.update(|state| {
+            state.ticks += 1;
+            state.faults = faults;
+        });
+    }
+
+    /// Fails every operation from now on, and those that are waiting.
+    pub(crate) fn close(&self) {
+        self.update(|state| state.closed = true);
+    }
+
+    /// Runs `operation`, again and again for as long as it finds the disk full. A sync is never
+    /// repeated, because a failed one may have dropped the data.
+    pub(super) fn watch<T>(
+        &self,
+        access: Access,
+        mut operation: impl FnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let lacks_space = |result: &io::Result<T>| {
+            use io::ErrorKind::{QuotaExceeded, StorageFull};
+            access != Access::Sync
+                && matches!(result, Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded))
+        };
+        let mut result = self.attempt(access, &mut operation);
+        if lacks_space(&result) {
+            self.update(|state| state.waiting_for_space += 1);
+            while lacks_space(&result) {
+                std::thread::sleep(Health::TICK);
+                result = self.attempt(access, &mut operation);
+            }
+            self.update(|state| state.waiting_for_space -= 1);
+        }
+        result
+    }
+
+    fn attempt<T>(
+        &self,
+        access: Access,
+        operation: &mut impl FnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let began = self.update(|state| {
+            state.outstanding.push(state.ticks);
+            state.ticks
+        });
+        let result = self.inject(access).and_then(|()| operation());
+        self.update(|state| {
+            let index = state.outstanding.iter().position(|tick| *tick == began);
+            state.outstanding.swap_remove(index.expect("the operation was outstanding"));
+        });
+        result
+    }
+
+    fn inject(&self, access: Access) -> io::Result<()> {
+        loop {
+            let (closed, faults) = self.update(|state| (state.closed, state.faults));
+            match access {
+                _ if closed => return Err(io::Error::other("the disk has been closed")),
+                _ if faults.hang => std::thread::sleep(Health::TICK),
+                Access::Write | Access::DurableWrite if faults.full => {
+                    return Err(Errno::NOSPC.into());
+                }
+                Access::Sync | Access::DurableWrite if faults.fail_sync => {
+                    return Err(Errno::IO.into());
+                }
+                _ => return Ok(()),
+            }
+        }
+    }
+
+    /// Reports under the lock, so that reports arrive in the order of the changes.
+    fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock().expect("no holder of the lock panics");
+        let result = change(&mut state);
+        let hung = state.outstanding.iter().any(|began| state.ticks - began > Self::PATIENCE_TICKS);
+        let full = state.waiting_for_space > 0;
+        if state.stalled != (hung || full) && !state.closed {
+            state.stalled = hung || full;
+            match state.stalled {
+                true => tracing::warn!(hung, full, "the disk has stalled"),
+                false => tracing::info!("the disk works again"),
+            }
+            (self.report)(state.stalled);
+        }
+        result
+    }
+}

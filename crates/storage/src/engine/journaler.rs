@@ -1,0 +1,86 @@
+//! The thread that writes the journal. A batch is whatever arrived during the one before it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, Sender};
+use std::time::Duration;
+
+use twinsite_protocol::ids::Lsn;
+use twinsite_protocol::node::{NodeInput, Record};
+
+use super::threads::Context;
+use crate::disk::DiskError;
+use crate::journal::{Journal, Mark};
+
+/// While the store has this many bytes yet to flush, the journal holds back.
+const BACKLOG_MAX: u64 = 192 << 20;
+const HOLD_BACK: Duration = Duration::from_micros(500);
+
+/// After this long without a record, the journal is sealed.
+const IDLE: Duration = Duration::from_millis(100);
+
+pub(super) enum JournalJob {
+    Append(Vec<(Lsn, Record)>),
+    WantCheckpoint,
+    BeginCheckpoint(Lsn),
+    FinishCheckpoint,
+    Stop,
+}
+
+pub(super) struct Journaler {
+    pub(super) journal: Journal,
+    pub(super) jobs: Receiver<JournalJob>,
+    pub(super) marks: Sender<Mark>,
+    pub(super) store_queue: Arc<AtomicU64>,
+}
+
+impl Journaler {
+    pub(super) fn run(mut self, mut context: Context) -> Result<(), DiskError> {
+        let mut reported = Lsn(0);
+        while !context.is_stopped() {
+            let mut job = self.wait();
+            while let Some(next) = job {
+                match next {
+                    JournalJob::Append(records) => {
+                        records.iter().for_each(|(lsn, record)| self.journal.append(*lsn, record));
+                    }
+                    JournalJob::WantCheckpoint => self.journal.want_checkpoint(),
+                    JournalJob::BeginCheckpoint(lsn) => {
+                        self.marks.send(self.journal.begin_checkpoint(lsn)).ok();
+                    }
+                    JournalJob::FinishCheckpoint => {
+                        self.journal.finish_checkpoint(&mut context.disk)?;
+                    }
+                    JournalJob::Stop => return Ok(()),
+                }
+                job = self.jobs.try_recv().ok();
+            }
+            if self.journal.take_checkpoint_due() {
+                context.deliver(NodeInput::CheckpointDue);
+            }
+            if self.store_queue.load(Relaxed) + context.cache.backlog() > BACKLOG_MAX {
+                std::thread::sleep(HOLD_BACK);
+            } else if let Some(batch) = self.journal.next_batch() {
+                batch.write(&mut context.disk)?;
+                batch.sync(&mut context.disk)?;
+                let durable = self.journal.synced(batch);
+                if std::mem::replace(&mut reported, durable) < durable {
+                    context.deliver(NodeInput::Synced(durable));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Blocks only if there is no batch to write.
+    fn wait(&mut self) -> Option<JournalJob> {
+        if self.journal.has_batch() {
+            return self.jobs.try_recv().ok();
+        }
+        let job = self.jobs.recv_timeout(IDLE).ok();
+        if job.is_none() {
+            self.journal.seal();
+        }
+        job
+    }
+}

@@ -1,0 +1,97 @@
+//! The engine's threads, which stop together.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread::JoinHandle;
+
+use twinsite_protocol::node::NodeInput;
+
+use crate::disk::{DiskError, FileDisk, Health, WriteBack};
+use crate::folder::Folder;
+
+pub(super) type Deliver = Arc<dyn Fn(Result<NodeInput, DiskError>) + Send + Sync>;
+
+pub(super) struct Threads {
+    context: Context,
+    handles: Vec<JoinHandle<()>>,
+    /// Released only once no thread can write any more.
+    _folder: Folder,
+}
+
+/// What every thread has.
+#[derive(Clone)]
+pub(super) struct Context {
+    /// For the journal, which must not wait for the cache's lock.
+    pub(super) disk: FileDisk,
+    pub(super) cache: WriteBack,
+    pub(super) health: Arc<Health>,
+    deliver: Deliver,
+    stopped: Arc<AtomicBool>,
+}
+
+impl Threads {
+    pub(super) fn new(folder: Folder, deliver: Deliver) -> Threads {
+        let report = deliver.clone();
+        let health =
+            Arc::new(Health::new(move |stalled| report(Ok(NodeInput::DiskStalled(stalled)))));
+        let disk = FileDisk::watched(folder.path(), health.clone());
+        let cache = WriteBack::new(disk.clone());
+        let context = Context { disk, cache, health, deliver, stopped: Arc::default() };
+        Threads { context, handles: Vec::new(), _folder: folder }
+    }
+
+    pub(super) fn context(&self) -> Context {
+        self.context.clone()
+    }
+
+    /// The first error of any thread is delivered, and nothing touches the disk after it.
+    pub(super) fn spawn(
+        &mut self,
+        name: &str,
+        work: impl FnOnce(Context) -> Result<(), DiskError> + Send + 'static,
+    ) -> Result<(), DiskError> {
+        let context = self.context();
+        let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+            if let Err(error) = work(context.clone())
+                && context.stop()
+            {
+                (context.deliver)(Err(error));
+            }
+        });
+        let failed =
+            |reason| DiskError::Failed { action: "start", name: "a thread".into(), reason };
+        self.handles.push(thread.map_err(failed)?);
+        Ok(())
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.context.stop();
+        for handle in self.handles.drain(..) {
+            handle.thread().unpark();
+            // A panic has been printed already.
+            handle.join().ok();
+        }
+    }
+}
+
+impl Context {
+    pub(super) fn deliver(&self, input: NodeInput) {
+        if !self.is_stopped() {
+            (self.deliver)(Ok(input));
+        }
+    }
+
+    pub(super) fn is_stopped(&self) -> bool {
+        self.stopped.load(SeqCst)
+    }
+
+    /// Returns whether this call was the first.
+    fn stop(&self) -> bool {
+        let first = !self.stopped.swap(true, SeqCst);
+        self.health.close();
+        self.cache.close();
+        first
+    }
+}

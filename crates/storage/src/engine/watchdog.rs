@@ -1,0 +1,26 @@
+//! Keeps time for [`Health`], and tells it which faults a test wants.
+
+use std::path::{Path, PathBuf};
+
+use twinsite_settings::DiskFaults;
+
+use super::threads::Context;
+use crate::disk::{DiskError, Health};
+
+pub(super) fn run(context: &Context, faults_file: Option<PathBuf>) -> Result<(), DiskError> {
+    let mut faults = DiskFaults::default();
+    while !context.is_stopped() {
+        faults = faults_file.as_deref().and_then(read_faults).unwrap_or(faults);
+        context.health.tick(faults);
+        std::thread::park_timeout(Health::TICK);
+    }
+    Ok(())
+}
+
+/// Gives nothing for a file that is only half written.
+fn read_faults(path: &Path) -> Option<DiskFaults> {
+    match std::fs::read(path) {
+        Ok(json) => serde_json::from_slice(&json).ok(),
+        Err(_) => Some(DiskFaults::default()),
+    }
+}

@@ -1,0 +1,58 @@
+//! One process's exclusive hold on its folder.
+
+use std::fs::{File, TryLockError};
+use std::path::{Path, PathBuf};
+
+use crate::disk::{DiskError, FileDisk};
+use crate::marker::{self, Owner};
+use crate::recovery::OpenError;
+
+/// Held until it is dropped or the process ends, however that happens.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    /// The lock is on the directory itself, so no lock file can go stale or be deleted.
+    _lock: File,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use the folder {}: {reason}", path.display())]
+pub struct ClaimError {
+    pub path: PathBuf,
+    pub reason: OpenError,
+}
+
+impl Folder {
+    /// Creates the folder if need be, locks it, and checks that it is `owner`'s or marks it so.
+    /// A node's folder is claimed by [`crate::Engine::open`] instead.
+    pub fn claim(path: &Path, owner: Owner) -> Result<Folder, ClaimError> {
+        let claim = || {
+            let folder = Folder::lock(path)?;
+            marker::check_or_format(&mut FileDisk::new(path), owner, |_| Ok(()))?;
+            Ok(folder)
+        };
+        claim().map_err(|reason| ClaimError { path: path.into(), reason })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub(crate) fn lock(path: &Path) -> Result<Folder, OpenError> {
+        let failed = |action, reason| DiskError::Failed { action, name: "it".into(), reason };
+        create_durably(path).map_err(|reason| failed("create", reason))?;
+        let lock = File::open(path).map_err(|reason| failed("open", reason))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Folder { path: path.into(), _lock: lock }),
+            Err(TryLockError::WouldBlock) => Err(OpenError::InUse),
+            Err(TryLockError::Error(reason)) => Err(failed("lock", reason).into()),
+        }
+    }
+}
+
+fn create_durably(path: &Path) -> std::io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|folder| !folder.is_dir()).count();
+    std::fs::create_dir_all(&path)?;
+    path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
+}

@@ -1,0 +1,126 @@
+//! The journal on disk.
+//!
+//! A batch is a [`Header`], then records that each follow their 4-byte length, then padding. It
+//! lies at the [`Cursor`] where the one before it ended: in the ring, or else in the spill file.
+//! The header names that cursor and is checksummed with the run's salt, so neither an earlier lap
+//! nor an earlier run can pass for it.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::ids::Lsn;
+
+use crate::checksum;
+use crate::disk::FileId;
+use crate::geometry::Geometry;
+
+pub(super) const HEADER_LEN: usize = 56;
+pub(super) const LENGTH_LEN: usize = 4;
+
+/// The bytes that this run has written to each file. Later cursors compare greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Cursor {
+    pub(super) ring: u64,
+    pub(super) spill: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Place {
+    Ring,
+    Spill,
+}
+
+/// The journal from one recovery to the next.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Run {
+    pub(super) geometry: Geometry,
+    salt: u64,
+}
+
+/// The journal's part of a checkpoint: the records after `lsn` are found from `cursor` on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub(super) run: Run,
+    pub(super) cursor: Cursor,
+    pub(crate) lsn: Lsn,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Header {
+    pub(super) cursor: Cursor,
+    /// The last record before this batch.
+    pub(super) after: Lsn,
+    pub(super) body_len: u64,
+    pub(super) body_sum: u64,
+}
+
+impl Mark {
+    pub(crate) fn first(geometry: Geometry, salt: u64) -> Mark {
+        Mark { run: Run { geometry, salt }, cursor: Cursor::default(), lsn: Lsn(0) }
+    }
+
+    pub(crate) fn next_run(self, geometry: Geometry, lsn: Lsn) -> Mark {
+        Mark { lsn, ..Mark::first(geometry, self.run.salt.wrapping_add(1)) }
+    }
+}
+
+impl Cursor {
+    pub(super) fn advanced(self, place: Place, len: u64) -> Cursor {
+        match place {
+            Place::Ring => Cursor { ring: self.ring + len, ..self },
+            Place::Spill => Cursor { spill: self.spill + len, ..self },
+        }
+    }
+}
+
+impl Run {
+    pub(super) fn batch_len(&self, body_len: u64) -> u64 {
+        (HEADER_LEN as u64 + body_len).next_multiple_of(self.geometry.journal_align)
+    }
+
+    /// Where `len` bytes at a cursor lie, as (file, offset, which of the bytes). They are in two
+    /// parts if they wrap round the ring.
+    pub(super) fn locate(
+        &self,
+        place: Place,
+        cursor: Cursor,
+        len: usize,
+    ) -> impl Iterator<Item = (FileId, u64, Range<usize>)> + use<> {
+        let size = self.geometry.journal_bytes;
+        let (file, offset, room) = match place {
+            Place::Ring => (FileId::Ring, cursor.ring % size, size - cursor.ring % size),
+            Place::Spill => (FileId::Spill, cursor.spill, u64::MAX),
+        };
+        let cut = room.min(len as u64) as usize;
+        [(file, offset, 0..cut), (file, 0, cut..len)].into_iter().filter(|part| !part.2.is_empty())
+    }
+
+    /// Stands where other formats have a magic number, and is the first word of every header.
+    fn tag(&self) -> u64 {
+        checksum::mix(self.salt) | 1 << 63
+    }
+}
+
+impl Header {
+    pub(super) fn encode(&self, run: &Run) -> [u8; HEADER_LEN] {
+        let Header { cursor, after, body_len, body_sum } = *self;
+        let words = [run.tag(), cursor.ring, cursor.spill, after.0, body_len, body_sum];
+        let mut encoded = [0; HEADER_LEN];
+        let (fields, sum) = encoded.split_at_mut(HEADER_LEN - size_of::<u64>());
+        fields.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+        sum.copy_from_slice(&checksum::of_bytes(fields).to_le_bytes());
+        encoded
+    }
+
+    pub(super) fn decode(bytes: &[u8], run: &Run) -> Option<Header> {
+        let encoded = bytes.get(..HEADER_LEN)?;
+        let word = |index: usize| u64::from_le_bytes(encoded.as_chunks().0[index]);
+        let header = Header {
+            cursor: Cursor { ring: word(1), spill: word(2) },
+            after: Lsn(word(3)),
+            body_len: word(4),
+            body_sum: word(5),
+        };
+        (word(0) == run.tag() && header.encode(run) == encoded).then_some(header)
+    }
+}

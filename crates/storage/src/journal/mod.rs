@@ -1,0 +1,244 @@
+//! Makes records durable, many with one write.
+//!
+//! Batches go round a ring that was written in advance, so a sync changes no metadata. At half
+//! full the journal asks for a checkpoint, which frees the ring behind it.
+//!
+//! A full ring waits for a checkpoint that has begun. It cannot wait for one that has not, because
+//! that one may itself be waiting for the records in the queue. Those go to the spill file, which is
+//! slow but endless, so no size of ring, record or queue can deadlock.
+
+mod format;
+mod replay;
+
+use std::collections::VecDeque;
+
+use serde::Serialize;
+use twinsite_protocol::ids::Lsn;
+use twinsite_protocol::node::Record;
+
+pub(crate) use self::format::Mark;
+use self::format::{Cursor, HEADER_LEN, Header, LENGTH_LEN, Place, Run};
+pub(crate) use self::replay::Replay;
+use crate::checksum;
+use crate::disk::{Disk, DiskError, FileId};
+
+/// A driver [`append`](Journal::append)s records, and for each [`next_batch`](Journal::next_batch)
+/// calls [`Batch::write`], [`Batch::sync`] and [`synced`](Journal::synced). After any of these it
+/// asks [`take_checkpoint_due`](Journal::take_checkpoint_due).
+pub struct Journal {
+    run: Run,
+    /// Where the last checkpoint's replay starts. The ring is in use from here to `head`.
+    tail: Cursor,
+    /// The end of the last durable batch.
+    head: Cursor,
+    /// The last record and the end of each durable batch after `tail`.
+    history: VecDeque<(Lsn, Cursor)>,
+    queue: VecDeque<Draft>,
+    appended: Lsn,
+    durable: Lsn,
+    /// The last record that may not be left waiting in the queue.
+    urgent: Lsn,
+    batch_in_flight: bool,
+    /// Whether the last batch holds records, so that nothing after it shows that it was durable.
+    unsealed: bool,
+    checkpoint: Progress,
+    /// The last batch's buffer, kept for the next.
+    spare: Vec<u8>,
+}
+
+/// A batch that is still taking records.
+struct Draft {
+    /// Starts with room for the header.
+    bytes: Vec<u8>,
+    last: Lsn,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    Idle,
+    Wanted,
+    Asked,
+    Saving { tail: Cursor },
+}
+
+/// Records on their way to the disk. There is one batch at a time.
+pub struct Batch {
+    run: Run,
+    place: Place,
+    cursor: Cursor,
+    bytes: Vec<u8>,
+    last: Lsn,
+}
+
+impl Journal {
+    /// Begins a run whose first checkpoint has been saved.
+    pub(crate) fn start(disk: &mut impl Disk, mark: Mark) -> Result<Journal, DiskError> {
+        disk.remove(FileId::Spill)?;
+        Ok(Journal {
+            run: mark.run,
+            tail: mark.cursor,
+            head: mark.cursor,
+            history: VecDeque::new(),
+            queue: VecDeque::new(),
+            appended: mark.lsn,
+            durable: mark.lsn,
+            urgent: mark.lsn,
+            batch_in_flight: false,
+            unsealed: false,
+            checkpoint: Progress::Idle,
+            spare: Vec::new(),
+        })
+    }
+
+    pub fn append(&mut self, lsn: Lsn, record: &Record) {
+        self.append_any(lsn, record, record.is_lazy());
+    }
+
+    /// [`append`](Journal::append) for any kind of record. A lazy one starts no batch by itself.
+    pub fn append_any(&mut self, lsn: Lsn, record: &impl Serialize, lazy: bool) {
+        assert_eq!(lsn.0, self.appended.0 + 1, "records are numbered without gaps");
+        self.appended = lsn;
+        let batch_bytes = self.run.geometry.batch_bytes as usize;
+        if self.queue.back().is_none_or(|draft| draft.bytes.len() >= batch_bytes) {
+            self.open_draft();
+        }
+        let draft = self.queue.back_mut().expect("a draft is open");
+        draft.push(lsn, record);
+        if !lazy || draft.bytes.len() >= batch_bytes {
+            self.urgent = lsn;
+        }
+    }
+
+    /// Has the lazy records written and, once they are, an empty batch. After that, damage to any
+    /// record can be told from a torn write. For a journal that has gone idle. Returns whether
+    /// there is anything to do.
+    pub fn seal(&mut self) -> bool {
+        if self.queue.is_empty() && self.unsealed && !self.batch_in_flight {
+            self.open_draft();
+        }
+        self.urgent = self.appended;
+        !self.queue.is_empty()
+    }
+
+    /// Whether [`next_batch`](Journal::next_batch) would give one.
+    pub fn has_batch(&self) -> bool {
+        self.next_place().is_some()
+    }
+
+    pub fn next_batch(&mut self) -> Option<Batch> {
+        let place = self.next_place()?;
+        let Draft { mut bytes, last } = self.queue.pop_front()?;
+        let body = &bytes[HEADER_LEN..];
+        let (body_len, body_sum) = (body.len() as u64, checksum::of_bytes(body));
+        let header = Header { cursor: self.head, after: self.durable, body_len, body_sum };
+        bytes[..HEADER_LEN].copy_from_slice(&header.encode(&self.run));
+        bytes.resize(self.run.batch_len(body_len) as usize, 0);
+        self.batch_in_flight = true;
+        Some(Batch { run: self.run, place, cursor: self.head, bytes, last })
+    }
+
+    /// Takes back a batch that is durable, and returns the last durable record.
+    pub fn synced(&mut self, batch: Batch) -> Lsn {
+        assert!(self.batch_in_flight && batch.cursor == self.head, "not the batch in flight");
+        self.batch_in_flight = false;
+        self.unsealed = batch.last > self.durable;
+        self.durable = batch.last;
+        self.head = self.head.advanced(batch.place, batch.bytes.len() as u64);
+        self.history.push_back((self.durable, self.head));
+        if batch.bytes.capacity() as u64 <= 4 * self.run.geometry.batch_bytes {
+            self.spare = batch.bytes;
+        }
+        self.durable
+    }
+
+    /// Makes a checkpoint due however empty the ring is, unless one is under way.
+    pub fn want_checkpoint(&mut self) {
+        if self.checkpoint == Progress::Idle {
+            self.checkpoint = Progress::Wanted;
+        }
+    }
+
+    /// Whether to tell the node `CheckpointDue`. True once for each checkpoint.
+    pub fn take_checkpoint_due(&mut self) -> bool {
+        let queued: usize = self.queue.iter().map(|draft| draft.bytes.len()).sum();
+        let used = (self.head.ring - self.tail.ring) + (self.head.spill - self.tail.spill);
+        if used + queued as u64 >= self.run.geometry.journal_bytes / 2 {
+            self.want_checkpoint();
+        }
+        let due = self.checkpoint == Progress::Wanted;
+        if due {
+            self.checkpoint = Progress::Asked;
+        }
+        due
+    }
+
+    pub(crate) fn begin_checkpoint(&mut self, lsn: Lsn) -> Mark {
+        assert!(lsn <= self.durable, "a checkpoint covers only durable records");
+        assert!(!matches!(self.checkpoint, Progress::Saving { .. }), "one checkpoint at a time");
+        let covered = self.history.partition_point(|(last, _)| *last <= lsn);
+        let tail = self.history.drain(..covered).next_back().map_or(self.tail, |(_, end)| end);
+        self.checkpoint = Progress::Saving { tail };
+        Mark { run: self.run, cursor: tail, lsn }
+    }
+
+    pub(crate) fn finish_checkpoint(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
+        let Progress::Saving { tail } = self.checkpoint else { panic!("no checkpoint has begun") };
+        if tail.spill > self.tail.spill {
+            disk.punch(FileId::Spill, self.tail.spill, tail.spill - self.tail.spill)?;
+        }
+        self.tail = tail;
+        self.checkpoint = Progress::Idle;
+        Ok(())
+    }
+
+    fn open_draft(&mut self) {
+        let mut bytes = std::mem::take(&mut self.spare);
+        bytes.clear();
+        bytes.resize(HEADER_LEN, 0);
+        self.queue.push_back(Draft { bytes, last: self.appended });
+    }
+
+    /// Where the first draft goes, if it is to be written now.
+    fn next_place(&self) -> Option<Place> {
+        let draft = self.queue.front().filter(|_| !self.batch_in_flight)?;
+        let is_seal = draft.last == self.durable;
+        // A checkpoint that was asked for may be waiting for lazy records.
+        if self.urgent <= self.durable && !is_seal && self.checkpoint != Progress::Asked {
+            return None;
+        }
+        let len = self.run.batch_len((draft.bytes.len() - HEADER_LEN) as u64);
+        let fits = self.head.ring + len <= self.tail.ring + self.run.geometry.journal_bytes;
+        match self.checkpoint {
+            _ if fits => Some(Place::Ring),
+            Progress::Saving { .. } => None,
+            Progress::Idle | Progress::Wanted | Progress::Asked => Some(Place::Spill),
+        }
+    }
+}
+
+impl Draft {
+    fn push(&mut self, lsn: Lsn, record: &impl Serialize) {
+        let start = self.bytes.len();
+        self.bytes.extend([0; LENGTH_LEN]);
+        postcard::to_io(record, &mut self.bytes).expect("a record can be encoded");
+        let len = u32::try_from(self.bytes.len() - start - LENGTH_LEN).expect("records are short");
+        self.bytes[start..start + LENGTH_LEN].copy_from_slice(&len.to_le_bytes());
+        self.last = lsn;
+    }
+}
+
+impl Batch {
+    pub fn write(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
+        self.run
+            .locate(self.place, self.cursor, self.bytes.len())
+            .try_for_each(|(file, offset, part)| disk.write_at(file, offset, &self.bytes[part]))
+    }
+
+    pub fn sync(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
+        match self.place {
+            Place::Ring => disk.sync(FileId::Ring),
+            Place::Spill if self.cursor.spill > 0 => disk.sync(FileId::Spill),
+            Place::Spill => disk.sync(FileId::Spill).and_then(|()| disk.sync_folder()),
+        }
+    }
+}

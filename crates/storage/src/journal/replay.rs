@@ -1,0 +1,129 @@
+//! Reads the journal back, and tells a torn tail from damage.
+//!
+//! A batch is written only once the one before it is durable. So if the header of any later batch
+//! is on the disk, the batch at which reading stopped had been durable, and has been damaged.
+//! Damage to the very last batch looks like a torn write, which is why an idle journal is
+//! [sealed](super::Journal::seal).
+
+use bytes::{Buf, Bytes};
+use twinsite_protocol::ids::Lsn;
+
+use super::format::{Cursor, HEADER_LEN, Header, Mark, Place, Run};
+use crate::checksum;
+use crate::disk::{Disk, DiskError, FileId, salvage};
+
+/// How much is read at once when searching for headers.
+const SCAN_STEP: u64 = 4 << 20;
+
+pub(crate) struct Replay {
+    run: Run,
+    /// The end of the last good batch.
+    cursor: Cursor,
+    /// The last record returned, or else the checkpoint's.
+    last: Lsn,
+    /// What is left of the last good batch, and the record before that.
+    body: Bytes,
+    body_after: Lsn,
+    /// Whether the next batch might be in a sector that cannot be read.
+    unreadable: bool,
+}
+
+impl Replay {
+    pub(crate) fn new(Mark { run, cursor, lsn }: Mark) -> Replay {
+        Replay { run, cursor, last: lsn, body: Bytes::new(), body_after: lsn, unreadable: false }
+    }
+
+    pub(crate) fn last(&self) -> Lsn {
+        self.last
+    }
+
+    pub(crate) fn next_record(
+        &mut self,
+        disk: &mut impl Disk,
+    ) -> Result<Option<(Lsn, Bytes)>, DiskError> {
+        loop {
+            while !self.body.is_empty() {
+                let len = self.body.get_u32_le();
+                let record = self.body.split_to(len as usize);
+                self.body_after.0 += 1;
+                // A checkpoint may fall in the middle of a batch.
+                if self.body_after > self.last {
+                    assert_eq!(self.body_after.0, self.last.0 + 1, "the journal has a gap");
+                    self.last = self.body_after;
+                    return Ok(Some((self.last, record)));
+                }
+            }
+            self.unreadable = false;
+            if !self.load_batch(disk, Place::Ring)? && !self.load_batch(disk, Place::Spill)? {
+                return Ok(None);
+            }
+        }
+    }
+
+    /// To be asked once there is no next record.
+    pub(crate) fn stopped_at_damage(&self, disk: &mut impl Disk) -> Result<bool, DiskError> {
+        let ring_len = self.run.geometry.journal_bytes;
+        let spill_len = disk.size(FileId::Spill)?.unwrap_or(0);
+        Ok(self.unreadable
+            || disk.size(FileId::Ring)?.unwrap_or(0) < ring_len
+            || self.has_later_header(disk, FileId::Ring, 0, ring_len)?
+            || self.has_later_header(disk, FileId::Spill, self.cursor.spill, spill_len)?)
+    }
+
+    fn load_batch(&mut self, disk: &mut impl Disk, place: Place) -> Result<bool, DiskError> {
+        let mut batch = Vec::new();
+        self.read_up_to(disk, place, &mut batch, self.run.geometry.journal_align)?;
+        let header = Header::decode(&batch, &self.run);
+        let Some(header) = header.filter(|header| header.cursor == self.cursor) else {
+            return Ok(false);
+        };
+        let len = self.run.batch_len(header.body_len);
+        self.read_up_to(disk, place, &mut batch, len)?;
+        let body = Bytes::from(batch).slice(HEADER_LEN..HEADER_LEN + header.body_len as usize);
+        if checksum::of_bytes(&body) != header.body_sum {
+            return Ok(false);
+        }
+        (self.body, self.body_after) = (body, header.after);
+        self.cursor = self.cursor.advanced(place, len);
+        Ok(true)
+    }
+
+    /// Extends `batch`, the bytes at the cursor, to `len`.
+    fn read_up_to(
+        &mut self,
+        disk: &mut impl Disk,
+        place: Place,
+        batch: &mut Vec<u8>,
+        len: u64,
+    ) -> Result<(), DiskError> {
+        let had = batch.len();
+        batch.resize(len as usize, 0);
+        let rest = &mut batch[had..];
+        let unit = self.run.geometry.journal_align as usize;
+        let from = self.cursor.advanced(place, had as u64);
+        for (file, offset, part) in self.run.locate(place, from, rest.len()) {
+            salvage(disk, file, offset, &mut rest[part], unit, |_| self.unreadable = true)?;
+        }
+        Ok(())
+    }
+
+    fn has_later_header(
+        &self,
+        disk: &mut impl Disk,
+        file: FileId,
+        start: u64,
+        end: u64,
+    ) -> Result<bool, DiskError> {
+        let unit = self.run.geometry.journal_align as usize;
+        let mut buffer = Vec::new();
+        for offset in (start..end).step_by(SCAN_STEP as usize) {
+            buffer.resize(((end - offset).min(SCAN_STEP) as usize).next_multiple_of(unit), 0);
+            salvage(disk, file, offset, &mut buffer, unit, |_| ())?;
+            let mut headers = buffer.chunks(unit).filter_map(|at| Header::decode(at, &self.run));
+            if headers.any(|header| header.cursor > self.cursor) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

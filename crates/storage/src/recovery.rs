@@ -1,0 +1,156 @@
+//! Starting from whatever a folder holds.
+//!
+//! Recovery ends with a checkpoint that opens a new run of the journal, and until then leaves the
+//! journal untouched. That one atomic step makes all that was replayed durable, records any damage,
+//! and voids every leftover of earlier runs. A crash before it just repeats the same recovery.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use twinsite_protocol::ids::{Lsn, NodeId};
+use twinsite_protocol::node::{Ledger, Record};
+use twinsite_protocol::store::Change;
+
+use crate::checkpoint::Checkpoint;
+use crate::disk::{Disk, DiskError, FileId};
+use crate::geometry::Geometry;
+use crate::journal::{Journal, Mark, Replay};
+use crate::marker::{self, Owner};
+use crate::store::Store;
+
+/// All of it is durable.
+pub struct Recovered<L = Ledger> {
+    pub ledger: L,
+    /// The last record in the ledger.
+    pub last: Lsn,
+    /// Whether durable records were found to be gone. If so, the last record says so.
+    pub damaged: bool,
+    pub journal: Journal,
+    pub store: Store,
+}
+
+/// State that is a fold over the journal's records.
+pub trait Fold: Default + Serialize + DeserializeOwned {
+    type Record: DeserializeOwned;
+
+    /// The record that stands in for those that were lost.
+    fn damaged() -> Self::Record;
+
+    fn apply(&mut self, record: &Self::Record, changes: &mut Vec<Change>);
+
+    fn decode(state: &[u8]) -> Result<Self, postcard::Error> {
+        postcard::from_bytes(state)
+    }
+}
+
+impl Fold for Ledger {
+    type Record = Record;
+
+    fn damaged() -> Record {
+        Record::Damaged
+    }
+
+    fn apply(&mut self, record: &Record, changes: &mut Vec<Change>) {
+        Ledger::apply(self, record, changes);
+    }
+
+    fn decode(state: &[u8]) -> Result<Ledger, postcard::Error> {
+        Ledger::decode(state)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("another process is using it")]
+    InUse,
+    #[error("it is not empty (it holds {name:?}) and twinsite did not format it")]
+    Foreign { name: String },
+    #[error("it has an unknown format ({found:?})")]
+    UnknownFormat { found: String },
+    #[error("it belongs to {found}, not to {expected}")]
+    WrongOwner { found: String, expected: Owner },
+    #[error(
+        "both copies of its checkpoint are damaged; empty it to rebuild the node from its peers"
+    )]
+    NoCheckpoint,
+    #[error("record {} is intact, but this version cannot decode it: {reason}", lsn.0)]
+    Undecodable { lsn: Lsn, reason: postcard::Error },
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+}
+
+/// Formats an empty folder, or replays a used one. `seed` should be unpredictable, so that no
+/// client can write data that passes for a batch of the journal.
+pub fn recover(
+    disk: &mut impl Disk,
+    geometry: Geometry,
+    node: NodeId,
+    seed: u64,
+) -> Result<Recovered, OpenError> {
+    recover_as(disk, geometry, node, seed)
+}
+
+/// [`recover`] for any kind of ledger.
+pub fn recover_as<L: Fold>(
+    disk: &mut impl Disk,
+    geometry: Geometry,
+    node: NodeId,
+    seed: u64,
+) -> Result<Recovered<L>, OpenError> {
+    assert!(geometry.is_valid(), "{geometry:?} is not valid");
+    marker::check_or_format(disk, Owner::Node(node), |disk| {
+        disk.reserve(FileId::Ring, geometry.journal_bytes)?;
+        disk.sync(FileId::Ring)?;
+        open_run(disk, Mark::first(geometry, seed), &mut Store::new(geometry), &L::default())
+    })?;
+    // A process that was only killed leaves things that can be read but are not yet durable.
+    disk.sync_folder()?;
+    disk.sync(FileId::Ring)?;
+    disk.sync(FileId::Spill)?;
+
+    let Checkpoint { mark, snapshot, state } = Checkpoint::load(disk)?;
+    let mut ledger =
+        L::decode(&state).map_err(|reason| OpenError::Undecodable { lsn: mark.lsn, reason })?;
+    let mut store = Store::restore(disk, snapshot)?;
+    let (last, damaged) = replay(disk, mark, &mut ledger, &mut store)?;
+
+    let mark = mark.next_run(geometry, last);
+    disk.reserve(FileId::Ring, geometry.journal_bytes)?;
+    disk.sync(FileId::Ring)?;
+    open_run(disk, mark, &mut store, &ledger)?;
+    Ok(Recovered { ledger, last, damaged, journal: Journal::start(disk, mark)?, store })
+}
+
+/// Returns the last record applied, and whether the journal was damaged.
+fn replay<L: Fold, D: Disk>(
+    disk: &mut D,
+    mark: Mark,
+    ledger: &mut L,
+    store: &mut Store,
+) -> Result<(Lsn, bool), OpenError> {
+    let mut changes = Vec::new();
+    let mut apply = |disk: &mut D, record: L::Record| {
+        ledger.apply(&record, &mut changes);
+        changes.drain(..).try_for_each(|change| store.apply(disk, &change))
+    };
+    let mut replay = Replay::new(mark);
+    while let Some((lsn, encoded)) = replay.next_record(disk)? {
+        let record = postcard::from_bytes(&encoded);
+        apply(disk, record.map_err(|reason| OpenError::Undecodable { lsn, reason })?)?;
+    }
+    let damaged = replay.stopped_at_damage(disk)?;
+    if damaged {
+        apply(disk, L::damaged())?;
+    }
+    Ok((Lsn(replay.last().0 + u64::from(damaged)), damaged))
+}
+
+fn open_run(
+    disk: &mut impl Disk,
+    mark: Mark,
+    store: &mut Store,
+    ledger: &impl Fold,
+) -> Result<(), DiskError> {
+    let state = postcard::to_stdvec(ledger).expect("a ledger can be encoded").into();
+    Checkpoint { mark, snapshot: store.begin_checkpoint(), state }.save(disk)?;
+    store.finish_checkpoint(disk)
+}

@@ -1,0 +1,46 @@
+//! A set of numbers that is small when they come in runs.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// The end of each run, by its start. Runs never touch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Ranges(BTreeMap<u64, u64>);
+
+impl Ranges {
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = Range<u64>> + '_ {
+        self.0.iter().map(|(start, end)| *start..*end)
+    }
+
+    pub(super) fn first(&self) -> Option<Range<u64>> {
+        self.iter().next()
+    }
+
+    pub(super) fn insert(&mut self, Range { mut start, mut end }: Range<u64>) {
+        while let Some((&from, &to)) =
+            self.0.range(..=end).next_back().filter(|run| *run.1 >= start)
+        {
+            self.0.remove(&from);
+            (start, end) = (start.min(from), end.max(to));
+        }
+        self.0.insert(start, end);
+    }
+
+    /// Returns the parts of `range` that were in the set.
+    pub(super) fn remove(&mut self, Range { start, end }: Range<u64>) -> Vec<Range<u64>> {
+        let mut removed = Vec::new();
+        while let Some((&from, &to)) = self.0.range(..end).next_back().filter(|run| *run.1 > start)
+        {
+            self.0.remove(&from);
+            self.0.extend([(from, start), (end, to)].into_iter().filter(|(from, to)| from < to));
+            removed.push(from.max(start)..to.min(end));
+        }
+        removed
+    }
+}
