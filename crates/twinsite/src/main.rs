@@ -23,7 +23,14 @@ struct Cli {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Run a storage node.
+    Node(twinsite_daemon::Args),
+    /// Run a gateway, which serves volumes over NBD.
+    Gateway(twinsite_daemon::Args),
+    /// Run a witness, which decides who goes on after a failure.
+    Witness(twinsite_daemon::Args),
+}
 
 fn main() -> ExitCode {
     start_logging();
@@ -37,7 +44,11 @@ fn main() -> ExitCode {
 }
 
 fn run(cli: Cli) -> anyhow::Result<()> {
-    match cli.command {}
+    match cli.command {
+        Command::Node(args) => twinsite_daemon::node::run(&args),
+        Command::Gateway(args) => twinsite_daemon::gateway::run(&args),
+        Command::Witness(args) => twinsite_daemon::witness::run(&args),
+    }
 }
 
 /// Logs go to stderr. `TWINSITE_LOG` filters them, as in `TWINSITE_LOG=twinsite_net=debug`.

@@ -1,0 +1,57 @@
+//! The directory on disk, from which a gateway starts while the manager is down.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+
+use twinsite_api::sync::Directory;
+
+use crate::sealed::{seal, unseal};
+
+const FILE: &str = "directory";
+const DRAFT: &str = "directory.draft";
+
+/// A cache that is missing or damaged counts as empty. The manager fills it again.
+pub(super) fn load(dir: &Path) -> Directory {
+    let loaded = match std::fs::read(dir.join(FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Directory::default(),
+        read => read.and_then(|bytes| unseal(&bytes).map_err(io::Error::other)),
+    };
+    loaded
+        .inspect_err(|error| tracing::warn!(%error, "ignored the cached directory"))
+        .unwrap_or_default()
+}
+
+/// A crash leaves the old cache or the new.
+pub(super) fn save(dir: &Path, directory: &Directory) -> io::Result<()> {
+    let mut draft = File::create(dir.join(DRAFT))?;
+    draft.write_all(&seal(directory))?;
+    draft.sync_all()?;
+    std::fs::rename(dir.join(DRAFT), dir.join(FILE))?;
+    File::open(dir)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::gateway::directory::tests::directory_of;
+
+    #[test]
+    fn a_cache_comes_back_whole_or_not_at_all() {
+        let dir = tempfile::tempdir().unwrap();
+        assert_eq!(load(dir.path()), Directory::default());
+        let directory = directory_of(&[("v", 1, 4096)]);
+        save(dir.path(), &directory).unwrap();
+        assert_eq!(load(dir.path()), directory);
+
+        let good = std::fs::read(dir.path().join(FILE)).unwrap();
+        for at in 0..good.len() {
+            let mut flipped = good.clone();
+            flipped[at] ^= 1;
+            for damaged in [&flipped, &good[..at]] {
+                std::fs::write(dir.path().join(FILE), damaged).unwrap();
+                assert_eq!(load(dir.path()), Directory::default());
+            }
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! A host on one side of the desk, and on the other a machine played by hand.
+
+use std::future::poll_fn;
+use std::task::Poll;
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::sync::watch;
+use tokio::task::{LocalSet, spawn_local};
+use twinsite_api::sync::Directory;
+use twinsite_protocol::extent::{Content, Piece};
+use twinsite_protocol::gateway::{Outcome, Tag};
+use twinsite_protocol::ids::{GatewayId, Site};
+
+use super::*;
+use crate::gateway::directory::tests::directory_of;
+
+const READ: u16 = 0;
+const WRITE: u16 = 1;
+const EIO: u32 = 5;
+
+struct Client {
+    stream: DuplexStream,
+    size: u64,
+}
+
+impl Client {
+    /// The shortest handshake: fixed newstyle, no zeros, `NBD_OPT_EXPORT_NAME`.
+    async fn connect(desk: &Rc<Desk>, id: u64) -> Client {
+        let (mut stream, server) = tokio::io::duplex(1 << 16);
+        let desk = desk.clone();
+        spawn_local(async move {
+            let (reader, writer) = tokio::io::split(server);
+            nbd::serve_connection(reader, writer, &*desk, ConnectionId(id), Default::default())
+                .await
+        });
+        stream.read_exact(&mut [0; 18]).await.unwrap();
+        stream.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x01v").await.unwrap();
+        let size = stream.read_u64().await.unwrap();
+        stream.read_u16().await.unwrap();
+        Client { stream, size }
+    }
+
+    /// For the first sector.
+    async fn send(&mut self, command: u16) {
+        let payload: &[u8] = if command == WRITE { &[7; 512] } else { &[] };
+        let magic_and_flags = b"\x25\x60\x95\x13\0\0".as_slice();
+        let request =
+            [magic_and_flags, &command.to_be_bytes(), &[0; 16], &512u32.to_be_bytes(), payload];
+        self.stream.write_all(&request.concat()).await.unwrap();
+    }
+
+    async fn errno(&mut self) -> u32 {
+        let mut reply = [0; 16];
+        self.stream.read_exact(&mut reply).await.unwrap();
+        u32::from_be_bytes(reply[4..8].try_into().unwrap())
+    }
+}
+
+async fn next_inputs(mut desk: &Desk) -> Vec<GatewayInput> {
+    let gateway = Gateway::new(GatewayId(0), Site::A, 0, clock::now());
+    poll_fn(|cx| {
+        let mut inputs = Vec::new();
+        let Ok(()) = desk.poll_inputs(&gateway, cx, &mut inputs);
+        if inputs.is_empty() { Poll::Pending } else { Poll::Ready(inputs) }
+    })
+    .await
+}
+
+async fn next_request(desk: &Desk) -> Tag {
+    match next_inputs(desk).await[..] {
+        [GatewayInput::Request(tag, ..)] => tag,
+        ref other => panic!("{other:?}"),
+    }
+}
+
+fn answer(mut desk: &Desk, tag: Tag, result: Result<Outcome, Failure>) {
+    desk.output(GatewayOutput::Done(tag, result));
+    desk.end_turn();
+}
+
+async fn with_desk(test: impl AsyncFnOnce(Rc<Desk>, watch::Sender<Directory>, Client)) {
+    let scene = async {
+        let (manager, directory) = watch::channel(directory_of(&[("v", 1, 4096)]));
+        let desk = Rc::new(Desk::new(Volumes::new(directory)));
+        spawn_local(desk.clone().follow_directory());
+        let client = Client::connect(&desk, 1).await;
+        assert!(matches!(next_inputs(&desk).await[..], [GatewayInput::Seats(..)]));
+        test(desk, manager, client).await;
+    };
+    let scene = tokio::time::timeout(Duration::from_secs(60), scene);
+    LocalSet::new().run_until(scene).await.expect("nothing gets stuck");
+}
+
+/// The clock is paused, so it moves only when every task is idle.
+async fn settle() {
+    tokio::time::sleep(Duration::from_secs(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn failures_are_eio_and_the_connection_goes_on() {
+    with_desk(async |desk, _manager, mut client| {
+        let lost = Outcome::Read(vec![Piece { offset: 0, content: Content::Lost(512) }]);
+        for (command, result, errno) in [
+            (WRITE, Err(Failure::Unavailable), EIO),
+            (READ, Err(Failure::Lost), EIO),
+            (READ, Ok(lost), EIO),
+            (WRITE, Ok(Outcome::Written), 0),
+        ] {
+            client.send(command).await;
+            answer(&desk, next_request(&desk).await, result);
+            assert_eq!(client.errno().await, errno);
+        }
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rewrite_waits_for_the_write_of_the_dropped_connection() {
+    with_desk(async |desk, _manager, mut old| {
+        old.send(WRITE).await;
+        let orphan = next_request(&desk).await;
+        drop(old);
+        assert!(
+            matches!(next_inputs(&desk).await[..], [GatewayInput::Abandon(tag)] if tag == orphan)
+        );
+
+        let mut new = Client::connect(&desk, 2).await;
+        new.send(WRITE).await;
+        tokio::select! {
+            inputs = next_inputs(&desk) => panic!("{inputs:?} overtook the orphan"),
+            () = settle() => {}
+        }
+        answer(&desk, orphan, Err(Failure::Unavailable));
+        answer(&desk, next_request(&desk).await, Ok(Outcome::Written));
+        assert_eq!(new.errno().await, 0);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn growth_shows_on_new_connections_and_deletion_on_old_ones() {
+    with_desk(async |desk, manager, mut old| {
+        manager.send_replace(directory_of(&[("v", 1, 8192)]));
+        assert_eq!((old.size, Client::connect(&desk, 2).await.size), (4096, 8192));
+
+        manager.send_replace(directory_of(&[("v", 2, 512)]));
+        settle().await;
+        old.send(WRITE).await;
+        assert_eq!(old.errno().await, EIO);
+        let mut new = Client::connect(&desk, 3).await;
+        new.send(WRITE).await;
+        let inputs = next_inputs(&desk).await;
+        assert!(
+            matches!(inputs[..], [GatewayInput::Request(_, to, _)] if to.volume == VolumeId(2))
+        );
+    })
+    .await;
+}

@@ -1,0 +1,98 @@
+//! Which volumes there are, as the manager last said.
+
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout, timeout_at};
+use twinsite_api::sync::{self, Directory, Listing, SyncThread};
+use twinsite_settings::GatewaySettings;
+
+use super::cache;
+
+/// How long after a start the manager has to correct the cache, before hosts are told what it says.
+const CACHE_DOUBT: Duration = Duration::from_millis(500);
+
+/// How long a lookup waits for an unknown name. The manager does not wait for a gateway that it
+/// has not heard from, such as one that has only just started or been reconnected.
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub(super) struct Volumes {
+    directory: watch::Receiver<Directory>,
+    doubted_until: Instant,
+}
+
+impl Volumes {
+    /// Starts from the cache, and keeps itself and the cache current while the thread lives.
+    pub(super) fn follow(settings: &GatewaySettings) -> (Volumes, SyncThread) {
+        let dir = settings.dir.clone();
+        let cached = cache::load(&dir);
+        let (publisher, directory) = watch::channel(cached.clone());
+        let thread = sync::gateway(&settings.manager, settings.id, cached, move |directory| {
+            publisher.send_replace(directory.clone());
+            if let Err(error) = cache::save(&dir, directory) {
+                tracing::warn!(%error, "cannot cache the directory");
+            }
+        });
+        (Volumes::new(directory), thread)
+    }
+
+    pub(super) fn new(directory: watch::Receiver<Directory>) -> Volumes {
+        Volumes { directory, doubted_until: Instant::now() + CACHE_DOUBT }
+    }
+
+    pub(super) fn current(&self) -> watch::Ref<'_, Directory> {
+        self.directory.borrow()
+    }
+
+    pub(super) async fn find(&self, name: &str) -> Option<Listing> {
+        let mut directory = self.directory.clone();
+        if Instant::now() < self.doubted_until {
+            let _ = timeout_at(self.doubted_until, directory.changed()).await;
+        }
+        let listed = directory.wait_for(|directory| directory.volumes.contains_key(name));
+        timeout(LOOKUP_PATIENCE, listed).await.ok()?.ok()?.volumes.get(name).cloned()
+    }
+
+    /// Waits for the next change. Returns false if there will be none.
+    pub(super) async fn changed(&mut self) -> bool {
+        self.directory.changed().await.is_ok()
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use twinsite_protocol::gateway::VolumeAddress;
+    use twinsite_protocol::ids::{GroupId, ShardIndex, VolumeId};
+
+    use super::*;
+
+    /// From names, ids and sizes, all in one group.
+    pub(in crate::gateway) fn directory_of(volumes: &[(&str, u64, u64)]) -> Directory {
+        let listed = |&(name, id, size): &(&str, u64, u64)| {
+            let address =
+                VolumeAddress { group: GroupId(1), shard: ShardIndex(0), volume: VolumeId(id) };
+            (name.parse().unwrap(), Listing { address, size, seats: Vec::new() })
+        };
+        Directory { volumes: volumes.iter().map(listed).collect() }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lookup_gives_the_manager_a_moment_but_works_without_it() {
+        let (publisher, directory) = watch::channel(directory_of(&[("v", 1, 512)]));
+        let volumes = Volumes::new(directory);
+        let size_after = async |name, news| {
+            let publish = async {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                publisher.send_replace(directory_of(news));
+            };
+            tokio::join!(volumes.find(name), publish).0.map(|listing| listing.size)
+        };
+        assert_eq!(size_after("v", &[("v", 1, 1024)]).await, Some(1024));
+        assert_eq!(size_after("w", &[("w", 2, 2048)]).await, Some(2048));
+        assert_eq!(volumes.find("v").await, None);
+
+        let (_silent, cached) = watch::channel(directory_of(&[("v", 1, 512)]));
+        assert!(Volumes::new(cached).find("v").await.is_some());
+    }
+}

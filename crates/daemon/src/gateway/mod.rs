@@ -1,0 +1,49 @@
+//! `twinsite gateway`.
+//!
+//! The NBD server hands requests to the `desk`, whose `queue` feeds them to the machine as the
+//! `budget` allows. The `directory` says where each volume is.
+
+mod budget;
+mod cache;
+mod desk;
+mod directory;
+mod queue;
+mod translate;
+
+use std::convert::Infallible;
+use std::rc::Rc;
+
+use tokio::task::spawn_local;
+use twinsite_nbd::Limits;
+use twinsite_net::{Network, Options, clock, drive};
+use twinsite_protocol::gateway::Gateway;
+use twinsite_protocol::ids::Peer;
+use twinsite_settings::GatewaySettings;
+use twinsite_storage::{Folder, Owner};
+
+use self::desk::Desk;
+use self::directory::Volumes;
+use crate::{Args, process};
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    process::run(serve(twinsite_settings::load(&args.config)?))
+}
+
+async fn serve(settings: GatewaySettings) -> anyhow::Result<Infallible> {
+    let _folder = Folder::claim(&settings.dir, Owner::Gateway(settings.id))?;
+    let listener = process::listen(&settings.nbd).await?;
+    let (volumes, _manager) = Volumes::follow(&settings);
+    let network = Network::start(Options {
+        me: Peer::Gateway(settings.id),
+        listener: None,
+        addresses: process::node_addresses(&settings.nodes),
+        cuts_file: settings.cuts_file,
+    })?;
+    tracing::info!(volumes = volumes.current().volumes.len(), "the gateway is up");
+
+    let desk = Rc::new(Desk::new(volumes));
+    spawn_local(desk.clone().follow_directory());
+    spawn_local(twinsite_nbd::serve(listener, desk.clone(), Limits::default()));
+    let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now());
+    match drive(gateway, network, &*desk).await? {}
+}

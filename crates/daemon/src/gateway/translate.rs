@@ -1,0 +1,44 @@
+//! Between NBD's terms and the protocol's.
+
+use twinsite_nbd as nbd;
+use twinsite_protocol::extent::{Content, Extent, Piece};
+use twinsite_protocol::gateway::{Command, Failure, Outcome};
+
+pub(super) fn command(command: nbd::Command) -> Command {
+    let write = |offset, content| Command::Write(Piece { offset, content });
+    match command {
+        nbd::Command::Read { offset, len } => Command::Read(Extent { offset, len }),
+        nbd::Command::Write { offset, data } => write(offset, Content::Data(data)),
+        nbd::Command::Zero { offset, len } => write(offset, Content::Zero(len)),
+        nbd::Command::Map { offset, len } => Command::Map(Extent { offset, len }),
+    }
+}
+
+pub(super) fn answer(result: Result<Outcome, Failure>) -> Result<nbd::Answer, nbd::Failure> {
+    Ok(match result.map_err(failure)? {
+        Outcome::Written => nbd::Answer::Written,
+        Outcome::Read(pieces) => {
+            nbd::Answer::Read(pieces.into_iter().map(chunk).collect::<Result<_, _>>()?)
+        }
+        Outcome::Map(runs) => nbd::Answer::Map(
+            runs.iter().map(|run| nbd::Run { len: run.len, hole: run.hole }).collect(),
+        ),
+    })
+}
+
+fn chunk(piece: Piece) -> Result<nbd::Chunk, nbd::Failure> {
+    match piece.content {
+        Content::Data(data) => Ok(nbd::Chunk::Data(data)),
+        Content::Zero(len) => Ok(nbd::Chunk::Zero(len)),
+        Content::Lost(_) => Err(failure(Failure::Lost)),
+    }
+}
+
+fn failure(failure: Failure) -> nbd::Failure {
+    nbd::Failure::Io(match failure {
+        Failure::Unavailable => "no current copy serves this site",
+        Failure::Lost => "the data failed its checksum and no other copy has it",
+        // The NBD server has checked the range already.
+        Failure::OutOfRange => "the volume has been deleted",
+    })
+}

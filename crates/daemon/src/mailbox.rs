@@ -1,0 +1,95 @@
+//! How the thread that talks to the manager reaches a machine.
+
+use std::task::{Context, Poll};
+
+use tokio::sync::{mpsc, oneshot};
+
+/// Also the most orders in one turn, so that a large import cannot hold up I/O.
+const CAPACITY: usize = 64;
+
+enum Letter<Input, Status> {
+    Order(Input),
+    StatusWanted(oneshot::Sender<Status>),
+}
+
+pub(crate) fn mailbox<Input, Status>() -> (Courier<Input, Status>, Mailbox<Input, Status>) {
+    let (sender, letters) = mpsc::channel(CAPACITY);
+    (Courier(sender), Mailbox { letters, status_wanted: None })
+}
+
+/// The manager's end. Its methods block.
+pub(crate) struct Courier<Input, Status>(mpsc::Sender<Letter<Input, Status>>);
+
+impl<Input, Status> Clone for Courier<Input, Status> {
+    fn clone(&self) -> Self {
+        Courier(self.0.clone())
+    }
+}
+
+impl<Input, Status> Courier<Input, Status> {
+    pub(crate) fn order(&self, input: Input) {
+        // It fails only while the process is exiting.
+        let _ = self.0.blocking_send(Letter::Order(input));
+    }
+
+    /// The machine's status after it has taken all earlier orders.
+    pub(crate) fn status(&self) -> Option<Status> {
+        let (reply, status) = oneshot::channel();
+        self.0.blocking_send(Letter::StatusWanted(reply)).ok()?;
+        status.blocking_recv().ok()
+    }
+}
+
+/// The machine's end.
+pub(crate) struct Mailbox<Input, Status> {
+    letters: mpsc::Receiver<Letter<Input, Status>>,
+    /// Answered by the next poll, when the orders before it have been through the machine.
+    status_wanted: Option<oneshot::Sender<Status>>,
+}
+
+impl<Input, Status> Mailbox<Input, Status> {
+    pub(crate) fn poll(
+        &mut self,
+        cx: &mut Context<'_>,
+        inputs: &mut Vec<Input>,
+        status: impl FnOnce() -> Status,
+    ) {
+        if let Some(reply) = self.status_wanted.take() {
+            let _ = reply.send(status());
+        }
+        for _ in 0..CAPACITY {
+            match self.letters.poll_recv(cx) {
+                Poll::Ready(Some(Letter::Order(input))) => inputs.push(input),
+                Poll::Ready(Some(Letter::StatusWanted(reply))) => {
+                    self.status_wanted = Some(reply);
+                    return cx.waker().wake_by_ref();
+                }
+                Poll::Ready(None) | Poll::Pending => return,
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+
+    #[test]
+    fn a_status_reflects_every_earlier_order() {
+        let (courier, mut mailbox) = mailbox::<(), usize>();
+        let manager = std::thread::spawn(move || {
+            (0..1000).for_each(|_| courier.order(()));
+            courier.status()
+        });
+        let mut taken = 0;
+        while !manager.is_finished() {
+            let mut inputs = Vec::new();
+            mailbox.poll(&mut Context::from_waker(Waker::noop()), &mut inputs, || taken);
+            assert!(inputs.len() <= CAPACITY);
+            taken += inputs.len();
+        }
+        assert_eq!(manager.join().unwrap(), Some(1000));
+    }
+}

@@ -1,0 +1,129 @@
+//! `twinsite node`.
+
+use std::convert::Infallible;
+use std::mem::ManuallyDrop;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use anyhow::Context as _;
+use tokio::sync::mpsc;
+use twinsite_api::sync::{self, NodeOrder, SyncThread};
+use twinsite_net::{Host, Network, Options, clock, drive};
+use twinsite_protocol::ids::Peer;
+use twinsite_protocol::message::Message;
+use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
+use twinsite_protocol::status::CopyStatus;
+use twinsite_settings::NodeSettings;
+use twinsite_storage::{DiskError, Engine, EngineOptions};
+
+use crate::mailbox::{Courier, Mailbox, mailbox};
+use crate::{Args, process};
+
+const SCRUB_PAUSE: Duration = Duration::from_millis(250);
+
+/// An answer may carry a megabyte, and copying many of those would keep the beats waiting.
+const COMPLETIONS_PER_TURN: usize = 64;
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    process::run(serve(twinsite_settings::load(&args.config)?))
+}
+
+async fn serve(settings: NodeSettings) -> anyhow::Result<Infallible> {
+    // The engine must not block on it. It is bounded all the same, by what the node has asked for.
+    let (deliver, completions) = mpsc::unbounded_channel();
+    let options = engine_options(&settings);
+    let recover = move || Engine::open(options, move |completion| drop(deliver.send(completion)));
+    let (engine, ledger, last) = tokio::task::spawn_blocking(recover).await??;
+    let engine = ManuallyDrop::new(engine);
+
+    let network = start_network(&settings).await?;
+    tracing::info!(last_record = last.0, "the node is up");
+    let (courier, mailbox) = mailbox();
+    let _manager = follow_manager(&settings, courier);
+    let node = Node::new(node_options(&settings), ledger, last, clock::now());
+    let host = NodeHost { engine, outputs: Vec::new(), completions, mailbox };
+    let failed = drive(node, network, host).await;
+    failed.with_context(|| format!("the disk under {} has failed", settings.dir.display()))
+}
+
+fn engine_options(settings: &NodeSettings) -> EngineOptions {
+    EngineOptions {
+        dir: settings.dir.clone(),
+        node: settings.id,
+        journal_bytes: settings.journal_bytes,
+        disk_faults_file: settings.disk_faults_file.clone(),
+    }
+}
+
+fn node_options(settings: &NodeSettings) -> NodeOptions {
+    NodeOptions {
+        id: settings.id,
+        witnesses: settings.witnesses.iter().map(|witness| witness.id).collect(),
+        seed: rand::random(),
+        scrub_pause: SCRUB_PAUSE,
+    }
+}
+
+async fn start_network(settings: &NodeSettings) -> anyhow::Result<Network<Message>> {
+    let mut addresses = process::node_addresses(&settings.nodes);
+    for witness in &settings.witnesses {
+        addresses.insert(Peer::Witness(witness.id), witness.address.clone());
+    }
+    Ok(Network::start(Options {
+        me: Peer::Node(settings.id),
+        listener: Some(process::listen(&settings.listen).await?),
+        addresses,
+        cuts_file: settings.cuts_file.clone(),
+    })?)
+}
+
+fn follow_manager(
+    settings: &NodeSettings,
+    courier: Courier<NodeInput, Vec<CopyStatus>>,
+) -> SyncThread {
+    let asker = courier.clone();
+    let obey = move |orders: Vec<NodeOrder>| {
+        for order in orders {
+            courier.order(match order {
+                NodeOrder::Layout(layout) => NodeInput::Layout(layout),
+                NodeOrder::DeleteGroup(group) => NodeInput::DeleteGroup(group),
+            });
+        }
+    };
+    sync::node(&settings.manager, settings.id, move || asker.status(), obey)
+}
+
+struct NodeHost {
+    /// Dropping it would wait for its threads, and a failing disk may never let them go.
+    engine: ManuallyDrop<Engine>,
+    /// Those of this turn. Handed over together, they share a sync.
+    outputs: Vec<NodeOutput>,
+    completions: mpsc::UnboundedReceiver<Result<NodeInput, DiskError>>,
+    mailbox: Mailbox<NodeInput, Vec<CopyStatus>>,
+}
+
+impl Host<Node> for NodeHost {
+    type Error = DiskError;
+
+    fn poll_inputs(
+        &mut self,
+        node: &Node,
+        cx: &mut Context<'_>,
+        inputs: &mut Vec<NodeInput>,
+    ) -> Result<(), DiskError> {
+        for _ in 0..COMPLETIONS_PER_TURN {
+            let Poll::Ready(Some(completion)) = self.completions.poll_recv(cx) else { break };
+            inputs.push(completion?);
+        }
+        self.mailbox.poll(cx, inputs, || node.status(clock::now()));
+        Ok(())
+    }
+
+    fn output(&mut self, output: NodeOutput) {
+        self.outputs.push(output);
+    }
+
+    fn end_turn(&mut self) {
+        self.engine.submit(self.outputs.drain(..));
+    }
+}

@@ -1,0 +1,72 @@
+//! What every role needs as a process.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+
+use anyhow::Context;
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, LocalOptions};
+use tokio::signal::unix::{SignalKind, signal};
+use twinsite_protocol::ids::Peer;
+use twinsite_settings::NodeEntry;
+
+/// Runs a role on this thread until it fails or is told to stop.
+///
+/// Stopping saves nothing. All that was promised is durable already, so every start is a recovery
+/// and that path is never the rare one.
+pub(crate) fn run(
+    role: impl Future<Output = anyhow::Result<Infallible>> + 'static,
+) -> anyhow::Result<()> {
+    abort_on_panic();
+    allow_many_files();
+    let runtime = Builder::new_current_thread()
+        .enable_all()
+        .build_local(LocalOptions::default())
+        .context("cannot start the runtime")?;
+    let outcome = runtime.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        // Waking a task costs nothing, whereas waking this future costs a system call.
+        let role = tokio::task::spawn_local(role);
+        tokio::select! {
+            ended = role => match ended?? {},
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("stopping");
+        Ok(())
+    });
+    // Destructors could wait for a disk that has hung. The exit releases everything.
+    std::mem::forget(runtime);
+    outcome
+}
+
+/// A process that has lost a thread or a task must not carry on and look alive.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+/// The usual soft limit of 1,024 is less than two sockets for each of 500 nodes and their gateways.
+fn allow_many_files() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, limit) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+pub(crate) async fn listen(address: &str) -> anyhow::Result<TcpListener> {
+    let bound = TcpListener::bind(address).await;
+    let listener = bound.with_context(|| format!("cannot listen on {address}"))?;
+    tracing::info!("listening on {}", listener.local_addr()?);
+    Ok(listener)
+}
+
+pub(crate) fn node_addresses(nodes: &[NodeEntry]) -> BTreeMap<Peer, String> {
+    nodes.iter().map(|node| (Peer::Node(node.id), node.address.clone())).collect()
+}

@@ -1,0 +1,104 @@
+//! The witness's disk: one checksummed docket for each group.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::marker::PhantomData;
+use std::path::Path;
+
+use redb::{Database, ReadableTable, TableDefinition};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use twinsite_protocol::ids::GroupId;
+
+use crate::sealed::{seal, unseal};
+
+const FILE: &str = "dockets.redb";
+const DRAFT: &str = "dockets.draft";
+const TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("dockets");
+
+/// Dockets to store, or with `None` to remove.
+pub(super) type Batch<D> = BTreeMap<GroupId, Option<D>>;
+
+pub(super) struct Dockets<D> {
+    database: Database,
+    docket: PhantomData<D>,
+}
+
+impl<D: Serialize + DeserializeOwned> Dockets<D> {
+    /// Also returns the dockets. A damaged one is left out, since a witness is built to do without.
+    pub(super) fn open(dir: &Path) -> Result<(Self, Vec<(GroupId, D)>), redb::Error> {
+        if !dir.join(FILE).try_exists()? {
+            create(dir)?;
+        }
+        let database = Database::open(dir.join(FILE))?;
+        let mut known = Vec::new();
+        for entry in database.begin_write()?.open_table(TABLE)?.iter()? {
+            let (key, value) = entry?;
+            match unseal(value.value()) {
+                Ok(entry) => known.push(entry),
+                Err(damage) => tracing::warn!(group = key.value(), %damage, "ignored a docket"),
+            }
+        }
+        Ok((Dockets { database, docket: PhantomData }, known))
+    }
+
+    /// All or nothing, and durable when it returns.
+    pub(super) fn save(&self, batch: Batch<D>) -> Result<(), redb::Error> {
+        let transaction = self.database.begin_write()?;
+        let mut table = transaction.open_table(TABLE)?;
+        for (group, docket) in batch {
+            match docket {
+                // The group is sealed in too, so that a damaged key cannot misfile the docket.
+                Some(docket) => table.insert(group.0, &*seal(&(group, docket)))?,
+                None => table.remove(group.0)?,
+            };
+        }
+        drop(table);
+        Ok(transaction.commit()?)
+    }
+}
+
+/// Under another name at first, so that a crash cannot leave half a database.
+fn create(dir: &Path) -> Result<(), redb::Error> {
+    let draft = dir.join(DRAFT);
+    File::create(&draft)?;
+    drop(Database::create(&draft)?);
+    std::fs::rename(draft, dir.join(FILE))?;
+    Ok(File::open(dir)?.sync_all()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn open(dir: &Path) -> (Dockets<String>, Vec<(GroupId, String)>) {
+        Dockets::open(dir).unwrap()
+    }
+
+    fn batch(entries: &[(u64, Option<&str>)]) -> Batch<String> {
+        entries.iter().map(|(group, docket)| (GroupId(*group), docket.map(Into::into))).collect()
+    }
+
+    #[test]
+    fn saves_and_removals_outlive_a_restart() {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(dir.path().join(DRAFT), "left by a crash").unwrap();
+        let (dockets, known) = open(dir.path());
+        assert!(known.is_empty());
+        dockets.save(batch(&[(1, Some("old")), (2, Some("gone"))])).unwrap();
+        dockets.save(batch(&[(1, Some("new")), (2, None)])).unwrap();
+        drop(dockets);
+        assert_eq!(open(dir.path()).1, [(GroupId(1), "new".to_owned())]);
+    }
+
+    #[test]
+    fn a_damaged_docket_is_left_out() {
+        let dir = tempfile::tempdir().unwrap();
+        open(dir.path()).0.save(batch(&[(1, Some("to be damaged")), (2, Some("fine"))])).unwrap();
+        let mut bytes = std::fs::read(dir.path().join(FILE)).unwrap();
+        let at = bytes.windows(7).position(|window| window == b"damaged").unwrap();
+        bytes[at] ^= 1;
+        std::fs::write(dir.path().join(FILE), bytes).unwrap();
+        assert_eq!(open(dir.path()).1, [(GroupId(2), "fine".to_owned())]);
+    }
+}

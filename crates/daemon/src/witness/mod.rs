@@ -1,0 +1,101 @@
+//! `twinsite witness`.
+
+mod dockets;
+mod saver;
+
+use std::convert::Infallible;
+use std::task::{Context, Poll};
+
+use anyhow::Context as _;
+use twinsite_api::sync::{self, WitnessOrder, WitnessSync};
+use twinsite_net::{Host, Network, Options, clock, drive};
+use twinsite_protocol::ids::Peer;
+use twinsite_protocol::status::GroupStatus;
+use twinsite_protocol::witness::{Docket, Witness, WitnessInput, WitnessOutput};
+use twinsite_settings::WitnessSettings;
+use twinsite_storage::{Folder, Owner};
+
+use self::dockets::Dockets;
+use self::saver::Saver;
+use crate::mailbox::{Courier, Mailbox, mailbox};
+use crate::{Args, process};
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    process::run(serve(twinsite_settings::load(&args.config)?))
+}
+
+async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
+    let _folder = Folder::claim(&settings.dir, Owner::Witness(settings.id))?;
+    let (dockets, known) = Dockets::open(&settings.dir)
+        .with_context(|| format!("cannot read the dockets in {}", settings.dir.display()))?;
+    let network = Network::start(Options {
+        me: Peer::Witness(settings.id),
+        listener: Some(process::listen(&settings.listen).await?),
+        addresses: Default::default(),
+        cuts_file: None,
+    })?;
+    tracing::info!(dockets = known.len(), "the witness is up");
+
+    let (courier, mailbox) = mailbox();
+    let saver = Saver::start(move |batch| dockets.save(batch))?;
+    let host = WitnessHost { saver, mailbox, manager: follow_manager(&settings, courier) };
+    drive(Witness::new(settings.id, rand::random(), known, clock::now()), network, host).await
+}
+
+fn follow_manager(
+    settings: &WitnessSettings,
+    courier: Courier<WitnessInput, Vec<GroupStatus>>,
+) -> WitnessSync {
+    let asker = courier.clone();
+    let obey = move |orders: Vec<WitnessOrder>| {
+        for order in orders {
+            courier.order(match order {
+                WitnessOrder::Promote { group, site } => WitnessInput::Promote { group, site },
+                WitnessOrder::DeleteGroup(group) => WitnessInput::DeleteGroup(group),
+            });
+        }
+    };
+    sync::witness(&settings.manager, settings.id, move || asker.status(), obey)
+}
+
+struct WitnessHost {
+    saver: Saver<Docket>,
+    mailbox: Mailbox<WitnessInput, Vec<GroupStatus>>,
+    manager: WitnessSync,
+}
+
+impl Host<Witness> for WitnessHost {
+    type Error = anyhow::Error;
+
+    fn poll_inputs(
+        &mut self,
+        witness: &Witness,
+        cx: &mut Context<'_>,
+        inputs: &mut Vec<WitnessInput>,
+    ) -> anyhow::Result<()> {
+        if let Poll::Ready(saved) = self.saver.poll_saved(cx) {
+            inputs.push(WitnessInput::Saved(saved.context("cannot save the dockets")?));
+        }
+        self.mailbox.poll(cx, inputs, || witness.status(clock::now()));
+        Ok(())
+    }
+
+    fn tick(&mut self, inputs: &mut Vec<WitnessInput>) {
+        inputs.push(WitnessInput::WallTime(clock::wall_time()));
+    }
+
+    fn output(&mut self, output: WitnessOutput) {
+        match output {
+            WitnessOutput::Save(id, group, docket) => self.saver.queue(id, group, docket),
+            WitnessOutput::Arbitration(arbitration) => self.manager.arbitration(arbitration),
+            WitnessOutput::Promotion(group, result) => {
+                tracing::info!(?group, ?result, "a promotion was asked for");
+                self.manager.promotion(group, result);
+            }
+        }
+    }
+
+    fn end_turn(&mut self) {
+        self.saver.commit();
+    }
+}

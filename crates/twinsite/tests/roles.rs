@@ -1,0 +1,121 @@
+//! The node, the gateway and the witness as processes, each alone with nothing in reach.
+
+use std::io::{BufRead, BufReader, Read};
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+const ROLES: [&str; 3] = ["node", "gateway", "witness"];
+
+struct Setup {
+    role: &'static str,
+    root: TempDir,
+}
+
+struct Running {
+    child: Child,
+    address: String,
+}
+
+impl Setup {
+    fn new(role: &'static str) -> Setup {
+        let setup = Setup { role, root: tempfile::tempdir().unwrap() };
+        let own = match role {
+            "node" => "listen = '127.0.0.1:0'\njournal_bytes = 1048576\nnodes = []\nwitnesses = []",
+            "gateway" => "nbd = '127.0.0.1:0'\nsite = 'a'\nnodes = []",
+            _ => "listen = '127.0.0.1:0'",
+        };
+        let config = format!("id = 1\ndir = {:?}\nmanager = '127.0.0.1:1'\n{own}", setup.dir());
+        std::fs::write(setup.config(), config).unwrap();
+        setup
+    }
+
+    fn dir(&self) -> PathBuf {
+        self.root.path().join("dir")
+    }
+
+    fn config(&self) -> PathBuf {
+        self.root.path().join("config.toml")
+    }
+
+    /// Waits until it listens, or else returns all that it said before it failed.
+    fn start(&self) -> Result<Running, String> {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_twinsite"));
+        command.args([self.role, "--config"]).arg(self.config()).env_remove("TWINSITE_LOG");
+        let child = command.stderr(Stdio::piped()).spawn().unwrap();
+        let mut running = Running { child, address: String::new() };
+        let mut said = Vec::new();
+        for line in BufReader::new(running.child.stderr.as_mut().unwrap()).lines() {
+            let line = line.unwrap();
+            if let Some((_, address)) = line.split_once("listening on ") {
+                running.address = address.into();
+                return Ok(running);
+            }
+            said.push(line);
+        }
+        assert_eq!(running.child.wait().unwrap().code(), Some(1), "{said:?}");
+        Err(said.join("\n"))
+    }
+
+    fn expect_refusal(&self, naming: &str) {
+        let Err(said) = self.start() else { panic!("the {} started", self.role) };
+        assert!(said.contains(naming) && said.lines().count() == 1, "{said}");
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+#[test]
+fn each_stops_cleanly_and_starts_again_even_after_a_kill() {
+    for setup in ROLES.map(Setup::new) {
+        let mut running = setup.start().unwrap();
+        kill_process(Pid::from_child(&running.child), Signal::TERM).unwrap();
+        assert!(running.child.wait().unwrap().success());
+        drop(setup.start().unwrap());
+        setup.start().unwrap();
+    }
+}
+
+#[test]
+fn each_refuses_a_folder_that_is_in_use() {
+    for setup in ROLES.map(Setup::new) {
+        let _first = setup.start().unwrap();
+        setup.expect_refusal("another process");
+    }
+}
+
+#[test]
+fn each_leaves_a_strange_folder_alone() {
+    for setup in ROLES.map(Setup::new) {
+        std::fs::create_dir(setup.dir()).unwrap();
+        std::fs::write(setup.dir().join("thesis.txt"), "precious").unwrap();
+        setup.expect_refusal("thesis.txt");
+        assert_eq!(std::fs::read_dir(setup.dir()).unwrap().count(), 1);
+    }
+}
+
+#[test]
+fn each_names_what_is_wrong_with_its_configuration() {
+    for setup in ROLES.map(Setup::new) {
+        std::fs::write(setup.config(), "colour = 'red'").unwrap();
+        let Err(said) = setup.start() else { panic!("the {} started", setup.role) };
+        assert!(said.contains("colour"), "{said}");
+    }
+}
+
+#[test]
+fn a_gateway_greets_hosts_at_once() {
+    let setup = Setup::new("gateway");
+    let gateway = setup.start().unwrap();
+    let mut greeting = [0; 8];
+    TcpStream::connect(&gateway.address).unwrap().read_exact(&mut greeting).unwrap();
+    assert_eq!(&greeting, b"NBDMAGIC");
+}
