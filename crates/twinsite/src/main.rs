@@ -30,6 +30,8 @@ enum Command {
     Gateway(twinsite_daemon::Args),
     /// Run a witness, which decides who goes on after a failure.
     Witness(twinsite_daemon::Args),
+    /// Run the lab's emulated link between the sites.
+    Link(twinsite_link::Args),
 }
 
 fn main() -> ExitCode {
@@ -48,6 +50,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Node(args) => twinsite_daemon::node::run(&args),
         Command::Gateway(args) => twinsite_daemon::gateway::run(&args),
         Command::Witness(args) => twinsite_daemon::witness::run(&args),
+        Command::Link(args) => twinsite_link::run(args),
     }
 }
 

@@ -1,0 +1,49 @@
+//! `twinsite link --config FILE`.
+
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::{Cut, Link, LinkSettings};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The configuration file, which `twinsite lab up` writes.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let settings: LinkSettings = twinsite_settings::load(&args.config)?;
+    allow_many_sockets();
+    let mut link = Link::start(settings.shape)?;
+    link.set_cuts(&read_cuts(&settings.cuts_file)?);
+    for route in &settings.routes {
+        link.add_route(route).with_context(|| format!("cannot listen on {}", route.listen))?;
+    }
+    let control = TcpListener::bind(settings.control)
+        .with_context(|| format!("cannot listen on {}", settings.control))?;
+    eprintln!("carrying {} routes, {:?}", settings.routes.len(), settings.shape);
+    loop {
+        let (mut asker, _) = control.accept().context("cannot take a control request")?;
+        link.set_cuts(&read_cuts(&settings.cuts_file)?);
+        // An asker that has left wanted no answer.
+        let _ = asker.write_all(&serde_json::to_vec(&link.stats())?);
+    }
+}
+
+fn read_cuts(path: &Path) -> anyhow::Result<BTreeSet<Cut>> {
+    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+    read().with_context(|| format!("cannot read the cuts in {}", path.display()))
+}
+
+/// The routes of a large lab outnumber the usual soft limit of 1,024. If raising it fails, the
+/// error that matters comes from the route that does not fit.
+fn allow_many_sockets() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

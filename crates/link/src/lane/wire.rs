@@ -1,0 +1,84 @@
+//! The arithmetic of a switch port: one FIFO queue, a line speed and a delay. No I/O.
+
+use std::time::{Duration, Instant};
+
+use crate::settings::Bandwidth;
+
+/// The queue holds this much, but on a slow link no more than it can send in [`QUEUE_SPAN`].
+const QUEUE_BYTES: usize = 4 << 20;
+const QUEUE_SPAN: Duration = Duration::from_millis(20);
+
+/// A packet arrives whole, so its time on the line limits the accuracy. It is also a sender's
+/// share when senders take turns at a full queue.
+const PACKET_SPAN: Duration = Duration::from_micros(100);
+const SMALLEST_PACKET_BYTES: usize = 1500;
+const LARGEST_PACKET_BYTES: usize = 256 << 10;
+
+pub(super) struct Wire {
+    delay: Duration,
+    bandwidth: Bandwidth,
+    queue_span: Duration,
+    /// When the last queued bit leaves the near end.
+    idle_at: Instant,
+}
+
+impl Wire {
+    pub(super) fn new(delay: Duration, bandwidth: Bandwidth) -> Wire {
+        let queue_span = bandwidth.time_for(QUEUE_BYTES).min(QUEUE_SPAN);
+        Wire { delay, bandwidth, queue_span, idle_at: Instant::now() }
+    }
+
+    pub(super) fn packet_bytes(&self) -> usize {
+        self.bandwidth.bytes_in(PACKET_SPAN).clamp(SMALLEST_PACKET_BYTES, LARGEST_PACKET_BYTES)
+    }
+
+    /// When the queue takes another packet, or None if it does now.
+    pub(super) fn full_until(&self, now: Instant) -> Option<Instant> {
+        (self.idle_at > now + self.queue_span).then(|| self.idle_at - self.queue_span)
+    }
+
+    /// Queues a packet that was sent `age` ago, and returns when it arrives. Lateness is made up
+    /// for out of the delay only, so that a stalled relay does not come back with a long burst.
+    pub(super) fn send(&mut self, bytes: usize, now: Instant, age: Duration) -> Instant {
+        let sent_at = now - age.min(self.delay);
+        self.idle_at = self.idle_at.max(sent_at) + self.bandwidth.time_for(bytes);
+        self.idle_at + self.delay
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    fn wire(bandwidth: &str) -> (Wire, Instant) {
+        (Wire::new(MS, bandwidth.parse().unwrap()), Instant::now() + 1000 * MS)
+    }
+
+    #[test]
+    fn a_small_packet_waits_behind_a_large_one() {
+        let (mut wire, now) = wire("10Gbit");
+        assert_eq!(wire.send(2_500_000, now, Duration::ZERO), now + 3 * MS);
+        assert_eq!(wire.send(1250, now, Duration::ZERO), now + 3 * MS + MS / 1000);
+    }
+
+    #[test]
+    fn lateness_is_made_up_for_but_never_by_more_than_the_delay() {
+        for (age, left) in [(MS / 4, MS * 3 / 4), (500 * MS, Duration::ZERO)] {
+            let (mut wire, now) = wire("10Gbit");
+            assert_eq!(wire.send(0, now, age), now + left);
+        }
+    }
+
+    #[test]
+    fn the_queue_is_bounded_in_bytes_and_in_time() {
+        for (bandwidth, capacity) in [("10Gbit", QUEUE_BYTES), ("100Mbit", 250_000)] {
+            let (mut wire, now) = wire(bandwidth);
+            wire.send(capacity, now, Duration::ZERO);
+            assert_eq!(wire.full_until(now), None);
+            wire.send(1500, now, Duration::ZERO);
+            assert_eq!(wire.full_until(now), Some(now + wire.bandwidth.time_for(1500)));
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! The running link.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::gate::Gates;
+use crate::lane::Lane;
+use crate::settings::{Cut, End, Place, Route, Shape};
+use crate::switchboard::{self, Line, Way};
+
+/// The links between all three sites. Dropping it closes every route and connection.
+pub struct Link {
+    shape: Shape,
+    switchboard: Runtime,
+    lanes: HashMap<(Place, Place), Arc<Lane>>,
+    gates: Gates,
+}
+
+/// Bytes delivered since the link started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stats {
+    pub a_to_b_bytes: u64,
+    pub b_to_a_bytes: u64,
+}
+
+impl Link {
+    pub fn start(shape: Shape) -> io::Result<Link> {
+        let switchboard = Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("switchboard")
+            .enable_all()
+            .build()?;
+        Ok(Link { shape, switchboard, lanes: HashMap::new(), gates: Gates::default() })
+    }
+
+    /// Returns the address to connect to, which matters if `route.listen` has port 0.
+    pub fn add_route(&mut self, route: &Route) -> io::Result<SocketAddr> {
+        let line = Line {
+            target: route.target,
+            round_trip: self.shape.round_trip(route.from.place, route.to.place),
+            out: self.way(&route.from, &route.to)?,
+            back: self.way(&route.to, &route.from)?,
+        };
+        let _context = self.switchboard.enter();
+        switchboard::open(route.listen, line)
+    }
+
+    /// Puts these cuts in force and heals all others.
+    pub fn set_cuts(&mut self, cuts: &BTreeSet<Cut>) {
+        self.gates.close_only(cuts);
+        self.lanes.values().for_each(|lane| lane.review_gates());
+    }
+
+    pub fn stats(&self) -> Stats {
+        let delivered = |ends| self.lanes.get(&ends).map_or(0, |lane| lane.delivered_bytes());
+        Stats {
+            a_to_b_bytes: delivered((Place::A, Place::B)),
+            b_to_a_bytes: delivered((Place::B, Place::A)),
+        }
+    }
+
+    fn way(&mut self, from: &End, to: &End) -> io::Result<Way> {
+        let lane = match self.lanes.entry((from.place, to.place)) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let name = format!("{}>{}", from.place.name(), to.place.name());
+                let delay = self.shape.round_trip(from.place, to.place) / 2;
+                entry.insert(Arc::new(Lane::start(&name, delay, self.shape.bandwidth)?))
+            }
+        };
+        Ok(Way { lane: lane.clone(), gate: self.gates.between(from, to) })
+    }
+}
