@@ -32,6 +32,8 @@ enum Command {
     Witness(twinsite_daemon::Args),
     /// Run the lab's emulated link between the sites.
     Link(twinsite_link::Args),
+    /// Run a whole deployment on this machine, and try faults on it.
+    Lab(twinsite_lab::Args),
 }
 
 fn main() -> ExitCode {
@@ -51,6 +53,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Gateway(args) => twinsite_daemon::gateway::run(&args),
         Command::Witness(args) => twinsite_daemon::witness::run(&args),
         Command::Link(args) => twinsite_link::run(args),
+        Command::Lab(args) => twinsite_lab::run(args),
     }
 }
 

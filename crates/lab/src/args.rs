@@ -1,0 +1,137 @@
+//! The command line.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::{Subcommand, value_parser};
+use twinsite_link::Bandwidth;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    pub(crate) command: Command,
+}
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum Command {
+    /// Start a new lab, or resume one that is down.
+    Up(Up),
+    /// Stop every process and keep the disks.
+    Down(Dir),
+    /// Silently drop the traffic between two processes or sites.
+    Cut {
+        #[command(flatten)]
+        at: Dir,
+        /// A process, or a site: a, b or witness.
+        x: String,
+        /// Another.
+        y: String,
+        /// Drop only what X sends to Y.
+        #[arg(long)]
+        one_way: bool,
+    },
+    /// Undo one cut, or all.
+    Heal {
+        #[command(flatten)]
+        at: Dir,
+        /// One side of the cut.
+        #[arg(requires = "y")]
+        x: Option<String>,
+        /// The other side.
+        y: Option<String>,
+    },
+    /// Start a stopped process again, on whatever its folder holds.
+    Start(Target),
+    /// Kill a process at once, as in a crash.
+    Kill(Target),
+    /// Freeze a process.
+    Pause(Target),
+    /// Let a frozen process carry on.
+    Resume(Target),
+    /// Kill a process and drop what it had not synced to disk.
+    PowerLoss(Target),
+    /// Empty the folder of a stopped process.
+    Wipe(Target),
+    /// Make a node's disk misbehave until further notice.
+    DiskFault {
+        #[command(flatten)]
+        target: Target,
+        fault: DiskFault,
+    },
+    /// Show the bytes carried between sites a and b since the link started.
+    LinkStats {
+        #[command(flatten)]
+        at: Dir,
+        /// Print JSON.
+        #[arg(long)]
+        json: bool,
+    },
+    /// Run one process and note when it ends. The lab does this itself.
+    #[command(hide = true)]
+    Keep(Target),
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Dir {
+    /// The lab's folder.
+    #[arg(long, value_name = "D")]
+    pub(crate) dir: PathBuf,
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Target {
+    #[command(flatten)]
+    pub(crate) at: Dir,
+    /// A process, or a site: a, b or witness.
+    pub(crate) name: String,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub(crate) enum DiskFault {
+    /// No operation completes.
+    Hang,
+    /// There is no space left.
+    Full,
+    /// Every sync fails.
+    FailSync,
+    /// The disk works again.
+    None,
+}
+
+/// A flag that is left out keeps its value from the lab's last run.
+#[derive(Debug, clap::Args)]
+pub(crate) struct Up {
+    #[command(flatten)]
+    pub(crate) at: Dir,
+    /// Return once volumes can be created, instead of running until Ctrl-C.
+    #[arg(long)]
+    pub(crate) detach: bool,
+    /// Storage nodes in each of the sites a and b [default: 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=64))]
+    pub(crate) nodes_per_site: Option<u16>,
+    /// NBD gateways in each of the sites a and b [default: 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=64))]
+    pub(crate) gateways_per_site: Option<u16>,
+    /// Witnesses; all but the first are standbys [default: 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..=8))]
+    pub(crate) witnesses: Option<u8>,
+    /// The size of each node's journal, such as 64MiB
+    #[arg(long, value_name = "SIZE")]
+    pub(crate) journal_size: Option<ByteSize>,
+    /// The round trip between a and b [default: 1.5ms]
+    #[arg(long, value_name = "DURATION", value_parser = round_trip)]
+    pub(crate) rtt: Option<Duration>,
+    /// The link's speed in each direction [default: 10Gbit]
+    #[arg(long, value_name = "SPEED")]
+    pub(crate) bandwidth: Option<Bandwidth>,
+    /// The round trip between the witness's site and a or b [default: 10ms]
+    #[arg(long, value_name = "DURATION", value_parser = round_trip)]
+    pub(crate) witness_rtt: Option<Duration>,
+}
+
+fn round_trip(text: &str) -> anyhow::Result<Duration> {
+    let span = humantime::parse_duration(text)?;
+    anyhow::ensure!(span <= Duration::from_secs(10), "a round trip is at most 10s");
+    Ok(span)
+}

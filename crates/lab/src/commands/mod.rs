@@ -1,0 +1,32 @@
+//! The subcommands of `twinsite lab`.
+
+mod disks;
+mod network;
+mod processes;
+mod up;
+
+use crate::args::{Args, Command};
+use crate::process::keeper;
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    match args.command {
+        Command::Up(flags) => up::up(&flags),
+        Command::Down(at) => up::down(&at.dir),
+        Command::Cut { at, x, y, one_way } => network::cut(&at.dir, &x, &y, one_way),
+        Command::Heal { at, x, y } => network::heal(&at.dir, x.zip(y)),
+        Command::LinkStats { at, json } => network::link_stats(&at.dir, json),
+        Command::Start(target) => processes::start(&target),
+        // Storage keeps whatever is not yet synced in its own memory, so a kill loses all of it.
+        Command::Kill(target) | Command::PowerLoss(target) => processes::kill(&target),
+        Command::Pause(target) => processes::pause(&target),
+        Command::Resume(target) => processes::resume(&target),
+        Command::Wipe(target) => disks::wipe(&target),
+        Command::DiskFault { target, fault } => disks::disk_fault(&target, fault),
+        Command::Keep(target) => keeper::keep(&target.at.dir, &target.name),
+    }
+}
+
+/// Processes look at their files of cuts and disk faults at least every 50 ms, and do not answer.
+fn let_processes_notice() {
+    std::thread::sleep(std::time::Duration::from_millis(120));
+}

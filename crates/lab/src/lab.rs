@@ -1,0 +1,176 @@
+//! A lab's record, held under its lock, and the files that follow from it.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use serde::{Deserialize, Serialize};
+use twinsite_link::Shape;
+use twinsite_protocol::ids::Site;
+use twinsite_settings::DiskFaults;
+
+use crate::folder::{Folder, replace, replace_json};
+use crate::manifest::{Floor, Manifest, ProcessEntry};
+use crate::plan::{Configs, CutList, Member, Plan, Role, Topology};
+use crate::ports;
+use crate::process::{Process, Run};
+
+const FORMAT: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct State {
+    twinsite_lab_format: u32,
+    /// Tells a copy of the folder from the original, whose processes it must leave alone.
+    folder_inode: u64,
+    pub(crate) topology: Topology,
+    pub(crate) shape: Shape,
+    pub(crate) first_port: u16,
+    pub(crate) cuts: CutList,
+    /// Drawn by `up` and cleared by `down`.
+    pub(crate) session: Option<u32>,
+    /// By name. Only processes that were alive when last looked at.
+    pub(crate) runs: BTreeMap<String, Run>,
+}
+
+/// No other command works on the lab while this exists.
+pub(crate) struct Lab {
+    pub(crate) folder: Folder,
+    pub(crate) state: State,
+    _lock: File,
+}
+
+impl Lab {
+    pub(crate) fn open(dir: &Path) -> anyhow::Result<Lab> {
+        let missing =
+            || format!("there is no lab in {}; `twinsite lab up` makes one", dir.display());
+        let folder = Folder::at(dir).with_context(missing)?;
+        let lock = folder.lock()?;
+        let state = State::read(&folder)?.with_context(missing)?;
+        Ok(Lab { folder, state, _lock: lock })
+    }
+
+    /// Makes a lab of this topology, unless `dir` holds one already.
+    pub(crate) fn open_or_create(dir: &Path, topology: Topology) -> anyhow::Result<Lab> {
+        let folder = fs::create_dir_all(dir).and_then(|()| Folder::at(dir));
+        let folder = folder.with_context(|| format!("cannot make the folder {}", dir.display()))?;
+        let lock = folder.lock()?;
+        let state = match State::read(&folder)? {
+            Some(state) => state,
+            None if folder.is_empty()? => State::create(&folder, topology)?,
+            None => bail!("{folder} is neither empty nor a lab; choose another folder"),
+        };
+        Ok(Lab { folder, state, _lock: lock })
+    }
+
+    pub(crate) fn plan(&self) -> Plan {
+        Plan::new(self.state.topology, self.state.first_port)
+    }
+
+    pub(crate) fn process(&self, member: &Member) -> Option<Process> {
+        self.state.runs.get(&member.name).map(|run| run.process).filter(Process::is_alive)
+    }
+
+    pub(crate) fn require_up(&self) -> anyhow::Result<()> {
+        ensure!(self.state.session.is_some(), "the lab in {} is down", self.folder);
+        Ok(())
+    }
+
+    pub(crate) fn save(&mut self) -> anyhow::Result<()> {
+        self.state.runs.retain(|_, run| run.process.is_alive());
+        replace_json(&self.folder.state(), &self.state)?;
+        replace_json(&self.folder.manifest(), &self.manifest())
+    }
+
+    /// Makes a lab whose processes are all stopped ready to start them, with no faults in force.
+    pub(crate) fn begin_session(&mut self) -> anyhow::Result<()> {
+        let State { topology, first_port, .. } = self.state;
+        self.state.first_port = ports::claim(&self.folder, topology.ports_needed(), first_port)?;
+        self.state.cuts = CutList::default();
+        self.state.session = Some(rand::random());
+        self.write_configs()?;
+        self.write_cuts()?;
+        for node in self.plan().members().iter().filter(|member| member.role == Role::Node) {
+            replace_json(&self.folder.disk_faults(node), &DiskFaults::default())?;
+        }
+        self.save()
+    }
+
+    fn write_configs(&self) -> anyhow::Result<()> {
+        let (plan, folder, State { shape, topology, .. }) =
+            (&self.plan(), &self.folder, &self.state);
+        let configs =
+            Configs { plan, folder, shape: *shape, journal_bytes: topology.journal_bytes };
+        folder.make_subfolders()?;
+        let write = |member| replace(&folder.config(member), configs.toml(member)?.as_bytes());
+        plan.members().iter().try_for_each(write)
+    }
+
+    pub(crate) fn write_cuts(&self) -> anyhow::Result<()> {
+        let (plan, cuts) = (self.plan(), &self.state.cuts);
+        for (member, muted) in plan.members().iter().zip(cuts.for_members(&plan)) {
+            if matches!(member.role, Role::Node | Role::Gateway) {
+                replace_json(&self.folder.cuts(member), &muted)?;
+            }
+        }
+        replace_json(&self.folder.cuts(plan.link()), &cuts.for_link(&plan))
+    }
+
+    pub(crate) fn manifest(&self) -> Manifest {
+        let plan = self.plan();
+        let entry = |member: &Member| ProcessEntry {
+            name: member.name.clone(),
+            role: member.role,
+            site: member.place.map_or("link", |place| place.name()).to_owned(),
+            pid: self.state.runs.get(&member.name).map(|run| run.process.pid()),
+            dir: self.folder.disk(member),
+            log: self.folder.log(member),
+            nbd: (member.role == Role::Gateway).then_some(member.address),
+        };
+        let floor = |site| {
+            let route = plan.floor_route(site);
+            (site, Floor { listen: route.target, via_link: route.listen })
+        };
+        Manifest {
+            api: format!("http://{}", plan.manager().address),
+            processes: plan.members().iter().map(entry).collect(),
+            floor: Site::BOTH.map(floor).into(),
+        }
+    }
+}
+
+impl State {
+    fn create(folder: &Folder, topology: Topology) -> anyhow::Result<State> {
+        let state = State {
+            twinsite_lab_format: FORMAT,
+            folder_inode: fs::metadata(folder.path())?.ino(),
+            topology,
+            shape: Shape::default(),
+            first_port: 0,
+            cuts: CutList::default(),
+            session: None,
+            runs: BTreeMap::new(),
+        };
+        replace_json(&folder.state(), &state)?;
+        Ok(state)
+    }
+
+    pub(crate) fn read(folder: &Folder) -> anyhow::Result<Option<State>> {
+        let bytes = match fs::read(folder.state()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            outcome => outcome.with_context(|| format!("cannot read the lab in {folder}"))?,
+        };
+        let state = serde_json::from_slice::<State>(&bytes).ok();
+        let Some(mut state) = state.filter(|state| state.twinsite_lab_format == FORMAT) else {
+            bail!("{} is of an unknown format; choose another folder", folder.state().display());
+        };
+        let inode = fs::metadata(folder.path())?.ino();
+        if std::mem::replace(&mut state.folder_inode, inode) != inode {
+            (state.session, state.runs) = Default::default();
+        }
+        state.runs.retain(|_, run| run.process.is_alive());
+        Ok(Some(state))
+    }
+}

@@ -1,0 +1,86 @@
+//! Each process's configuration file, with the addresses as that process has to see them.
+
+use twinsite_link::{LinkSettings, Place, Shape};
+use twinsite_protocol::ids::{GatewayId, NodeId, Peer};
+use twinsite_settings::{
+    GatewaySettings, ManagerSettings, NodeEntry, NodeSettings, WitnessEntry, WitnessSettings,
+};
+
+use super::{Member, Plan, Role};
+use crate::folder::Folder;
+
+pub(crate) struct Configs<'a> {
+    pub(crate) plan: &'a Plan,
+    pub(crate) folder: &'a Folder,
+    pub(crate) shape: Shape,
+    pub(crate) journal_bytes: Option<u64>,
+}
+
+impl Configs<'_> {
+    pub(crate) fn toml(&self, member: &Member) -> Result<String, toml::ser::Error> {
+        let (dir, listen) = (self.folder.disk(member), member.address.to_string());
+        match member.peer {
+            Some(Peer::Node(id)) => toml::to_string(&self.node(member, id)),
+            Some(Peer::Gateway(id)) => toml::to_string(&self.gateway(member, id)),
+            Some(Peer::Witness(id)) => {
+                toml::to_string(&WitnessSettings { id, dir, listen, manager: self.manager(member) })
+            }
+            None if member.role == Role::Manager => {
+                toml::to_string(&ManagerSettings { dir, listen, nodes: self.nodes(member) })
+            }
+            None => toml::to_string(&LinkSettings {
+                control: member.address,
+                cuts_file: self.folder.cuts(member),
+                shape: self.shape,
+                routes: self.plan.routes(),
+            }),
+        }
+    }
+
+    fn node(&self, member: &Member, id: NodeId) -> NodeSettings {
+        NodeSettings {
+            id,
+            dir: self.folder.disk(member),
+            listen: member.address.to_string(),
+            manager: self.manager(member),
+            journal_bytes: self.journal_bytes,
+            cuts_file: Some(self.folder.cuts(member)),
+            disk_faults_file: Some(self.folder.disk_faults(member)),
+            nodes: self.nodes(member),
+            witnesses: self.witnesses(member),
+        }
+    }
+
+    fn gateway(&self, member: &Member, id: GatewayId) -> GatewaySettings {
+        GatewaySettings {
+            id,
+            site: member.place.and_then(Place::data_site).expect("gateways are in data sites"),
+            dir: self.folder.disk(member),
+            nbd: member.address.to_string(),
+            manager: self.manager(member),
+            cuts_file: Some(self.folder.cuts(member)),
+            nodes: self.nodes(member),
+        }
+    }
+
+    fn manager(&self, viewer: &Member) -> String {
+        self.plan.address(viewer, self.plan.manager()).to_string()
+    }
+
+    fn nodes(&self, viewer: &Member) -> Vec<NodeEntry> {
+        let entry = |node: &Member| {
+            let Some(Peer::Node(id)) = node.peer else { return None };
+            let (name, site) = (node.name.clone(), node.place?.data_site()?);
+            Some(NodeEntry { id, name, site, address: self.plan.address(viewer, node).to_string() })
+        };
+        self.plan.members.iter().filter_map(entry).collect()
+    }
+
+    fn witnesses(&self, viewer: &Member) -> Vec<WitnessEntry> {
+        let entry = |witness: &Member| {
+            let Some(Peer::Witness(id)) = witness.peer else { return None };
+            Some(WitnessEntry { id, address: self.plan.address(viewer, witness).to_string() })
+        };
+        self.plan.members.iter().filter_map(entry).collect()
+    }
+}

@@ -1,0 +1,247 @@
+//! Which processes a lab has, where they listen and how they reach each other.
+
+mod configs;
+mod cuts;
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use anyhow::bail;
+use serde::{Deserialize, Serialize};
+use twinsite_link::{End, Place, Route};
+use twinsite_protocol::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
+
+pub(crate) use configs::Configs;
+pub(crate) use cuts::{CutList, Party};
+
+/// What a lab is made of. The disks depend on it, so it is fixed for the lab's life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Topology {
+    pub(crate) nodes_per_site: u16,
+    pub(crate) gateways_per_site: u16,
+    pub(crate) witnesses: u8,
+    pub(crate) journal_bytes: Option<u64>,
+}
+
+impl Default for Topology {
+    fn default() -> Topology {
+        Topology { nodes_per_site: 1, gateways_per_site: 1, witnesses: 1, journal_bytes: None }
+    }
+}
+
+impl Topology {
+    /// One for each process and one for each site's floor server.
+    pub(crate) fn ports_needed(self) -> u16 {
+        Plan::new(self, 0).members.len() as u16 + 2
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Link,
+    Manager,
+    Witness,
+    Node,
+    Gateway,
+}
+
+impl Role {
+    /// Also the subcommand that plays the role.
+    pub fn name(self) -> &'static str {
+        match self {
+            Role::Link => "link",
+            Role::Manager => "manager",
+            Role::Witness => "witness",
+            Role::Node => "node",
+            Role::Gateway => "gateway",
+        }
+    }
+}
+
+/// One process of the lab, running or not.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Member {
+    pub(crate) name: String,
+    pub(crate) role: Role,
+    /// The link is in no site.
+    pub(crate) place: Option<Place>,
+    /// Its name in the protocol, if it takes part.
+    pub(crate) peer: Option<Peer>,
+    pub(crate) address: SocketAddr,
+}
+
+impl Member {
+    fn dials(&self, other: &Member) -> bool {
+        use Role::*;
+        match self.role {
+            Node => matches!(other.role, Node | Witness | Manager) && self != other,
+            Gateway => matches!(other.role, Node | Manager),
+            Witness => other.role == Manager,
+            Manager => other.role == Node,
+            Link => false,
+        }
+    }
+
+    /// Inside a data site traffic is direct. Inside the witness's site speed is of no account, so
+    /// it passes through the link, with no delay, where it can be cut.
+    fn is_direct_to(&self, other: &Member) -> bool {
+        self.place == other.place && self.place != Some(Place::Witness)
+    }
+
+    fn end(&self) -> End {
+        End { name: self.name.clone(), place: self.place.expect("the link is no end of a route") }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Plan {
+    /// In the order in which they are best started.
+    members: Vec<Member>,
+    first_port: u16,
+}
+
+impl Plan {
+    pub(crate) fn new(topology: Topology, first_port: u16) -> Plan {
+        let mut plan = Plan { members: Vec::new(), first_port };
+        plan.add(Role::Link, 0, None, None);
+        plan.add(Role::Manager, 0, Some(Place::Witness), None);
+        for index in 0..topology.witnesses {
+            let peer = Peer::Witness(WitnessId(index));
+            plan.add(Role::Witness, index.into(), Some(Place::Witness), Some(peer));
+        }
+        for site in Site::BOTH {
+            let id = |index: u16| 1000 * (site.index() as u32 + 1) + u32::from(index);
+            for index in 0..topology.nodes_per_site {
+                plan.add(Role::Node, index, Some(site.into()), Some(Peer::Node(NodeId(id(index)))));
+            }
+            for index in 0..topology.gateways_per_site {
+                let peer = Peer::Gateway(GatewayId(id(index)));
+                plan.add(Role::Gateway, index, Some(site.into()), Some(peer));
+            }
+        }
+        plan
+    }
+
+    fn add(&mut self, role: Role, index: u16, place: Option<Place>, peer: Option<Peer>) {
+        let name = match place.and_then(Place::data_site) {
+            Some(site) => format!("{site}-{}-{index}", role.name()),
+            None => format!("{}-{index}", role.name()),
+        };
+        let address = self.local_address(self.members.len());
+        self.members.push(Member { name, role, place, peer, address });
+    }
+
+    fn local_address(&self, slot: usize) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.first_port + slot as u16).into()
+    }
+
+    pub(crate) fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    pub(crate) fn link(&self) -> &Member {
+        &self.members[0]
+    }
+
+    pub(crate) fn manager(&self) -> &Member {
+        &self.members[1]
+    }
+
+    /// The processes that a site's name, a process's name or an unambiguous part of one stands for.
+    pub(crate) fn select(&self, name: &str) -> anyhow::Result<Vec<&Member>> {
+        let those = |test: &dyn Fn(&Member) -> bool| -> Vec<&Member> {
+            self.members.iter().filter(|member| test(member)).collect()
+        };
+        let named =
+            those(&|member| member.name == name || member.place.map(Place::name) == Some(name));
+        if !named.is_empty() {
+            return Ok(named);
+        }
+        let stem =
+            |member: &Member| member.name.rsplit_once('-').is_some_and(|(stem, _)| stem == name);
+        match those(&|member| member.role.name() == name || stem(member)) {
+            one if one.len() == 1 => Ok(one),
+            none if none.is_empty() => bail!(
+                "this lab has no process or site called {name:?}; it has the sites a, b and witness, and {}",
+                names(&self.members)
+            ),
+            several => bail!("{name:?} could be any of {}", names(several)),
+        }
+    }
+
+    /// Where `from` has to connect to reach `to`. A route has its target's port, on a loopback
+    /// address that stands for the caller, so that a thousand routes need no further ports.
+    pub(crate) fn address(&self, from: &Member, to: &Member) -> SocketAddr {
+        if from.is_direct_to(to) {
+            return to.address;
+        }
+        let [high, low] = (from.address.port() - self.first_port).to_be_bytes();
+        (Ipv4Addr::new(127, 1 + high, low, 1), to.address.port()).into()
+    }
+
+    pub(crate) fn routes(&self) -> Vec<Route> {
+        let linked = self.pairs().filter(|(from, to)| from.dials(to) && !from.is_direct_to(to));
+        let routes = linked.map(|(from, to)| Route {
+            listen: self.address(from, to),
+            target: to.address,
+            from: from.end(),
+            to: to.end(),
+        });
+        routes.chain(Site::BOTH.map(|site| self.floor_route(site))).collect()
+    }
+
+    fn pairs(&self) -> impl Iterator<Item = (&Member, &Member)> {
+        self.members.iter().flat_map(|from| self.members.iter().map(move |to| (from, to)))
+    }
+
+    /// From the benchmark in `site` to its bare server in the other.
+    pub(crate) fn floor_route(&self, site: Site) -> Route {
+        let end = |site: Site| End { name: format!("{site}-floor"), place: site.into() };
+        let target = self.local_address(self.members.len() + site.index());
+        let listen = (Ipv4Addr::new(127, 1, 0, 1), target.port()).into();
+        Route { listen, target, from: end(site), to: end(site.other()) }
+    }
+}
+
+pub(crate) fn names<'a>(members: impl IntoIterator<Item = &'a Member>) -> String {
+    members.into_iter().map(|member| member.name.as_str()).collect::<Vec<_>>().join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn no_two_listeners_of_the_largest_lab_collide() {
+        let topology = Topology {
+            nodes_per_site: 64,
+            gateways_per_site: 64,
+            witnesses: 8,
+            journal_bytes: None,
+        };
+        let plan = Plan::new(topology, 20_000);
+        let routes = plan.routes();
+        let floors = Site::BOTH.map(|site| plan.floor_route(site).target);
+        let all = plan.members.iter().map(|member| member.address).chain(floors);
+        let mut seen = BTreeSet::new();
+        for address in all.chain(routes.iter().map(|route| route.listen)) {
+            assert!(seen.insert(address), "{address}");
+            assert!((20_000..20_000 + topology.ports_needed()).contains(&address.port()));
+        }
+    }
+
+    #[test]
+    fn names_select_processes() {
+        let plan = Plan::new(Topology { nodes_per_site: 2, ..Topology::default() }, 20_000);
+        let select = |name| plan.select(name).map(names).map_err(|error| error.to_string());
+        assert_eq!(select("a").unwrap(), "a-node-0, a-node-1, a-gateway-0");
+        assert_eq!(select("witness").unwrap(), "manager-0, witness-0");
+        assert_eq!(select("witness-0").unwrap(), "witness-0");
+        assert_eq!(select("manager").unwrap(), "manager-0");
+        assert_eq!(select("b-gateway").unwrap(), "b-gateway-0");
+        assert!(select("a-node").unwrap_err().ends_with("any of a-node-0, a-node-1"));
+        assert!(select("c").unwrap_err().contains("no process or site"));
+    }
+}

@@ -1,0 +1,72 @@
+//! Each process has a parent that does nothing but wait for it.
+//!
+//! So `lab.json` is current even after a crash or a signal from outside, the log says how the
+//! process ended, and no zombie is left where init does not collect them, as in many containers.
+
+use std::env::current_exe;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::SystemTime;
+
+use anyhow::Context;
+
+use super::{Process, Run};
+use crate::folder::Folder;
+use crate::lab::{Lab, State};
+use crate::plan::{Member, Plan};
+
+/// Marks where each run begins in a log.
+pub(crate) const STARTING: &str = "the lab is starting";
+
+/// Starts `member` under a keeper. Neither holds on to our terminal or pipes.
+pub(crate) fn spawn(folder: &Folder, member: &Member) -> anyhow::Result<Run> {
+    fs::create_dir_all(folder.disk(member))?;
+    let log = File::options().create(true).append(true).open(folder.log(member))?;
+    let mut child = Command::new(current_exe()?)
+        .args(["lab", "keep", &member.name, "--dir"])
+        .arg(folder.path())
+        .current_dir(folder.path())
+        .stdin(Stdio::null())
+        .stdout(Stdio::piped())
+        .stderr(log)
+        .spawn()?;
+    let keeper = Process::identify(child.id())?;
+    let mut report = String::new();
+    BufReader::new(child.stdout.take().expect("it was piped")).read_line(&mut report)?;
+    std::thread::spawn(move || child.wait());
+    let process = serde_json::from_str(&report);
+    Ok(Run {
+        process: process.with_context(|| format!("see {}", folder.log(member).display()))?,
+        keeper,
+    })
+}
+
+/// The keeper itself. Whoever spawned it holds the lab's lock until the run is on record.
+pub(crate) fn keep(dir: &Path, name: &str) -> anyhow::Result<()> {
+    rustix::process::setsid().context("cannot leave the terminal's session")?;
+    let folder = Folder::at(dir)?;
+    let state = State::read(&folder)?.context("there is no lab")?;
+    let plan = Plan::new(state.topology, state.first_port);
+    let member = plan.select(name)?[0];
+    note(format_args!("{STARTING} {name}"));
+    let mut child = Command::new(current_exe()?)
+        .args([member.role.name(), "--config"])
+        .arg(folder.config(member))
+        .stdout(std::io::stderr())
+        .spawn()?;
+    let report = serde_json::to_string(&Process::identify(child.id())?)?;
+    if writeln!(std::io::stdout(), "{report}").is_err() {
+        // The spawner is gone, so nobody would ever know of this process or stop it.
+        child.kill()?;
+    }
+    note(format_args!("{name} ended with {}", child.wait()?));
+    Lab::open(dir)?.save()
+}
+
+/// A log on a full disk is no reason to abandon the process.
+fn note(what: std::fmt::Arguments) {
+    let line = format!("{} {what}\n", humantime::format_rfc3339_micros(SystemTime::now()));
+    let _ = std::io::stderr().write_all(line.as_bytes());
+}
