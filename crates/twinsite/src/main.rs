@@ -30,6 +30,8 @@ enum Command {
     Gateway(twinsite_daemon::Args),
     /// Run a witness, which decides who goes on after a failure.
     Witness(twinsite_daemon::Args),
+    /// Measure latency under a verified load, beside the floor: a bare remote durable write.
+    Bench(Box<twinsite_bench::BenchArgs>),
     /// Run the lab's emulated link between the sites.
     Link(twinsite_link::Args),
     /// Run a whole deployment on this machine, and try faults on it.
@@ -52,6 +54,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Node(args) => twinsite_daemon::node::run(&args),
         Command::Gateway(args) => twinsite_daemon::gateway::run(&args),
         Command::Witness(args) => twinsite_daemon::witness::run(&args),
+        Command::Bench(args) => twinsite_bench::run(&args, cli.lab.as_deref()),
         Command::Link(args) => twinsite_link::run(args),
         Command::Lab(args) => twinsite_lab::run(args),
     }
