@@ -1,0 +1,164 @@
+//! The hosts at both sites. They are mostly idle, and busy whenever something is going on.
+
+use twinsite_protocol::extent::{BLOCK, Content, Extent, Piece, SECTOR};
+use twinsite_protocol::gateway::{Command, GatewayInput, Tag};
+use twinsite_protocol::ids::{GatewayId, Peer, VolumeId};
+
+use crate::agenda::{Agenda, Time, ms, us};
+use crate::dice::Dice;
+use crate::evidence::{Evidence, Request, Verb, sector};
+use crate::trace::trace;
+use crate::world::{Input, World};
+
+/// By then the gateways of a quiet start have begun to send writes.
+const OPENING_TIME: Time = ms(2000);
+
+const OPEN_REQUESTS_MAX: usize = 64;
+
+/// Writes at least this long are meant to be split by the gateway.
+const LARGE: u64 = 272 << 10;
+
+pub(crate) struct Clients {
+    agenda: Agenda<Urge>,
+    closing_time: Time,
+    large_writes_left: u32,
+}
+
+enum Urge {
+    /// The background load, which comes round again.
+    Idle,
+    Anything,
+    /// A request aimed at the same sectors as an earlier one.
+    Revisit(Tag, Verb),
+    Abandon(Tag),
+}
+
+impl Clients {
+    pub(crate) fn new(closing_time: Time) -> Clients {
+        let mut agenda = Agenda::default();
+        agenda.add(OPENING_TIME, Urge::Idle);
+        Clients { agenda, closing_time, large_writes_left: 4 }
+    }
+
+    pub(crate) fn next_at(&self) -> Time {
+        self.agenda.next_at()
+    }
+
+    pub(crate) fn step(&mut self, world: &mut World, evidence: &mut Evidence) {
+        let urge = self.agenda.pop().filter(|_| world.now < self.closing_time);
+        match urge {
+            Some(Urge::Idle) => {
+                let longest = if evidence.scenario.is_stormy() { ms(600) } else { ms(200) };
+                self.agenda.add(world.now + world.dice.within(ms(10)..=longest), Urge::Idle);
+                self.improvise(world, evidence);
+            }
+            Some(Urge::Anything) => self.improvise(world, evidence),
+            Some(Urge::Revisit(tag, verb)) => {
+                let Request { address, extent, .. } = *evidence.history.request(tag);
+                let extent = Extent { len: extent.len.min(2 * BLOCK), ..extent };
+                self.issue_anywhere(world, evidence, address.volume, verb, extent);
+            }
+            Some(Urge::Abandon(tag)) if evidence.history.open.contains(&tag) => {
+                trace!(world, "request", "{tag:?} is abandoned");
+                let gateway = Peer::Gateway(evidence.history.request(tag).gateway);
+                world.tell(gateway, Input::Gateway(GatewayInput::Abandon(tag)));
+            }
+            Some(Urge::Abandon(_)) | None => {}
+        }
+    }
+
+    /// A few requests close together, beginning at `start`.
+    pub(crate) fn burst(&mut self, dice: &mut Dice, start: Time) {
+        if start >= OPENING_TIME {
+            let length = dice.spread(ms(2)..=ms(150));
+            for _ in 0..dice.within(1..=7) {
+                self.agenda.add(start + dice.within(ms(0)..=length), Urge::Anything);
+            }
+        }
+    }
+
+    /// Follows an answer with the request that is likeliest to show it up.
+    pub(crate) fn react(&mut self, world: &mut World, request: &Request, succeeded: bool) {
+        let urge = match (request.is_write(), succeeded, world.dice.within(0..=9)) {
+            (true, true, 0..3) | (false, true, 0) => Urge::Revisit(request.tag, Verb::Read),
+            (true, true, 3) | (true, false, 0..5) => Urge::Revisit(request.tag, Verb::Write),
+            (true, true, 4..6) => Urge::Anything,
+            _ => return,
+        };
+        self.agenda.add(world.now + world.dice.spread(us(1)..=ms(2)), urge);
+    }
+
+    fn improvise(&mut self, world: &mut World, evidence: &mut Evidence) {
+        let dice = &mut world.dice;
+        let Some(volume) = dice.pick(evidence.history.live_volumes()) else { return };
+        let verb = match dice.within(0..=99) {
+            0..58 => Verb::Write,
+            58..63 => Verb::Zero,
+            63..98 => Verb::Read,
+            _ => Verb::Map,
+        };
+        let large = volume.size > LARGE && self.large_writes_left > 0 && dice.chance(0.1);
+        self.large_writes_left -= u32::from(large && verb == Verb::Write);
+        let extent = draw_extent(dice, volume.size, large);
+        self.issue_anywhere(world, evidence, volume.address.volume, verb, extent);
+    }
+
+    fn issue_anywhere(
+        &mut self,
+        world: &mut World,
+        evidence: &mut Evidence,
+        volume: VolumeId,
+        verb: Verb,
+        extent: Extent,
+    ) {
+        let gateway = GatewayId(world.dice.within(0..=world.topology.gateways - 1));
+        if world.is_up(Peer::Gateway(gateway)) && evidence.history.open.len() < OPEN_REQUESTS_MAX {
+            let tag = Clients::issue(world, evidence, gateway, volume, verb, extent);
+            if evidence.scenario.is_stormy() && world.dice.chance(0.03) {
+                let patience = world.dice.spread(us(100)..=ms(2000));
+                self.agenda.add(world.now + patience, Urge::Abandon(tag));
+            }
+        }
+    }
+
+    pub(crate) fn issue(
+        world: &mut World,
+        evidence: &mut Evidence,
+        gateway: GatewayId,
+        volume: VolumeId,
+        verb: Verb,
+        extent: Extent,
+    ) -> Tag {
+        let tag = Tag(evidence.history.requests.len() as u64);
+        let address = evidence.history.volume(volume).address;
+        let request =
+            Request { tag, gateway, address, verb, extent, issued: world.now, answer: None };
+        trace!(world, "request", "{request}");
+        evidence.history.issue(request);
+        let zeros = Piece { offset: extent.offset, content: Content::Zero(extent.len) };
+        let command = match verb {
+            Verb::Read => Command::Read(extent),
+            Verb::Write => Command::Write(sector::fill(tag, extent)),
+            Verb::Zero => Command::Write(zeros),
+            Verb::Map => Command::Map(extent),
+        };
+        let input = GatewayInput::Request(tag, address, command);
+        world.tell(Peer::Gateway(gateway), Input::Gateway(input));
+        tag
+    }
+}
+
+/// Half the requests go to a few hot sectors, which straddle the end of the first block.
+fn draw_extent(dice: &mut Dice, size: u64, large: bool) -> Extent {
+    let (sectors, per_block) = (size / SECTOR, BLOCK / SECTOR);
+    let (first, count) = match dice.within(0..=9) {
+        _ if large => {
+            let count = dice.within(LARGE / SECTOR..=sectors);
+            (dice.within(0..=sectors - count), count)
+        }
+        0..5 => (dice.within(per_block - 2..=per_block), dice.within(1..=3)),
+        5..8 => (dice.within(0..=(sectors - 1) / per_block) * per_block, per_block),
+        _ => (dice.within(0..=sectors - 1), dice.within(1..=3 * per_block)),
+    };
+    Extent { offset: first * SECTOR, len: count.min(sectors - first) * SECTOR }
+}

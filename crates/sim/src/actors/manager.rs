@@ -1,0 +1,165 @@
+//! A stand-in for the manager, and for the operator's everyday orders.
+
+use twinsite_protocol::extent::{BLOCK, SECTOR};
+use twinsite_protocol::gateway::{GatewayInput, VolumeAddress};
+use twinsite_protocol::ids::{GroupId, NodeId, Peer, ShardIndex, VolumeId};
+use twinsite_protocol::layout::{Resume, VolumeSpec};
+use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::status::CopyStatus;
+
+use crate::agenda::{Agenda, Time, ms};
+use crate::evidence::{Evidence, Volume};
+use crate::trace::trace;
+use crate::world::{Input, World};
+
+pub(crate) struct Manager {
+    agenda: Agenda<Task>,
+}
+
+enum Task {
+    /// Send a node the layouts as they are by then.
+    Brief(NodeId),
+    /// Let the hosts of a site that lost use the group again.
+    Acknowledge(GroupId),
+    /// Create, grow or delete a volume, or have a group verified.
+    Chore,
+}
+
+impl Manager {
+    pub(crate) fn new(with_chores: bool) -> Manager {
+        let mut agenda = Agenda::default();
+        if with_chores {
+            agenda.add(ms(2500), Task::Chore);
+        }
+        Manager { agenda }
+    }
+
+    pub(crate) fn next_at(&self) -> Time {
+        self.agenda.next_at()
+    }
+
+    pub(crate) fn step(&mut self, world: &mut World, evidence: &mut Evidence) {
+        match self.agenda.pop() {
+            Some(Task::Brief(node)) => {
+                for layout in &evidence.layouts {
+                    world.tell(Peer::Node(node), Input::Node(NodeInput::Layout(layout.clone())));
+                }
+            }
+            Some(Task::Acknowledge(group)) => {
+                let losses = evidence.membership(group).newest().losses;
+                let resume = &mut evidence.layouts[group.0 as usize].resume;
+                if let Resume::Manual { acknowledged } = resume {
+                    *acknowledged = [0, 1].map(|site| acknowledged[site].max(losses[site]));
+                    self.publish(world, evidence, group);
+                }
+            }
+            Some(Task::Chore) if world.now < evidence.scenario.storm.end => {
+                self.agenda.add(world.now + world.dice.within(ms(100)..=ms(7000)), Task::Chore);
+                self.chore(world, evidence);
+            }
+            Some(Task::Chore) | None => {}
+        }
+    }
+
+    pub(crate) fn on_start(&mut self, world: &mut World, evidence: &Evidence, peer: Peer) {
+        match peer {
+            Peer::Node(node) => self.brief_soon(world, evidence, node),
+            Peer::Gateway(_) => {
+                for layout in &evidence.layouts {
+                    let seats = GatewayInput::Seats(layout.group, layout.seats.clone());
+                    world.tell(peer, Input::Gateway(seats));
+                }
+            }
+            Peer::Witness(_) => {}
+        }
+    }
+
+    pub(crate) fn on_copy(
+        &mut self,
+        world: &mut World,
+        evidence: &mut Evidence,
+        copy: &CopyStatus,
+    ) {
+        for (volume, size) in &copy.volumes {
+            evidence.history.grow(*volume, *size);
+        }
+        let group = copy.group;
+        let has_config =
+            |node| evidence.copy(group, node).is_some_and(|copy| copy.config.is_some());
+        if !evidence.layout(group).founded && world.topology.nodes().all(has_config) {
+            self.found(world, evidence, group);
+        }
+    }
+
+    pub(crate) fn on_config(&mut self, world: &mut World, evidence: &Evidence, group: GroupId) {
+        if let Resume::Manual { acknowledged } = evidence.layout(group).resume
+            && acknowledged != evidence.membership(group).newest().losses
+        {
+            let delay = world.dice.within(ms(100)..=ms(6000));
+            self.agenda.add(world.now + delay, Task::Acknowledge(group));
+        }
+    }
+
+    pub(crate) fn verify(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {
+        evidence.layouts[group.0 as usize].verify += 1;
+        self.publish(world, evidence, group);
+    }
+
+    fn found(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {
+        let layout = &mut evidence.layouts[group.0 as usize];
+        layout.founded = true;
+        let shards = layout.seats.iter().map(|seat| seat.shard.0 + 1).max().unwrap_or(0);
+        for shard in 0..shards + world.dice.within(0..=1) {
+            let large = evidence.scenario.large_writes && evidence.history.volumes.is_empty();
+            let blocks = world.dice.within(if large { 80..=150 } else { 3..=16 });
+            create_volume(evidence, group, ShardIndex(shard % shards), blocks * BLOCK);
+        }
+        self.publish(world, evidence, group);
+    }
+
+    fn chore(&mut self, world: &mut World, evidence: &mut Evidence) {
+        let dice = &mut world.dice;
+        let founded = evidence.layouts.iter_mut().filter(|layout| layout.founded);
+        let Some(layout) = dice.pick(founded) else { return };
+        let (group, count) = (layout.group, layout.volumes.len());
+        let (index, sectors) = (dice.within(0..=count - 1), dice.within(16..=64));
+        match dice.within(0..=3) {
+            0 if count < 4 => {
+                let shard = dice.one_of(&layout.seats).shard;
+                create_volume(evidence, group, shard, sectors * SECTOR);
+            }
+            1 => layout.volumes[index].size += sectors * SECTOR,
+            2 if count > 1 => {
+                let volume = layout.volumes.remove(index).id;
+                layout.deleted_volumes.push(volume);
+                evidence.history.volume_mut(volume).deleted = true;
+            }
+            _ => layout.verify += 1,
+        }
+        self.publish(world, evidence, group);
+    }
+
+    fn publish(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {
+        let layout = &mut evidence.layouts[group.0 as usize];
+        layout.revision += 1;
+        trace!(world, "manager", "{layout:?}");
+        for node in world.topology.nodes() {
+            self.brief_soon(world, evidence, node);
+        }
+    }
+
+    /// In a storm the manager is sometimes out of reach for seconds.
+    fn brief_soon(&mut self, world: &mut World, evidence: &Evidence, node: NodeId) {
+        let out_of_reach = evidence.scenario.is_stormy() && world.dice.chance(0.1);
+        let delay =
+            world.dice.spread(if out_of_reach { ms(500)..=ms(4000) } else { ms(5)..=ms(100) });
+        self.agenda.add(world.now + delay, Task::Brief(node));
+    }
+}
+
+fn create_volume(evidence: &mut Evidence, group: GroupId, shard: ShardIndex, size: u64) {
+    let id = VolumeId(evidence.history.volumes.len() as u64);
+    evidence.layouts[group.0 as usize].volumes.push(VolumeSpec { id, shard, size });
+    let address = VolumeAddress { group, shard, volume: id };
+    evidence.history.volumes.push(Volume { address, size: 0, deleted: false, registers: vec![] });
+}

@@ -1,0 +1,28 @@
+//! P1: an acknowledged write is on durable storage at both sites, or at the one arbitrated survivor.
+
+use super::{Verdict, unless};
+use crate::agenda::NEVER;
+use crate::evidence::{Evidence, Image, Request};
+use crate::world::World;
+
+/// Were every member to lose power at the moment of the acknowledgement, each would have the write.
+pub(crate) fn on_acknowledgement(
+    world: &mut World,
+    evidence: &Evidence,
+    write: &Request,
+) -> Verdict {
+    let group = write.address.group;
+    for seat in evidence.membership(group).newest().members_of(write.address.shard) {
+        on_image(evidence, &evidence.image(world, group, seat.node))?;
+    }
+    Ok(())
+}
+
+/// A member's disk holds everything that was ever acknowledged or read.
+pub(crate) fn on_image(evidence: &Evidence, image: &Image) -> Verdict {
+    let (group, node) = (image.group, image.seat.node);
+    if !evidence.membership(group).newest().has(node) || evidence.harmed.contains(&(node, group)) {
+        return Ok(());
+    }
+    unless("P1 a member lacks an acknowledged write", image.gap(&evidence.history, NEVER))
+}

@@ -1,0 +1,122 @@
+//! P2: only what a lone survivor acknowledged can be lost, and that is reported.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use twinsite_protocol::config::Config;
+use twinsite_protocol::ids::{GroupId, WitnessId};
+use twinsite_protocol::status::{Exposure, GroupStatus};
+
+use super::{Verdict, require, unless};
+use crate::agenda::{Time, ms};
+use crate::evidence::{Evidence, Image, Membership, Verb};
+
+/// How old the reported figures may be.
+const STALENESS: Duration = ms(5000);
+
+/// The gateway may cut a write into parts that are counted one by one, but none this small.
+const PART_MIN: u64 = 32 << 10;
+
+#[derive(Default)]
+pub(crate) struct Reports(BTreeMap<(WitnessId, GroupId), Report>);
+
+/// What one run of a witness has said about one spell of exposure.
+#[derive(Clone, Copy)]
+struct Report {
+    spell: Time,
+    at_risk: Exposure,
+    /// Since when it has heard every member.
+    informed_since: Option<Time>,
+}
+
+impl Reports {
+    /// The witness died or paused.
+    pub(crate) fn forget(&mut self, witness: WitnessId) {
+        self.0.retain(|(id, _), _| *id != witness);
+    }
+
+    pub(crate) fn on_status(
+        &mut self,
+        evidence: &Evidence,
+        witness: WitnessId,
+        status: &GroupStatus,
+        now: Time,
+    ) -> Verdict {
+        let (group, at_risk) = (status.group, status.at_risk);
+        let membership = evidence.membership(group);
+        let spell = exposed_since(membership).filter(|_| status.config == *membership.newest());
+        let last = self.0.remove(&(witness, group));
+        let Some(spell) = spell else { return Ok(()) };
+        let last = last.filter(|last| last.spell == spell);
+
+        let before = last.map(|last| last.at_risk).unwrap_or_default();
+        require!(
+            at_risk.writes >= before.writes && at_risk.bytes >= before.bytes,
+            "P2 exposure was forgotten",
+            "{witness:?} {group:?} went from {before:?} to {at_risk:?}"
+        );
+        if at_risk != before {
+            let most = possibly_exposed(evidence, group, spell);
+            require!(
+                at_risk.writes <= most.writes && at_risk.bytes <= most.bytes,
+                "P2 exposure is not a lower bound",
+                "{witness:?} {group:?} reports {at_risk:?} of at most {most:?}"
+            );
+        }
+
+        let hears_all = status.config.members.iter().all(|seat| status.heard.contains(&seat.node));
+        let informed = hears_all && status.waiting_for.is_empty() && evidence.harmed.is_empty();
+        let informed_since =
+            informed.then(|| last.and_then(|last| last.informed_since).unwrap_or(now));
+        if informed_since.is_some_and(|since| since + STALENESS < now) {
+            let least = surely_exposed(evidence, group, spell, now - STALENESS);
+            require!(
+                at_risk.writes >= least.writes && at_risk.bytes >= least.bytes,
+                "P2 exposure is hidden",
+                "{witness:?} {group:?} reports {at_risk:?} of at least {least:?}"
+            );
+        }
+        self.0.insert((witness, group), Report { spell, at_risk, informed_since });
+        Ok(())
+    }
+}
+
+pub(crate) fn on_config(config: &Config) -> Verdict {
+    require!(
+        config.exposed_since.is_some() == config.sole_site().is_some(),
+        "P2 exposure is not dated",
+        "{config:?}"
+    );
+    Ok(())
+}
+
+/// A promoted copy has everything from before its site dropped out.
+pub(crate) fn on_promotion(evidence: &Evidence, images: &[Image], split: Time) -> Verdict {
+    let gap = images.iter().find_map(|image| image.gap(&evidence.history, split));
+    unless("P2 promotion lost a write from before the split", gap)
+}
+
+fn exposed_since(membership: &Membership) -> Option<Time> {
+    let loser = membership.newest().sole_site()?.other();
+    membership.out_since(loser).max(Some(membership.era_began()))
+}
+
+fn possibly_exposed(evidence: &Evidence, group: GroupId, spell: Time) -> Exposure {
+    let writes = evidence.history.writes(group).filter(|write| !write.acknowledged_before(spell));
+    writes.fold(Exposure::default(), |sum, write| Exposure {
+        writes: sum.writes
+            + write.extent.len.div_ceil(PART_MIN)
+            + u64::from(write.extent.len > PART_MIN),
+        bytes: sum.bytes + write.extent.len,
+    })
+}
+
+fn surely_exposed(evidence: &Evidence, group: GroupId, spell: Time, until: Time) -> Exposure {
+    let writes = evidence.history.writes(group).filter(|write| {
+        write.verb == Verb::Write && write.issued > spell && write.acknowledged_before(until)
+    });
+    writes.fold(Exposure::default(), |sum, write| Exposure {
+        writes: sum.writes + 1,
+        bytes: sum.bytes + write.extent.len,
+    })
+}

@@ -1,0 +1,63 @@
+//! P5: at most one site goes on, with the whole group, and the other returns errors.
+
+use twinsite_protocol::config::Config;
+use twinsite_protocol::ids::{GroupId, Site};
+use twinsite_protocol::layout::{Resume, WhenStale};
+use twinsite_protocol::status::{CopyState, CopyStatus};
+
+use super::{Verdict, require};
+use crate::evidence::{Evidence, Request};
+
+/// A configuration that is said to be in force, and has not been seen before.
+pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) -> Verdict {
+    let membership = evidence.membership(group);
+    for site in Site::BOTH.into_iter().filter(|site| config.has_site(*site)) {
+        let mut seats = evidence.layout(group).seats.iter();
+        require!(
+            seats.all(|seat| config.lead(seat.shard, site).is_some()),
+            "P5 a site has only part of a group",
+            "{group:?} {config:?}"
+        );
+    }
+    let newest = membership.newest();
+    let namesake = membership.reigns.iter().any(|reign| reign.config.id == config.id);
+    let rival = config.id.era == newest.id.era
+        && config.sole_site().is_some_and(|site| newest.sole_site() == Some(site.other()));
+    require!(!namesake && !rival, "P5 two winners", "{group:?} {config:?} after {newest:?}");
+    Ok(())
+}
+
+/// A lead has stopped serving by the time the group goes on without it.
+pub(crate) fn on_copy(evidence: &Evidence, copy: &CopyStatus) -> Verdict {
+    let (seat, newest) = (copy.seat, evidence.membership(copy.group).newest());
+    let leads = |config: &Config| config.lead(seat.shard, seat.site) == Some(seat.node);
+    require!(
+        newest.has(seat.node)
+            || copy.state != CopyState::Serving
+            || !copy.config.as_ref().is_some_and(leads),
+        "P5 a removed lead still serves",
+        "{:?} {seat:?} under {newest:?}",
+        copy.group
+    );
+    Ok(())
+}
+
+/// The hosts of a site that lost get errors, where the group is set that way.
+pub(crate) fn on_success(evidence: &Evidence, request: &Request) -> Verdict {
+    let (group, site) = (request.address.group, request.site());
+    let layout = evidence.layout(group);
+    let configs = || evidence.membership(group).since(request.issued);
+    require!(
+        layout.when_stale == WhenStale::Forward || configs().any(|config| config.has_site(site)),
+        "P5 a stale site was not refused",
+        "{request}"
+    );
+    if let Resume::Manual { acknowledged } = layout.resume {
+        require!(
+            configs().any(|config| config.losses[site.index()] <= acknowledged[site.index()]),
+            "P5 a site resumed without the operator",
+            "{request}"
+        );
+    }
+    Ok(())
+}

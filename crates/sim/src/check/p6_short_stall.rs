@@ -1,0 +1,101 @@
+//! P6: every request is answered within 10 seconds, and one clean fault stalls the winner for 2.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use twinsite_protocol::ids::{GatewayId, GroupId, Site};
+
+use super::{Verdict, require};
+use crate::agenda::{NEVER, Time, ms};
+use crate::evidence::{Evidence, Request};
+use crate::scenario::{Fault, Weather};
+
+const ANSWER_TIME: Duration = ms(10_000);
+const CLEAN_STALL: Duration = ms(2000);
+
+/// When each gateway last woke from a pause, since nobody can answer in their sleep.
+#[derive(Default)]
+pub(crate) struct Stopwatch(BTreeMap<GatewayId, Time>);
+
+impl Stopwatch {
+    pub(crate) fn pause(&mut self, gateway: GatewayId) {
+        self.0.insert(gateway, NEVER);
+    }
+
+    pub(crate) fn resume(&mut self, gateway: GatewayId, now: Time) {
+        self.0.insert(gateway, now);
+    }
+
+    pub(crate) fn check(&self, request: &Request, now: Time) -> Verdict {
+        let awake = self.0.get(&request.gateway).copied().unwrap_or_default();
+        require!(
+            now.saturating_sub(request.issued.max(awake)) <= ANSWER_TIME,
+            "P6 no answer within 10 s",
+            "{request}, issued at {:.6?}",
+            request.issued
+        );
+        Ok(())
+    }
+}
+
+/// Judges the runs whose faults were mild.
+pub(crate) fn at_end(evidence: &Evidence) -> Verdict {
+    evidence.groups().try_for_each(|group| match evidence.scenario.weather {
+        Weather::Clean(fault) => after_clean_fault(evidence, group, fault),
+        Weather::Benign(fault) => after_benign_faults(evidence, group, fault),
+        Weather::Stormy { .. } => Ok(()),
+    })
+}
+
+fn after_clean_fault(evidence: &Evidence, group: GroupId, fault: Fault) -> Verdict {
+    let configs = || evidence.membership(group).since(Time::ZERO);
+    let won = |site: Site| configs().all(|config| config.has_site(site));
+    require!(
+        Site::BOTH.into_iter().any(won),
+        "P6 both sites lost to one fault",
+        "{group:?} {fault:?}"
+    );
+    require!(
+        fault != Fault::LinkCut || won(evidence.layout(group).prefer),
+        "P6 the preferred site lost a clean cut",
+        "{group:?}"
+    );
+    for (request, waited, succeeded) in
+        answers(evidence, group).filter(|(request, ..)| won(request.site()))
+    {
+        require!(succeeded, "P6 the winner gave an error", "{fault:?}: {request}");
+        require!(
+            waited <= CLEAN_STALL,
+            "P6 the winner stalled",
+            "{fault:?}: {request} took {waited:.3?}"
+        );
+    }
+    Ok(())
+}
+
+fn after_benign_faults(evidence: &Evidence, group: GroupId, fault: Fault) -> Verdict {
+    let split =
+        evidence.membership(group).since(Time::ZERO).find(|config| !config.absent.is_empty());
+    require!(split.is_none(), "P6 a needless split", "{fault:?}: {group:?} {split:?}");
+    for (request, waited, succeeded) in answers(evidence, group) {
+        require!(succeeded, "P6 a needless error", "{fault:?}: {request}");
+        require!(
+            fault != Fault::WitnessKill || waited <= CLEAN_STALL / 4,
+            "P6 a dead witness stalled a group in sync",
+            "{request} took {waited:.3?}"
+        );
+    }
+    Ok(())
+}
+
+/// Each answered request, how long it took, and whether it succeeded.
+fn answers(
+    evidence: &Evidence,
+    group: GroupId,
+) -> impl Iterator<Item = (&Request, Duration, bool)> {
+    let requests = evidence.history.requests.iter();
+    requests.filter(move |request| request.address.group == group).filter_map(|request| {
+        let (at, result) = request.answer?;
+        Some((request, at - request.issued, result.is_ok()))
+    })
+}

@@ -1,0 +1,142 @@
+//! P9: faults cost time, never answers. Once they stop, everything comes right by itself.
+
+use twinsite_protocol::gateway::Failure;
+use twinsite_protocol::ids::{GroupId, Peer};
+use twinsite_protocol::layout::Resume;
+use twinsite_protocol::status::CopyStatus;
+
+use super::{Verdict, require, unless};
+use crate::agenda::NEVER;
+use crate::evidence::{Evidence, Image, Request};
+use crate::topology::Name;
+use crate::world::World;
+
+/// A copy that came back with an old or empty disk has caught up by the time it serves.
+pub(crate) fn on_return(evidence: &Evidence, image: &Image) -> Verdict {
+    unless("P9 a copy serves from an old disk", image.gap(&evidence.history, NEVER))
+}
+
+/// An error must be true.
+pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failure) -> Verdict {
+    let promoted = !evidence.membership(request.address.group).era_began().is_zero();
+    let possible = match failure {
+        Failure::Unavailable => true,
+        Failure::Lost => !evidence.rot.is_empty(),
+        // A promotion may have lost a volume's creation or growth, until the manager repeats it.
+        Failure::OutOfRange => promoted || evidence.history.volume(request.address.volume).deleted,
+    };
+    require!(possible, "P9 a false error", "{request}: {failure:?}");
+    Ok(())
+}
+
+/// A comparison raises no false alarms.
+pub(crate) fn on_copy(evidence: &Evidence, copy: &CopyStatus) -> Verdict {
+    let verify = copy.verify.unwrap_or_default();
+    let damage = verify.blocks_damaged + verify.blocks_lost + copy.repaired_bytes;
+    require!(
+        verify.blocks_different == 0 && (damage == 0 || !evidence.rot.is_empty()),
+        "P9 verify raised an alarm",
+        "{:?} {:?} {verify:?}, repaired {}",
+        copy.group,
+        copy.seat,
+        copy.repaired_bytes
+    );
+    Ok(())
+}
+
+/// Whether every seat serves, has done all that the manager asked, and no site is held.
+pub(crate) fn has_converged(evidence: &Evidence) -> bool {
+    evidence.layouts.iter().all(|layout| {
+        let losses = evidence.membership(layout.group).newest().losses;
+        let is_held = matches!(layout.resume, Resume::Manual { acknowledged }
+            if acknowledged[0] < losses[0] || acknowledged[1] < losses[1]);
+        let obeys = |copy: &CopyStatus| {
+            let wanted = layout.volumes.iter().filter(|volume| volume.shard == copy.seat.shard);
+            copy.layout_revision == layout.revision
+                && wanted.clone().count() == copy.volumes.len()
+                && wanted.clone().all(|volume| copy.volumes.contains(&(volume.id, volume.size)))
+        };
+        layout.founded
+            && !is_held
+            && evidence.is_in_sync(layout.group)
+            && layout
+                .seats
+                .iter()
+                .all(|seat| evidence.copy(layout.group, seat.node).is_some_and(obeys))
+    })
+}
+
+/// Whether every shard has been compared since the manager last asked.
+pub(crate) fn is_verified(evidence: &Evidence) -> bool {
+    evidence.layouts.iter().all(|layout| {
+        let config = evidence.membership(layout.group).newest();
+        layout.seats.iter().all(|seat| {
+            let copy =
+                config.sequencer(seat.shard).and_then(|node| evidence.copy(layout.group, node));
+            let verify = copy.and_then(|copy| copy.verify);
+            verify.is_some_and(|verify| verify.request == layout.verify && verify.done)
+        })
+    })
+}
+
+/// Where each copy stands, for when they have not converged.
+pub(crate) fn describe(evidence: &Evidence) -> String {
+    let mut words = Vec::new();
+    for layout in &evidence.layouts {
+        let config = evidence.membership(layout.group).newest();
+        words.push(format!("G{} revision {}:", layout.group.0, layout.revision));
+        for seat in &layout.seats {
+            let standing = if config.has(seat.node) { "member" } else { "absent" };
+            let copy = evidence.copy(layout.group, seat.node);
+            let state = copy.map_or("no status".into(), |copy| {
+                format!("{:?} r{}", copy.state, copy.layout_revision)
+            });
+            words.push(format!("{} {standing} {state},", Name(Peer::Node(seat.node))));
+        }
+    }
+    words.join(" ")
+}
+
+/// A request made after convergence succeeds.
+pub(crate) fn on_probe(evidence: &Evidence, probe: &Request) -> Verdict {
+    let result = probe.answer.map(|(_, result)| result);
+    let excused =
+        result == Some(Err(Failure::Lost)) && may_have_lost_data(evidence, probe.address.group);
+    require!(
+        result == Some(Ok(())) || excused,
+        "P9 an error after convergence",
+        "{probe}: {result:?}"
+    );
+    Ok(())
+}
+
+/// The copies of each shard are the same, current and whole.
+pub(crate) fn at_end(world: &mut World, evidence: &Evidence, group: GroupId) -> Verdict {
+    let nodes = world.topology.nodes();
+    let images: Vec<Image> = nodes.map(|node| evidence.image(world, group, node)).collect();
+    for image in &images {
+        unless("P9 a copy is stale at the end", image.gap(&evidence.history, NEVER))?;
+        require!(
+            !image.has_lost_sectors() || may_have_lost_data(evidence, group),
+            "P9 rot was never repaired",
+            "{image}"
+        );
+        for twin in images.iter().filter(|twin| twin.seat.shard == image.seat.shard) {
+            let difference = image.sectors().zip(twin.sectors()).find(|(one, other)| one != other);
+            require!(
+                difference.is_none(),
+                "P9 copies differ",
+                "{image} and {twin}: {difference:?}"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Whether a copy with rot in it has since been its shard's only member.
+fn may_have_lost_data(evidence: &Evidence, group: GroupId) -> bool {
+    evidence.rot.iter().any(|(at, node)| {
+        let seat = evidence.seat(group, *node);
+        evidence.membership(group).since(*at).any(|config| config.members_of(seat.shard).eq([seat]))
+    })
+}

@@ -1,0 +1,165 @@
+//! Every request that a client made, and what came of it.
+
+use std::fmt;
+
+use twinsite_protocol::extent::{BLOCK, Extent};
+use twinsite_protocol::gateway::{Failure, Tag, VolumeAddress};
+use twinsite_protocol::ids::{GatewayId, GroupId, Peer, Site, VolumeId};
+
+use super::register::Register;
+use super::sector::{Value, sectors};
+use crate::agenda::Time;
+use crate::topology::{Name, site_of_gateway};
+
+#[derive(Default)]
+pub(crate) struct History {
+    /// Indexed by tag.
+    pub(crate) requests: Vec<Request>,
+    /// Indexed by id.
+    pub(crate) volumes: Vec<Volume>,
+    /// The requests that a living gateway has yet to answer, oldest first.
+    pub(crate) open: Vec<Tag>,
+}
+
+pub(crate) struct Volume {
+    pub(crate) address: VolumeAddress,
+    /// The size that some copy has reported. Clients keep within it.
+    pub(crate) size: u64,
+    pub(crate) deleted: bool,
+    pub(crate) registers: Vec<Register>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verb {
+    Read,
+    Write,
+    Zero,
+    Map,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Request {
+    pub(crate) tag: Tag,
+    pub(crate) gateway: GatewayId,
+    pub(crate) address: VolumeAddress,
+    pub(crate) verb: Verb,
+    pub(crate) extent: Extent,
+    pub(crate) issued: Time,
+    pub(crate) answer: Option<(Time, Result<(), Failure>)>,
+}
+
+impl Volume {
+    pub(crate) fn whole(&self) -> Extent {
+        Extent { offset: 0, len: self.size }
+    }
+}
+
+impl Request {
+    pub(crate) fn site(&self) -> Site {
+        site_of_gateway(self.gateway)
+    }
+
+    pub(crate) fn is_write(&self) -> bool {
+        matches!(self.verb, Verb::Write | Verb::Zero)
+    }
+
+    /// Whether it is a write that was acknowledged before `time`.
+    pub(crate) fn acknowledged_before(&self, time: Time) -> bool {
+        self.is_write() && matches!(self.answer, Some((at, Ok(()))) if at < time)
+    }
+
+    /// The size of the blocks that it touches.
+    pub(crate) fn footprint(&self) -> u64 {
+        self.extent.blocks().count() as u64 * BLOCK
+    }
+}
+
+impl fmt::Display for Request {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Request { tag, gateway, address, verb, extent, .. } = *self;
+        let (gateway, group, volume) =
+            (Name(Peer::Gateway(gateway)), address.group, address.volume);
+        write!(f, "{tag:?} {gateway} {verb:?} G{} V{} ", group.0, volume.0)?;
+        write!(f, "sectors {:?}", sectors(extent))
+    }
+}
+
+impl History {
+    pub(crate) fn request(&self, tag: Tag) -> &Request {
+        &self.requests[tag.0 as usize]
+    }
+
+    pub(crate) fn volume(&self, id: VolumeId) -> &Volume {
+        &self.volumes[id.0 as usize]
+    }
+
+    pub(crate) fn volume_mut(&mut self, id: VolumeId) -> &mut Volume {
+        &mut self.volumes[id.0 as usize]
+    }
+
+    /// The volumes that clients can use.
+    pub(crate) fn live_volumes(&self) -> impl Iterator<Item = &Volume> {
+        self.volumes.iter().filter(|volume| volume.size > 0 && !volume.deleted)
+    }
+
+    pub(crate) fn writes(&self, group: GroupId) -> impl DoubleEndedIterator<Item = &Request> {
+        self.requests.iter().filter(move |write| write.is_write() && write.address.group == group)
+    }
+
+    pub(crate) fn grow(&mut self, id: VolumeId, size: u64) {
+        let volume = self.volume_mut(id);
+        if size > volume.size {
+            volume.size = size;
+            let count = sectors(Extent { offset: 0, len: size }).len();
+            volume.registers.resize_with(count, Register::new);
+        }
+    }
+
+    pub(crate) fn issue(&mut self, request: Request) {
+        self.requests.push(request);
+        self.open.push(request.tag);
+        let zeros = request.verb == Verb::Zero;
+        let value = if zeros { Value::Zero } else { Value::Written(request.tag) };
+        for register in self.written_by(request) {
+            register.issue(request.tag, value, request.gateway, request.issued);
+        }
+    }
+
+    /// Notes an answer. A write that was under way at a promotion may belong to either history,
+    /// so its acknowledgement proves nothing.
+    pub(crate) fn answer(&mut self, tag: Tag, result: Result<(), Failure>, now: Time, era: Time) {
+        self.open.retain(|open| *open != tag);
+        self.requests[tag.0 as usize].answer = Some((now, result));
+        let request = *self.request(tag);
+        for register in self.written_by(request) {
+            if result.is_ok() && request.issued > era {
+                register.acknowledge(tag, now);
+            } else {
+                register.fence(tag, now);
+            }
+        }
+    }
+
+    /// A gateway died, so its open requests will never be answered.
+    pub(crate) fn orphan(&mut self, gateway: GatewayId, now: Time) {
+        for tag in std::mem::take(&mut self.open) {
+            let request = *self.request(tag);
+            if request.gateway == gateway {
+                self.written_by(request).iter_mut().for_each(|register| register.orphan(tag, now));
+            } else {
+                self.open.push(tag);
+            }
+        }
+    }
+
+    pub(crate) fn forfeit(&mut self, group: GroupId, split: Time, now: Time) {
+        for volume in self.volumes.iter_mut().filter(|volume| volume.address.group == group) {
+            volume.registers.iter_mut().for_each(|register| register.forfeit(split, now));
+        }
+    }
+
+    fn written_by(&mut self, request: Request) -> &mut [Register] {
+        let range = if request.is_write() { sectors(request.extent) } else { 0..0 };
+        &mut self.volume_mut(request.address.volume).registers[range]
+    }
+}

@@ -1,0 +1,78 @@
+//! What a copy would hold if its node lost power now.
+
+use std::fmt;
+
+use twinsite_protocol::ids::{GroupId, Peer, VolumeId};
+use twinsite_protocol::layout::Seat;
+
+use super::history::History;
+use super::sector::{Value, values};
+use crate::agenda::Time;
+use crate::topology::Name;
+use crate::world::Salvage;
+
+pub(crate) struct Image {
+    pub(crate) group: GroupId,
+    pub(crate) seat: Seat,
+    pub(crate) volumes: Vec<(VolumeId, Vec<Value>)>,
+}
+
+impl Image {
+    pub(crate) fn of(
+        salvage: &mut Salvage,
+        group: GroupId,
+        seat: Seat,
+        history: &History,
+    ) -> Image {
+        salvage.settle(group);
+        let mut volumes = Vec::new();
+        for volume in history.live_volumes() {
+            if (volume.address.group, volume.address.shard) != (group, seat.shard) {
+                continue;
+            }
+            let mut sectors = vec![Value::Zero; volume.registers.len()];
+            for piece in salvage.read(volume.address.volume, volume.whole()) {
+                values(&piece).for_each(|(sector, value)| sectors[sector] = value);
+            }
+            volumes.push((volume.address.volume, sectors));
+        }
+        Image { group, seat, volumes }
+    }
+
+    pub(crate) fn sectors(&self) -> impl Iterator<Item = (VolumeId, usize, Value)> + '_ {
+        self.volumes.iter().flat_map(|(volume, values)| {
+            values.iter().enumerate().map(|(sector, value)| (*volume, sector, *value))
+        })
+    }
+
+    /// When the newest write that it holds was issued.
+    pub(crate) fn horizon(&self, history: &History) -> Time {
+        let issued = |(_, _, value)| match value {
+            Value::Written(tag) => history.requests.get(tag.0 as usize).map(|write| write.issued),
+            Value::Zero | Value::Lost | Value::Garbage => None,
+        };
+        self.sectors().filter_map(issued).max().unwrap_or_default()
+    }
+
+    /// Describes a sector that lacks a write which had taken effect before `horizon`, if any does.
+    /// Unreadable sectors are P9's business.
+    pub(crate) fn gap(&self, history: &History, horizon: Time) -> Option<String> {
+        self.sectors().filter(|(_, _, value)| *value != Value::Lost).find_map(
+            |(volume, sector, value)| {
+                let register = &history.volume(volume).registers[sector];
+                let anomaly = register.is_current(value, horizon).err()?;
+                Some(format!("{self} V{} sector {sector} holds {value:?}: {anomaly:?}", volume.0))
+            },
+        )
+    }
+
+    pub(crate) fn has_lost_sectors(&self) -> bool {
+        self.sectors().any(|(_, _, value)| value == Value::Lost)
+    }
+}
+
+impl fmt::Display for Image {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} G{}", Name(Peer::Node(self.seat.node)), self.group.0)
+    }
+}

@@ -1,0 +1,49 @@
+//! The configurations that one group has had in force, as nodes and witnesses reported them.
+
+use twinsite_protocol::config::Config;
+use twinsite_protocol::ids::Site;
+use twinsite_protocol::layout::Layout;
+
+use crate::agenda::Time;
+
+pub(crate) struct Membership {
+    /// Oldest first, and never empty.
+    pub(crate) reigns: Vec<Reign>,
+}
+
+pub(crate) struct Reign {
+    /// When anybody first reported it.
+    pub(crate) since: Time,
+    pub(crate) config: Config,
+}
+
+impl Membership {
+    pub(crate) fn new(layout: &Layout) -> Membership {
+        Membership { reigns: vec![Reign { since: Time::ZERO, config: Config::first(layout) }] }
+    }
+
+    pub(crate) fn newest(&self) -> &Config {
+        &self.reigns[self.reigns.len() - 1].config
+    }
+
+    /// The configurations in force at some moment since `time`.
+    pub(crate) fn since(&self, time: Time) -> impl Iterator<Item = &Config> {
+        let first = self.reigns.iter().rposition(|reign| reign.since <= time).unwrap_or(0);
+        self.reigns[first..].iter().map(|reign| &reign.config)
+    }
+
+    /// Since when a site has had no members, if it has none now.
+    pub(crate) fn out_since(&self, site: Site) -> Option<Time> {
+        self.unbroken_since(|config| !config.has_site(site))
+    }
+
+    /// When the group last began a new history: at its founding, or at a promotion.
+    pub(crate) fn era_began(&self) -> Time {
+        self.unbroken_since(|config| config.id.era == self.newest().id.era).unwrap_or_default()
+    }
+
+    fn unbroken_since(&self, holds: impl Fn(&Config) -> bool) -> Option<Time> {
+        let latest = self.reigns.iter().rev().take_while(|reign| holds(&reign.config));
+        latest.last().map(|reign| reign.since)
+    }
+}

@@ -1,0 +1,97 @@
+//! What can be known from outside the machines: requests, reports and disks.
+
+mod history;
+mod image;
+mod membership;
+mod register;
+pub(crate) mod sector;
+
+use std::collections::BTreeSet;
+
+use twinsite_protocol::ids::{GroupId, NodeId, WitnessId};
+use twinsite_protocol::layout::{Layout, Seat};
+use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus};
+
+pub(crate) use self::history::{History, Request, Verb, Volume};
+pub(crate) use self::image::Image;
+pub(crate) use self::membership::{Membership, Reign};
+use crate::agenda::Time;
+use crate::scenario::Scenario;
+use crate::world::World;
+
+pub(crate) struct Evidence {
+    pub(crate) scenario: Scenario,
+    pub(crate) history: History,
+    /// What the manager wants now, indexed by group.
+    pub(crate) layouts: Vec<Layout>,
+    /// Indexed by group.
+    pub(crate) memberships: Vec<Membership>,
+    /// The latest report of each living node.
+    pub(crate) copies: Vec<Vec<CopyStatus>>,
+    /// The latest report of each living witness.
+    pub(crate) verdicts: Vec<Vec<GroupStatus>>,
+    /// Copies whose disk was harmed, and which have not claimed to be serving since.
+    pub(crate) harmed: BTreeSet<(NodeId, GroupId)>,
+    /// Each time that bits rotted, and where.
+    pub(crate) rot: Vec<(Time, NodeId)>,
+    pub(crate) first_fault: Option<Time>,
+}
+
+impl Evidence {
+    pub(crate) fn new(scenario: Scenario) -> Evidence {
+        Evidence {
+            history: History::default(),
+            layouts: scenario.layouts.clone(),
+            memberships: scenario.layouts.iter().map(Membership::new).collect(),
+            copies: scenario.topology.nodes().map(|_| Vec::new()).collect(),
+            verdicts: scenario.topology.witnesses().map(|_| Vec::new()).collect(),
+            harmed: BTreeSet::new(),
+            rot: Vec::new(),
+            first_fault: None,
+            scenario,
+        }
+    }
+
+    pub(crate) fn groups(&self) -> impl Iterator<Item = GroupId> + use<> {
+        (0..self.layouts.len() as u64).map(GroupId)
+    }
+
+    pub(crate) fn layout(&self, group: GroupId) -> &Layout {
+        &self.layouts[group.0 as usize]
+    }
+
+    pub(crate) fn membership(&self, group: GroupId) -> &Membership {
+        &self.memberships[group.0 as usize]
+    }
+
+    pub(crate) fn seat(&self, group: GroupId, node: NodeId) -> Seat {
+        self.layout(group).seat_of(node).expect("every node has a seat in every group")
+    }
+
+    pub(crate) fn copy(&self, group: GroupId, node: NodeId) -> Option<&CopyStatus> {
+        self.copies[node.0 as usize].iter().find(|copy| copy.group == group)
+    }
+
+    pub(crate) fn verdict(&self, group: GroupId, witness: WitnessId) -> Option<&GroupStatus> {
+        self.verdicts[usize::from(witness.0)].iter().find(|status| status.group == group)
+    }
+
+    /// Whether every seat is a member, knows it, and serves.
+    pub(crate) fn is_in_sync(&self, group: GroupId) -> bool {
+        let newest = self.membership(group).newest();
+        let serves = |copy: &CopyStatus| {
+            copy.state == CopyState::Serving && copy.config.as_ref() == Some(newest)
+        };
+        let mut nodes = self.scenario.topology.nodes();
+        nodes.all(|node| newest.has(node) && self.copy(group, node).is_some_and(serves))
+    }
+
+    pub(crate) fn is_all_in_sync(&self) -> bool {
+        self.groups().all(|group| self.is_in_sync(group))
+    }
+
+    /// Recovers a twin of the node's disk after a power loss, and reads one copy from it.
+    pub(crate) fn image(&self, world: &mut World, group: GroupId, node: NodeId) -> Image {
+        Image::of(&mut world.salvage(node), group, self.seat(group, node), &self.history)
+    }
+}

@@ -1,0 +1,141 @@
+//! The fault budget: which faults that destroy information may strike, and when.
+//!
+//! Cuts, pauses, crashes and sick disks destroy nothing, and are unlimited. The rest are limited to
+//! what any system could survive, or at least detect:
+//!
+//! 1. One [`Harm`] is outstanding at a time, until the system has repaired it.
+//! 2. A listed standby may take over at any moment, knowing nothing. That is a witness with an empty
+//!    disk, so a run with a standby harms nothing but witnesses.
+//! 3. A node's disk is harmed only while every group has another current copy of its shard.
+//! 4. The exception is the lone survivor, whose disks may be emptied or rolled back. Until the
+//!    operator promotes the other site it must give errors, never wrong data. A rollback cannot be
+//!    seen if the witness was never told of anything newer, so it must go back further than that.
+//!    Nor can rot in the last journal batch be told from a torn write, so a survivor does not rot.
+//! 5. The operator promotes only while the survivor is off, and it stays off until that is in force.
+
+use std::time::Duration;
+
+use twinsite_protocol::ids::{GroupId, NodeId, Peer, Site, WitnessId};
+use twinsite_protocol::status::{CopyState, CopyStatus};
+
+use crate::agenda::{Time, ms};
+use crate::evidence::{Evidence, Image};
+use crate::world::World;
+
+/// A write that is this old has been reported to the witness by a survivor that still serves.
+const REPORTING_TIME: Duration = ms(2000);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Harm {
+    NodeDisk(NodeId),
+    Rot(NodeId),
+    WitnessDisk(WitnessId),
+    /// A witness that forgets a promotion could not keep the old survivor from serving.
+    Promotion,
+}
+
+#[derive(Default)]
+pub(super) struct Budget {
+    outstanding: Option<Harm>,
+}
+
+impl Budget {
+    pub(super) fn is_free(&mut self, world: &mut World, evidence: &Evidence) -> bool {
+        self.outstanding = self.outstanding.filter(|harm| !is_repaired(*harm, world, evidence));
+        self.outstanding.is_none()
+    }
+
+    /// Takes the budget for `harm`, if the rules allow.
+    pub(super) fn spend(&mut self, harm: Harm, world: &mut World, evidence: &Evidence) -> bool {
+        let no_standby = world.topology.witnesses == 1;
+        let allowed = match harm {
+            Harm::NodeDisk(node) | Harm::Rot(node) => {
+                no_standby && evidence.groups().all(|group| is_spare(world, evidence, group, node))
+            }
+            Harm::WitnessDisk(_) => true,
+            Harm::Promotion => no_standby,
+        };
+        let founded = evidence.layouts.iter().all(|layout| layout.founded);
+        let spent = allowed && founded && self.is_free(world, evidence);
+        if spent {
+            self.outstanding = Some(harm);
+        }
+        spent
+    }
+}
+
+/// Whether every disk of a site may be destroyed: no group counts on both sites.
+pub(super) fn may_destroy_site(evidence: &Evidence) -> bool {
+    evidence.groups().all(|group| evidence.membership(group).newest().sole_site().is_some())
+}
+
+/// Whether the witness knows enough to see that `site` has gone back to `snapshot`.
+pub(super) fn rollback_shows(
+    world: &World,
+    evidence: &Evidence,
+    site: Site,
+    snapshot: Time,
+) -> bool {
+    let reported = world.now.saturating_sub(REPORTING_TIME);
+    evidence.groups().all(|group| {
+        let members = &evidence.membership(group).newest().members;
+        members.iter().filter(|seat| seat.site == site).all(|seat| {
+            let verdict = evidence.verdict(group, WitnessId(0));
+            let mut writes = evidence.history.writes(group);
+            world.is_awake(Peer::Witness(WitnessId(0)))
+                && world.has_saved_all(WitnessId(0))
+                && verdict.is_some_and(|verdict| verdict.heard.contains(&seat.node))
+                && serving(world, group, seat.node).is_some()
+                && writes.any(|write| {
+                    write.address.shard == seat.shard
+                        && write.issued > snapshot
+                        && write.acknowledged_before(reported)
+                })
+        })
+    })
+}
+
+/// Whether the group can do without this node's disk. A lead that serves holds a lease from it,
+/// so the node cannot have adopted a configuration in which it stands alone.
+fn is_spare(world: &World, evidence: &Evidence, group: GroupId, node: NodeId) -> bool {
+    let (config, shard) = (evidence.membership(group).newest(), evidence.seat(group, node).shard);
+    let mut leads = Site::BOTH.into_iter().filter_map(|site| config.lead(shard, site));
+    let serves =
+        |lead| serving(world, group, lead).is_some_and(|copy| copy.config.as_ref() == Some(config));
+    !config.has(node) || leads.any(|lead| lead != node && serves(lead))
+}
+
+fn serving(world: &World, group: GroupId, node: NodeId) -> Option<CopyStatus> {
+    let mut copies = world.copies(node).into_iter();
+    copies.find(|copy| copy.group == group && copy.state == CopyState::Serving)
+}
+
+fn is_repaired(harm: Harm, world: &mut World, evidence: &Evidence) -> bool {
+    if !evidence.harmed.is_empty() || !evidence.is_all_in_sync() {
+        return false;
+    }
+    let knows_all = |witness, world: &World| {
+        world.has_saved_all(witness)
+            && evidence.groups().all(|group| {
+                evidence.verdict(group, witness).is_some_and(|verdict| {
+                    verdict.waiting_for.is_empty()
+                        && verdict.config == *evidence.membership(group).newest()
+                })
+            })
+    };
+    match harm {
+        Harm::NodeDisk(_) | Harm::Promotion => knows_all(WitnessId(0), world),
+        Harm::WitnessDisk(witness) => knows_all(witness, world),
+        Harm::Rot(node) => {
+            let mut salvage = world.salvage(node);
+            let mut volumes = evidence.history.live_volumes();
+            !salvage.is_damaged()
+                && volumes
+                    .all(|volume| world.is_readable(node, volume.address.volume, volume.whole()))
+                && evidence.groups().all(|group| {
+                    let seat = evidence.seat(group, node);
+                    !Image::of(&mut salvage, group, seat, &evidence.history).has_lost_sectors()
+                })
+        }
+    }
+}

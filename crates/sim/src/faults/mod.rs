@@ -1,0 +1,289 @@
+//! The nemesis, who decides what goes wrong and when.
+
+mod budget;
+mod harm;
+mod network;
+mod siege;
+
+use std::time::Duration;
+
+use twinsite_protocol::ids::{NodeId, Peer, Site};
+
+use self::budget::Budget;
+use self::harm::Snapshots;
+use self::siege::Siege;
+use crate::agenda::{Agenda, NEVER, Time, ms, us};
+use crate::coverage::Mark;
+use crate::evidence::Evidence;
+use crate::scenario::{Fault, Scenario, Weather};
+use crate::topology::{Name, site_of};
+use crate::trace::trace;
+use crate::world::{Death, DiskHealth, Obstacle, Route, World};
+
+/// More than this in one run, and the system is never well enough to be worth ambushing.
+const AMBUSHES_MAX: u32 = 8;
+
+pub(crate) struct Nemesis {
+    agenda: Agenda<Step>,
+    scenario: Scenario,
+    budget: Budget,
+    snapshots: Snapshots,
+    siege: Option<Siege>,
+    ambushes: u32,
+}
+
+enum Step {
+    /// Time to plan the next fault.
+    Plot,
+    /// The process, if any, is the one to aim at.
+    Strike(Fault, Option<Peer>),
+    Obstruct(Vec<Route>, Obstacle),
+    Clear(Vec<Route>, Obstacle),
+    Start(Peer),
+    Resume(Peer),
+    Cure(Peer),
+    Snapshot,
+    Besiege,
+}
+
+/// One fault as it strikes.
+#[derive(Clone, Copy)]
+struct Blow {
+    fault: Fault,
+    aim: Option<Peer>,
+    site: Site,
+    until: Time,
+}
+
+impl Nemesis {
+    pub(crate) fn new(world: &mut World, scenario: &Scenario) -> Nemesis {
+        let mut agenda = Agenda::default();
+        agenda.add(scenario.storm.start + world.dice.within(ms(0)..=ms(500)), Step::Plot);
+        agenda.add(world.dice.within(ms(0)..=ms(4000)), Step::Snapshot);
+        Nemesis {
+            agenda,
+            scenario: scenario.clone(),
+            budget: Budget::default(),
+            snapshots: Snapshots::default(),
+            siege: None,
+            ambushes: 0,
+        }
+    }
+
+    pub(crate) fn next_at(&self) -> Time {
+        self.agenda.next_at()
+    }
+
+    pub(crate) fn is_done(&self) -> bool {
+        self.next_at() == NEVER
+    }
+
+    /// Takes one step, and says whether clients should be busy just now.
+    pub(crate) fn step(&mut self, world: &mut World, evidence: &mut Evidence) -> bool {
+        let stormy = world.now < self.scenario.storm.end;
+        match self.agenda.pop() {
+            Some(Step::Plot) if stormy => {
+                self.plot(world);
+                return true;
+            }
+            Some(Step::Strike(fault, aim)) if stormy => self.strike(world, evidence, fault, aim),
+            Some(Step::Obstruct(routes, obstacle)) => network::obstruct(world, &routes, obstacle),
+            Some(Step::Clear(routes, obstacle)) => {
+                network::clear(world, &routes, obstacle);
+                return world.dice.chance(0.3);
+            }
+            Some(Step::Start(peer)) if !self.holds_off(peer) => world.start(peer),
+            Some(Step::Resume(peer)) => {
+                trace!(world, "heal", "{} resumes", Name(peer));
+                world.resume(peer);
+            }
+            Some(Step::Cure(peer)) => {
+                trace!(world, "heal", "{} has a good disk again", Name(peer));
+                world.set_disk_health(peer, DiskHealth::Good);
+            }
+            Some(Step::Snapshot) if stormy => self.snapshot(world, evidence),
+            Some(Step::Besiege) => self.besiege(world, evidence),
+            _ => {}
+        }
+        false
+    }
+
+    /// A process did something. The rarer that is, the likelier a fault within milliseconds.
+    pub(crate) fn ambush(
+        &mut self,
+        world: &mut World,
+        peer: Peer,
+        mark: Mark,
+        rarity: f64,
+    ) -> bool {
+        let Weather::Stormy { faults, ambush, .. } = &self.scenario.weather else { return false };
+        if !self.scenario.storm.contains(&world.now) || self.ambushes == AMBUSHES_MAX {
+            return false;
+        }
+        if !world.dice.chance(ambush * rarity) {
+            return false;
+        }
+        self.ambushes += 1;
+        let aim = world.dice.chance(0.6).then_some(peer);
+        let at = world.now + world.dice.spread(us(10)..=ms(30));
+        self.agenda.add(at, Step::Strike(world.dice.one_of(faults), aim));
+        trace!(world, "fault", "ambush on {mark} at {}", Name(peer));
+        true
+    }
+
+    /// Whoever runs the nodes starts one again that has stopped itself.
+    pub(crate) fn on_abort(&mut self, world: &mut World, peer: Peer) {
+        self.agenda.add(world.now + world.dice.spread(ms(50)..=ms(3000)), Step::Start(peer));
+    }
+
+    fn plot(&mut self, world: &mut World) {
+        let dice = &mut world.dice;
+        let (fault, next) = match &self.scenario.weather {
+            Weather::Clean(fault) => (*fault, None),
+            Weather::Benign(fault) => (*fault, Some(dice.within(ms(1000)..=ms(5000)))),
+            Weather::Stormy { faults, gap, .. } => {
+                // Faults come in clusters, so that a second strikes while the first is dealt with.
+                let longest = if dice.chance(0.3) { ms(1500) } else { *gap * 3 };
+                (dice.one_of(faults), Some(dice.within(ms(0)..=longest)))
+            }
+        };
+        self.agenda.add(world.now + dice.spread(us(500)..=ms(20)), Step::Strike(fault, None));
+        if let Some(next) = next {
+            self.agenda.add(self.within_storm(world.now + next), Step::Plot);
+        }
+    }
+
+    fn strike(
+        &mut self,
+        world: &mut World,
+        evidence: &mut Evidence,
+        fault: Fault,
+        aim: Option<Peer>,
+    ) {
+        let until = self.within_storm(world.now + self.draw_length(world));
+        let site = aim.and_then(site_of).unwrap_or_else(|| world.dice.one_of(&Site::BOTH));
+        let blow = Blow { fault, aim, site, until };
+        trace!(world, "fault", "{fault:?} until {:.3}", until.as_secs_f64());
+        evidence.first_fault.get_or_insert(world.now);
+        let struck = match fault {
+            Fault::BitRot
+            | Fault::OldNodeDisk
+            | Fault::EmptyNodeDisk
+            | Fault::OldWitnessDisk
+            | Fault::EmptyWitnessDisk => self.harm(world, evidence, blow),
+            Fault::SurvivorLoss => self.lay_siege(world, evidence, blow),
+            _ => {
+                self.disturb(world, blow);
+                true
+            }
+        };
+        if struck {
+            world.coverage.count(Mark::of("fault", &fault));
+        } else {
+            trace!(world, "fault", "{fault:?} is called off");
+        }
+    }
+
+    /// The faults that destroy nothing, of which there may be any number.
+    fn disturb(&mut self, world: &mut World, blow: Blow) {
+        let (topology, until) = (world.topology, blow.until);
+        let is_node = |peer| matches!(peer, Peer::Node(_));
+        let has_disk = |peer| !matches!(peer, Peer::Gateway(_));
+        match blow.fault {
+            Fault::NodeKill => self.fell_one(world, blow, Death::Kill, is_node),
+            Fault::PowerLoss => self.fell_one(world, blow, Death::PowerLoss, has_disk),
+            Fault::GatewayKill => {
+                let death = world.dice.one_of(&[Death::Kill, Death::PowerLoss]);
+                self.fell_one(world, blow, death, |peer| matches!(peer, Peer::Gateway(_)));
+            }
+            Fault::WitnessKill => {
+                let death = world.dice.one_of(&[Death::Kill, Death::PowerLoss]);
+                self.fell_one(world, blow, death, |peer| matches!(peer, Peer::Witness(_)));
+            }
+            Fault::SiteLoss => {
+                let death = world.dice.one_of(&[Death::Kill, Death::PowerLoss]);
+                self.fell(world, topology.peers_at(Some(blow.site)), death, until);
+            }
+            Fault::Blackout => self.fell(world, topology.peers(), Death::PowerLoss, until),
+            Fault::Pause => {
+                let (victim, before_poll) = (blow.victim(world, |_| true), world.dice.chance(0.5));
+                trace!(world, "fault", "{} pauses, before a poll: {before_poll}", Name(victim));
+                world.pause(victim, before_poll);
+                self.agenda.add(until, Step::Resume(victim));
+            }
+            Fault::SlowDisk => {
+                let longest = if self.scenario.is_stormy() { ms(2000) } else { ms(300) };
+                let health = DiskHealth::Slow(world.dice.spread(ms(20)..=longest));
+                self.sicken(world, blow, health);
+            }
+            Fault::HungDisk => self.sicken(world, blow, DiskHealth::Hung),
+            Fault::FullDisk => self.sicken(world, blow, DiskHealth::Full),
+            Fault::FailedSync => {
+                let node = blow.node(world);
+                trace!(world, "fault", "{} will fail a sync", Name::from(node));
+                world.fail_next_sync(node, until);
+            }
+            Fault::WallClockJump => {
+                world.wall_origin.0 = world.dice.within(0..=1 << 41);
+            }
+            _ => self.disturb_network(world, blow),
+        }
+    }
+
+    fn fell_one(&mut self, world: &mut World, blow: Blow, death: Death, fits: fn(Peer) -> bool) {
+        let victim = blow.victim(world, fits);
+        self.fell(world, [victim], death, blow.until);
+    }
+
+    /// Stops processes together. They come back one by one.
+    fn fell(
+        &mut self,
+        world: &mut World,
+        peers: impl IntoIterator<Item = Peer>,
+        death: Death,
+        until: Time,
+    ) {
+        for peer in peers {
+            world.stop(peer, death);
+            self.agenda.add(until + world.dice.spread(ms(1)..=ms(1000)), Step::Start(peer));
+        }
+    }
+
+    fn sicken(&mut self, world: &mut World, blow: Blow, health: DiskHealth) {
+        let victim = blow.victim(world, |peer| !matches!(peer, Peer::Gateway(_)));
+        trace!(world, "fault", "{} has a disk that is {health:?}", Name(victim));
+        world.set_disk_health(victim, health);
+        self.agenda.add(blow.until, Step::Cure(victim));
+    }
+
+    /// Too short to notice, about as long as a lease or an arbitration, or long.
+    fn draw_length(&self, world: &mut World) -> Duration {
+        let dice = &mut world.dice;
+        match dice.within(0..=9) {
+            _ if !self.scenario.is_stormy() => dice.within(ms(3000)..=ms(9000)),
+            0..2 => dice.spread(ms(5)..=ms(700)),
+            2..6 => dice.within(ms(700)..=ms(2200)),
+            6..9 => dice.within(ms(2200)..=ms(6000)),
+            _ => dice.within(ms(6000)..=ms(13_000)),
+        }
+    }
+
+    fn within_storm(&self, time: Time) -> Time {
+        time.min(self.scenario.storm.end)
+    }
+}
+
+impl Blow {
+    /// The process aimed at if it fits, and otherwise any that does.
+    fn victim(self, world: &mut World, fits: fn(Peer) -> bool) -> Peer {
+        let any = world.dice.pick(world.topology.peers().filter(|peer| fits(*peer)));
+        self.aim.filter(|peer| fits(*peer)).or(any).expect("every role has a process")
+    }
+
+    fn node(self, world: &mut World) -> NodeId {
+        match self.victim(world, |peer| matches!(peer, Peer::Node(_))) {
+            Peer::Node(node) => node,
+            _ => unreachable!("only nodes fit"),
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Faults of the network.
+
+use twinsite_protocol::ids::{Peer, Site};
+
+use super::{Blow, Nemesis, Step};
+use crate::agenda::{Time, ms};
+use crate::scenario::Fault;
+use crate::topology::{Name, Topology};
+use crate::trace::trace;
+use crate::world::{Obstacle, Route, World};
+
+impl Nemesis {
+    pub(super) fn disturb_network(&mut self, world: &mut World, blow: Blow) {
+        let (site, topology) = (Some(blow.site), world.topology);
+        let link = between(topology, site, Some(blow.site.other()));
+        let to_witness = between(topology, site, None);
+        let (routes, obstacle) = match blow.fault {
+            Fault::LinkCut => (both_ways(link), Obstacle::Cut),
+            Fault::OneWayCut => (link, Obstacle::Cut),
+            Fault::PairCut => (some_ways(pair(world, blow), world), Obstacle::Cut),
+            Fault::WitnessCut => (some_ways(to_witness, world), Obstacle::Cut),
+            Fault::Isolation => (some_ways([link, to_witness].concat(), world), Obstacle::Cut),
+            Fault::StuckDataLane => (some_ways(pair(world, blow), world), Obstacle::StuckDataLane),
+            Fault::Lag => {
+                let longest = if self.scenario.is_stormy() { ms(1000) } else { ms(100) };
+                let lag = Obstacle::Lag(world.dice.spread(ms(10)..=longest));
+                let choices = [link, to_witness, pair(world, blow)];
+                (both_ways(world.dice.pick(choices).unwrap_or_default()), lag)
+            }
+            Fault::Flapping => {
+                let routes = some_ways(link, world);
+                return self.flap(world, &routes, blow.until);
+            }
+            Fault::Reset => {
+                let routes = if world.dice.chance(0.7) { pair(world, blow) } else { link };
+                return routes.into_iter().for_each(|route| world.reset(route));
+            }
+            other => unreachable!("{other:?} is not a fault of the network"),
+        };
+        obstruct(world, &routes, obstacle);
+        self.agenda.add(blow.until, Step::Clear(routes, obstacle));
+    }
+
+    fn flap(&mut self, world: &mut World, routes: &[Route], until: Time) {
+        let mut cut = world.now;
+        while cut < until {
+            let heal = until.min(cut + world.dice.spread(ms(100)..=ms(1600)));
+            self.agenda.add(cut, Step::Obstruct(routes.to_vec(), Obstacle::Cut));
+            self.agenda.add(heal, Step::Clear(routes.to_vec(), Obstacle::Cut));
+            cut = heal + world.dice.spread(ms(10)..=ms(800));
+        }
+    }
+}
+
+pub(super) fn obstruct(world: &mut World, routes: &[Route], obstacle: Obstacle) {
+    trace!(world, "fault", "{obstacle:?} {}", describe(routes));
+    routes.iter().for_each(|route| world.obstruct(*route, obstacle));
+}
+
+pub(super) fn clear(world: &mut World, routes: &[Route], obstacle: Obstacle) {
+    trace!(world, "heal", "{obstacle:?} {}", describe(routes));
+    routes.iter().for_each(|route| world.clear(*route, obstacle));
+}
+
+fn describe(routes: &[Route]) -> String {
+    let name = |route: &Route| format!("{}>{}", Name(route.from), Name(route.to));
+    routes.iter().map(name).collect::<Vec<_>>().join(" ")
+}
+
+/// Only nodes are talked to, so routes without one are left out.
+fn between(topology: Topology, from: Option<Site>, to: Option<Site>) -> Vec<Route> {
+    let from_one = |from| topology.peers_at(to).map(move |to| Route { from, to });
+    let is_used = |route: &Route| is_node(route.from) || is_node(route.to);
+    topology.peers_at(from).flat_map(from_one).filter(is_used).collect()
+}
+
+fn pair(world: &mut World, blow: Blow) -> Vec<Route> {
+    let from = blow.victim(world, |_| true);
+    let partners =
+        world.topology.peers().filter(|to| *to != from && (is_node(from) || is_node(*to)));
+    world.dice.pick(partners).map(|to| Route { from, to }).into_iter().collect()
+}
+
+fn is_node(peer: Peer) -> bool {
+    matches!(peer, Peer::Node(_))
+}
+
+fn both_ways(routes: Vec<Route>) -> Vec<Route> {
+    routes.into_iter().flat_map(|route| [route, route.back()]).collect()
+}
+
+fn some_ways(routes: Vec<Route>, world: &mut World) -> Vec<Route> {
+    match world.dice.within(0..=4) {
+        0 => routes,
+        1 => routes.into_iter().map(Route::back).collect(),
+        _ => both_ways(routes),
+    }
+}

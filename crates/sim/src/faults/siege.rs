@@ -1,0 +1,115 @@
+//! The loss of a survivor, and the operator who gets out of it by promotion.
+
+use std::time::Duration;
+
+use twinsite_protocol::ids::{Peer, Site, WitnessId};
+use twinsite_protocol::witness::WitnessInput;
+
+use super::budget::{Harm, may_destroy_site, rollback_shows};
+use super::harm::swap_disk;
+use super::{Blow, Nemesis, Step};
+use crate::agenda::{Time, ms};
+use crate::coverage::Mark;
+use crate::evidence::Evidence;
+use crate::scenario::Fault;
+use crate::topology::site_of;
+use crate::trace::trace;
+use crate::world::{Death, Input, World};
+
+/// How long the operator leaves a group that had both sites to find its own way.
+const PATIENCE: Duration = ms(4000);
+
+#[derive(Clone, Copy)]
+pub(super) struct Siege {
+    site: Site,
+    /// It is `None` while the site is let run on its ruined disks.
+    off_since: Option<Time>,
+}
+
+impl Nemesis {
+    /// Says whether there was a survivor, and the budget allowed it.
+    pub(super) fn lay_siege(
+        &mut self,
+        world: &mut World,
+        evidence: &mut Evidence,
+        blow: Blow,
+    ) -> bool {
+        let survivors = evidence.memberships.iter().filter_map(|group| group.newest().sole_site());
+        let Some(site) = world.dice.pick(survivors) else {
+            // Make a survivor, and try again.
+            self.disturb(world, Blow { fault: Fault::LinkCut, ..blow });
+            if blow.aim.is_none() {
+                let later = world.now + world.dice.within(ms(1500)..=ms(5000));
+                let aim = Some(Peer::Witness(WitnessId(0)));
+                self.agenda.add(self.within_storm(later), Step::Strike(blow.fault, aim));
+            }
+            return false;
+        };
+        if self.siege.is_some() || !self.budget.spend(Harm::Promotion, world, evidence) {
+            return false;
+        }
+        let shows =
+            |index: &usize| rollback_shows(world, evidence, site, self.snapshots[*index].taken);
+        let snapshot = (0..self.snapshots.len()).rfind(shows);
+        self.switch_off(world, site);
+        let mut next = world.dice.spread(ms(50)..=ms(3000));
+        if may_destroy_site(evidence)
+            && world.dice.chance(if snapshot.is_some() { 0.8 } else { 0.3 })
+        {
+            let ruin = if snapshot.is_some() { "SurvivorRolledBack" } else { "SurvivorWiped" };
+            world.coverage.count(Mark::new("fault", ruin));
+            for node in world.topology.nodes_at(site) {
+                swap_disk(world, evidence, node, snapshot.map(|index| &self.snapshots[index]));
+            }
+            self.siege = Some(Siege { site, off_since: None });
+            self.switch_on(world, site);
+            next += ms(2000);
+        }
+        self.agenda.add(world.now + next, Step::Besiege);
+        true
+    }
+
+    /// The operator's round: keep the site off, and promote what it still holds.
+    pub(super) fn besiege(&mut self, world: &mut World, evidence: &Evidence) {
+        let Some(Siege { site, off_since }) = self.siege else { return };
+        let newest = |group| evidence.membership(group).newest();
+        let stranded: Vec<_> =
+            evidence.groups().filter(|group| newest(*group).has_site(site)).collect();
+        match off_since {
+            None => self.switch_off(world, site),
+            Some(_) if stranded.is_empty() => {
+                self.siege = None;
+                return self.switch_on(world, site);
+            }
+            Some(since) => {
+                let witness = Peer::Witness(WitnessId(0));
+                for group in stranded {
+                    let hopeless =
+                        newest(group).sole_site().is_some() || world.now > since + PATIENCE;
+                    if hopeless && world.is_awake(witness) {
+                        trace!(world, "manager", "promote {group:?} at {}", site.other());
+                        let order = WitnessInput::Promote { group, site: site.other() };
+                        world.tell(witness, Input::Witness(order));
+                    }
+                }
+            }
+        }
+        self.agenda.add(world.now + world.dice.within(ms(200)..=ms(1500)), Step::Besiege);
+    }
+
+    pub(super) fn holds_off(&self, peer: Peer) -> bool {
+        self.siege
+            .is_some_and(|siege| siege.off_since.is_some() && site_of(peer) == Some(siege.site))
+    }
+
+    fn switch_off(&mut self, world: &mut World, site: Site) {
+        self.siege = Some(Siege { site, off_since: Some(world.now) });
+        world.topology.peers_at(Some(site)).for_each(|peer| world.stop(peer, Death::PowerLoss));
+    }
+
+    fn switch_on(&mut self, world: &mut World, site: Site) {
+        for peer in world.topology.peers_at(Some(site)) {
+            self.agenda.add(world.now + world.dice.spread(ms(10)..=ms(1500)), Step::Start(peer));
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! A seeded simulator of a whole deployment, in one thread.
+//!
+//! It drives the real node, witness and gateway, and the real journal, store and recovery, under
+//! faults of the network, disks, clocks and processes, and checks each promise. A seed replays
+//! exactly.
+//!
+//! - `scenario` draws what a seed is about.
+//! - `world` runs the machines on a simulated network and disks.
+//! - `actors` are the clients and the manager; `faults` is the nemesis, with its `budget`.
+//! - `evidence` is what can be known from outside; `check` holds it against each promise, when the
+//!   `referee` asks.
+//! - `simulation` runs one seed, and `campaign` many.
+
+mod actors;
+mod agenda;
+mod campaign;
+mod check;
+mod coverage;
+mod dice;
+mod evidence;
+mod faults;
+mod referee;
+mod scenario;
+mod simulation;
+mod topology;
+mod trace;
+mod world;
+
+pub use campaign::{Options, Run, Summary, run, sweep};
+pub use check::Violation;
+pub use coverage::{Coverage, Reach};

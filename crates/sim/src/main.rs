@@ -1,0 +1,83 @@
+//! The simulator's command line.
+
+use std::io::Write;
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use twinsite_protocol::sabotage::Bug;
+use twinsite_sim::Options;
+
+/// Runs twinsite under seeded faults, and checks every promise.
+///
+/// Build it with `--profile sim`, which is optimised but keeps assertions and survives panics.
+/// Set RUST_BACKTRACE=full to see where a panic came from.
+#[derive(Parser)]
+#[command(name = "twinsite-sim")]
+struct Arguments {
+    /// The first seed to run.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// Run this seed alone.
+    #[arg(long, conflicts_with_all = ["from", "seeds"])]
+    seed: Option<u64>,
+    /// Print what happens. The second column is the topic: seed, phase, fault, heal, process, net,
+    /// send, recv, record, store, disk, witness, config, status, manager, request, answer or FAILED.
+    #[arg(long, requires = "seed")]
+    trace: bool,
+    /// Trace heartbeats too.
+    #[arg(long, requires = "trace")]
+    beats: bool,
+    /// Print which states were reached, and how often.
+    #[arg(long)]
+    coverage: bool,
+    /// Stop after this many failures.
+    #[arg(long, default_value_t = u64::MAX, hide_default_value = true)]
+    max_failures: u64,
+    /// The default is one for each core.
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Plant a deliberate bug, such as AckBeforeSync.
+    #[arg(long, value_parser = parse_bug)]
+    bug: Option<Bug>,
+}
+
+fn parse_bug(name: &str) -> Result<Bug, String> {
+    if !cfg!(debug_assertions) {
+        return Err("this build has no deliberate bugs; use --profile sim".into());
+    }
+    let bug = Bug::ALL.into_iter().find(|bug| format!("{bug:?}").eq_ignore_ascii_case(name));
+    bug.ok_or_else(|| format!("the bugs are {:?}", Bug::ALL))
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let options = Options { trace: arguments.trace, beats: arguments.beats, bug: arguments.bug };
+    let (text, passed) = match arguments.seed {
+        Some(seed) if arguments.trace => {
+            let run = twinsite_sim::run(seed, options);
+            (run.trace, run.violation.is_none())
+        }
+        _ => sweep(&arguments, options),
+    };
+    // A reader such as `head` may go away early, which changes nothing about the result.
+    let _ = std::io::stdout().write_all(text.as_bytes());
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn sweep(arguments: &Arguments, options: Options) -> (String, bool) {
+    let (from, count) = arguments.seed.map_or((arguments.from, arguments.seeds), |seed| (seed, 1));
+    let threads = arguments.threads.or(std::thread::available_parallelism().ok());
+    let threads = threads.map_or(1, NonZeroUsize::get);
+    let started = Instant::now();
+    let seeds = from..from.saturating_add(count);
+    let summary = twinsite_sim::sweep(seeds, options, threads, arguments.max_failures);
+    let coverage = if arguments.coverage { summary.reach.to_string() } else { String::new() };
+    let text =
+        format!("{coverage}{summary}; took {:.1?} on {threads} threads\n", started.elapsed());
+    (text, summary.failed() == 0)
+}

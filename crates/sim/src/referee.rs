@@ -1,0 +1,201 @@
+//! Takes what the world shows into the evidence, and calls on the checkers.
+
+use twinsite_protocol::config::Config;
+use twinsite_protocol::gateway::{Failure, Outcome, Tag};
+use twinsite_protocol::ids::{GroupId, NodeId, Peer, WitnessId};
+use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus};
+
+use crate::check::{
+    Verdict, p1_durable, p2_exposure, p3_fresh_reads, p4_write_order, p5_one_winner,
+    p6_short_stall, p7_isolation, p8_humble_resync, p9_recovery, require,
+};
+use crate::coverage::Mark;
+use crate::evidence::{Evidence, Image, Reign};
+use crate::trace::trace;
+use crate::world::World;
+
+/// The share of acknowledgements at which every member's disk is recovered and read.
+const DURABILITY_SAMPLE: f64 = 0.03;
+
+#[derive(Default)]
+pub(crate) struct Referee {
+    reports: p2_exposure::Reports,
+    stopwatch: p6_short_stall::Stopwatch,
+    pub(crate) isolation: p7_isolation::Isolation,
+}
+
+impl Referee {
+    pub(crate) fn on_answer(
+        &mut self,
+        world: &mut World,
+        evidence: &mut Evidence,
+        tag: Tag,
+        result: &Result<Outcome, Failure>,
+        server: Option<NodeId>,
+    ) -> Verdict {
+        require!(evidence.history.open.contains(&tag), "P9 an answer to no request", "{tag:?}");
+        let (request, now) = (*evidence.history.request(tag), world.now);
+        trace!(world, "answer", "{request} after {:.3?}: {}", now - request.issued, tell(result));
+        let era = evidence.membership(request.address.group).era_began();
+        evidence.history.answer(
+            tag,
+            result.as_ref().map(drop).map_err(|failure| *failure),
+            now,
+            era,
+        );
+        self.stopwatch.check(&request, now)?;
+        let outcome = match result {
+            Ok(outcome) => outcome,
+            Err(failure) => {
+                world.coverage.count(Mark::of("answer", failure));
+                return p9_recovery::on_failure(evidence, &request, *failure);
+            }
+        };
+        world.coverage.count(Mark::of("answer", outcome));
+        p3_fresh_reads::on_outcome(evidence, &request, outcome, now)?;
+        p5_one_winner::on_success(evidence, &request)?;
+        if let Some(server) = server {
+            p8_humble_resync::on_success(evidence, &request, server)?;
+        }
+        if request.is_write() {
+            self.isolation.on_acknowledgement(&request)?;
+            if world.dice.chance(DURABILITY_SAMPLE) {
+                p1_durable::on_acknowledgement(world, evidence, &request)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_copy(
+        world: &mut World,
+        evidence: &mut Evidence,
+        copy: &CopyStatus,
+    ) -> Verdict {
+        let (node, group) = (copy.seat.node, copy.group);
+        if copy.state == CopyState::Serving && evidence.harmed.remove(&(node, group)) {
+            p9_recovery::on_return(evidence, &evidence.image(world, group, node))?;
+        }
+        p5_one_winner::on_copy(evidence, copy)?;
+        p8_humble_resync::on_copy(evidence, copy)?;
+        p9_recovery::on_copy(evidence, copy)
+    }
+
+    pub(crate) fn on_group(
+        &mut self,
+        world: &World,
+        evidence: &Evidence,
+        witness: WitnessId,
+        status: &GroupStatus,
+    ) -> Verdict {
+        self.reports.on_status(evidence, witness, status, world.now)
+    }
+
+    /// Somebody says that a configuration is in force. Says whether it is the group's new one.
+    pub(crate) fn on_config(
+        world: &mut World,
+        evidence: &mut Evidence,
+        group: GroupId,
+        config: &Config,
+    ) -> Result<bool, crate::Violation> {
+        let membership = evidence.membership(group);
+        if membership.reigns.iter().rev().any(|reign| reign.config == *config) {
+            return Ok(false);
+        }
+        p5_one_winner::on_config(evidence, group, config)?;
+        p2_exposure::on_config(config)?;
+        if config.id < membership.newest().id {
+            return Ok(false);
+        }
+        trace!(world, "config", "{group:?} {config:?}");
+        p8_humble_resync::on_succession(group, membership.newest(), config)?;
+        if config.id.era != membership.newest().id.era {
+            on_promotion(world, evidence, group, config)?;
+        }
+        let reign = Reign { since: world.now, config: config.clone() };
+        evidence.memberships[group.0 as usize].reigns.push(reign);
+        for seat in &config.absent {
+            let copies = world.copies(seat.node);
+            copies.iter().try_for_each(|copy| p5_one_winner::on_copy(evidence, copy))?;
+        }
+        Ok(true)
+    }
+
+    pub(crate) fn on_stop(
+        &mut self,
+        world: &mut World,
+        evidence: &mut Evidence,
+        peer: Peer,
+    ) -> Verdict {
+        match peer {
+            Peer::Node(node) => {
+                evidence.copies[node.0 as usize].clear();
+                let mut salvage = world.salvage(node);
+                for group in evidence.groups() {
+                    let seat = evidence.seat(group, node);
+                    let image = Image::of(&mut salvage, group, seat, &evidence.history);
+                    p1_durable::on_image(evidence, &image)?;
+                    p4_write_order::on_image(evidence, &image)?;
+                }
+            }
+            Peer::Witness(witness) => {
+                evidence.verdicts[usize::from(witness.0)].clear();
+                self.reports.forget(witness);
+            }
+            Peer::Gateway(gateway) => {
+                evidence.history.orphan(gateway, world.now);
+                self.stopwatch.resume(gateway, world.now);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_pause(&mut self, peer: Peer) {
+        match peer {
+            Peer::Gateway(gateway) => self.stopwatch.pause(gateway),
+            Peer::Witness(witness) => self.reports.forget(witness),
+            Peer::Node(_) => {}
+        }
+    }
+
+    pub(crate) fn on_resume(&mut self, world: &World, peer: Peer) {
+        match peer {
+            Peer::Gateway(gateway) => self.stopwatch.resume(gateway, world.now),
+            Peer::Witness(witness) => self.reports.forget(witness),
+            Peer::Node(_) => {}
+        }
+    }
+
+    /// Looks for requests that are never answered at all.
+    pub(crate) fn look_around(&self, world: &World, evidence: &Evidence) -> Verdict {
+        let history = &evidence.history;
+        history
+            .open
+            .iter()
+            .try_for_each(|tag| self.stopwatch.check(history.request(*tag), world.now))
+    }
+}
+
+fn on_promotion(
+    world: &mut World,
+    evidence: &mut Evidence,
+    group: GroupId,
+    config: &Config,
+) -> Verdict {
+    let out_since = |site| evidence.membership(group).out_since(site);
+    let split = config.sole_site().and_then(out_since).unwrap_or(world.now);
+    let images: Vec<Image> =
+        config.members.iter().map(|seat| evidence.image(world, group, seat.node)).collect();
+    p2_exposure::on_promotion(evidence, &images, split)?;
+    p4_write_order::on_promotion(evidence, &images)?;
+    evidence.history.forfeit(group, split, world.now);
+    Ok(())
+}
+
+/// An answer in a few words. A read is told as the runs of values that it found.
+fn tell(result: &Result<Outcome, Failure>) -> String {
+    let Ok(Outcome::Read(pieces)) = result else { return format!("{result:?}") };
+    let found = pieces.iter().flat_map(crate::evidence::sector::values);
+    let mut values: Vec<_> = found.map(|(_, value)| value).collect();
+    values.dedup();
+    format!("{values:?}")
+}

@@ -1,0 +1,160 @@
+//! What one seed is about.
+//!
+//! Each seed leaves most kinds of fault out (swarm testing). With all of them on at once the
+//! system is seldom well enough to reach its deep states.
+
+use std::time::Duration;
+
+use twinsite_protocol::ids::{GroupId, NodeId, ShardIndex, Site};
+use twinsite_protocol::layout::{Layout, Resume, Seat, WhenStale};
+
+use crate::agenda::{Time, ms};
+use crate::dice::Dice;
+use crate::topology::Topology;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Scenario {
+    pub(crate) topology: Topology,
+    pub(crate) layouts: Vec<Layout>,
+    pub(crate) weather: Weather,
+    /// When faults may begin, and when they all end.
+    pub(crate) storm: std::ops::Range<Time>,
+    /// Whether one volume is big enough for writes that the gateway splits.
+    pub(crate) large_writes: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Weather {
+    /// One fault, which lasts for seconds. The winner must hardly notice.
+    Clean(Fault),
+    /// Faults that must not cause a split.
+    Benign(Fault),
+    Stormy {
+        faults: Vec<Fault>,
+        /// The mean pause between two faults that come at random times.
+        gap: Duration,
+        /// How readily a fault strikes just as a process does something that it seldom does.
+        ambush: f64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub(crate) enum Fault {
+    LinkCut,
+    OneWayCut,
+    PairCut,
+    WitnessCut,
+    Isolation,
+    Flapping,
+    Reset,
+    Lag,
+    StuckDataLane,
+    WallClockJump,
+    NodeKill,
+    WitnessKill,
+    GatewayKill,
+    PowerLoss,
+    SiteLoss,
+    Blackout,
+    Pause,
+    SlowDisk,
+    HungDisk,
+    FullDisk,
+    FailedSync,
+    BitRot,
+    OldNodeDisk,
+    EmptyNodeDisk,
+    OldWitnessDisk,
+    EmptyWitnessDisk,
+    /// A site goes off until the operator has promoted the other.
+    SurvivorLoss,
+}
+
+impl Fault {
+    const CLEAN: [Fault; 4] = [Fault::LinkCut, Fault::OneWayCut, Fault::SiteLoss, Fault::NodeKill];
+    const BENIGN: [Fault; 3] = [Fault::Lag, Fault::SlowDisk, Fault::WitnessKill];
+    const OTHERS: [Fault; 20] = [
+        Fault::PairCut,
+        Fault::WitnessCut,
+        Fault::Isolation,
+        Fault::Flapping,
+        Fault::Reset,
+        Fault::StuckDataLane,
+        Fault::WallClockJump,
+        Fault::GatewayKill,
+        Fault::PowerLoss,
+        Fault::Blackout,
+        Fault::Pause,
+        Fault::HungDisk,
+        Fault::FullDisk,
+        Fault::FailedSync,
+        Fault::BitRot,
+        Fault::OldNodeDisk,
+        Fault::EmptyNodeDisk,
+        Fault::OldWitnessDisk,
+        Fault::EmptyWitnessDisk,
+        Fault::SurvivorLoss,
+    ];
+}
+
+impl Scenario {
+    pub(crate) fn draw(dice: &mut Dice) -> Scenario {
+        let mut one_or_two = |chance_of_two| 1 + u32::from(dice.chance(chance_of_two));
+        let (groups, shards, copies) = (one_or_two(0.2), one_or_two(0.2), one_or_two(0.2));
+        let topology = Topology {
+            nodes: 2 * shards * copies,
+            gateways: 2 * one_or_two(0.3),
+            witnesses: one_or_two(0.15) as u8,
+        };
+        let layouts = (0..groups).map(|group| draw_layout(dice, group, topology, shards)).collect();
+        let weather = Weather::draw(dice);
+        let stormy = matches!(weather, Weather::Stormy { .. });
+        let start = if stormy && dice.chance(0.1) { ms(0) } else { ms(3000) };
+        let end = if stormy { dice.within(ms(12_000)..=ms(32_000)) } else { ms(14_000) };
+        Scenario { topology, layouts, weather, storm: start..end, large_writes: dice.chance(0.12) }
+    }
+
+    pub(crate) fn is_stormy(&self) -> bool {
+        matches!(self.weather, Weather::Stormy { .. })
+    }
+}
+
+impl Weather {
+    fn draw(dice: &mut Dice) -> Weather {
+        match dice.within(0..=99) {
+            0..10 => Weather::Clean(dice.one_of(&Fault::CLEAN)),
+            10..14 => Weather::Benign(dice.one_of(&Fault::BENIGN)),
+            _ => {
+                let share = dice.one_of(&[0.08, 0.15, 0.3, 0.6]);
+                let all = Fault::CLEAN.into_iter().chain(Fault::BENIGN).chain(Fault::OTHERS);
+                let mut faults: Vec<Fault> = all.filter(|_| dice.chance(share)).collect();
+                // Most of what is worth testing lies on the far side of a split.
+                faults.push(dice.one_of(&Fault::CLEAN));
+                let gap = dice.spread(ms(600)..=ms(5000));
+                Weather::Stormy { faults, gap, ambush: dice.one_of(&[0.0, 0.02, 0.06, 0.15]) }
+            }
+        }
+    }
+}
+
+/// Every node has a seat in every group, but the groups deal the shards out differently.
+fn draw_layout(dice: &mut Dice, group: u32, topology: Topology, shards: u32) -> Layout {
+    let seat = |node: NodeId| Seat {
+        shard: ShardIndex(((node.0 / 2 + group * (node.0 % 2)) % shards) as u16),
+        site: Site::BOTH[node.0 as usize % 2],
+        node,
+    };
+    let manual = Resume::Manual { acknowledged: [0; 2] };
+    Layout {
+        group: GroupId(group.into()),
+        revision: 1,
+        prefer: dice.one_of(&Site::BOTH),
+        when_stale: if dice.chance(0.25) { WhenStale::Refuse } else { WhenStale::Forward },
+        resume: if dice.chance(0.12) { manual } else { Resume::Auto },
+        seats: topology.nodes().map(seat).collect(),
+        founded: false,
+        volumes: Vec::new(),
+        deleted_volumes: Vec::new(),
+        verify: 0,
+    }
+}

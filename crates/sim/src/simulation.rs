@@ -1,0 +1,265 @@
+//! One seed, from the first start to the last check.
+
+use std::time::Duration;
+
+use twinsite_protocol::config::Config;
+use twinsite_protocol::extent::{Extent, SECTOR};
+use twinsite_protocol::ids::{GroupId, NodeId, Peer, WitnessId};
+use twinsite_protocol::status::{CopyStatus, GroupStatus};
+
+use crate::actors::{Clients, Manager};
+use crate::agenda::{Time, ms};
+use crate::check::{Verdict, Violation, p6_short_stall, p9_recovery, require};
+use crate::coverage::{self, Mark};
+use crate::dice::Dice;
+use crate::evidence::{Evidence, Verb};
+use crate::faults::Nemesis;
+use crate::referee::Referee;
+use crate::scenario::Scenario;
+use crate::topology::Name;
+use crate::trace::{Trace, trace};
+use crate::world::{Notice, World};
+
+/// How long after the storm everything must be well again. It may take a promotion and a resync.
+const CONVERGENCE_TIME: Duration = ms(30_000);
+
+/// How long it must stay well, since trouble from before the calm may still be on its way.
+const SETTLING_TIME: Duration = ms(2000);
+
+/// How often the conditions that a run waits for are looked at.
+const GLANCE: Duration = ms(200);
+
+/// A healthy run takes a small fraction of this.
+const EVENTS_MAX: u64 = 3_000_000;
+
+pub(crate) struct Simulation {
+    pub(crate) world: World,
+    pub(crate) events: u64,
+    evidence: Evidence,
+    referee: Referee,
+    clients: Clients,
+    manager: Manager,
+    nemesis: Nemesis,
+}
+
+impl Simulation {
+    pub(crate) fn new(seed: u64, trace: Trace) -> Simulation {
+        let mut dice = Dice::new(seed);
+        let scenario = Scenario::draw(&mut dice);
+        let mut world = World::new(scenario.topology, dice, trace);
+        trace!(world, "seed", "{seed} {scenario:?}");
+        Simulation {
+            referee: Referee::default(),
+            clients: Clients::new(scenario.storm.end + ms(1000)),
+            manager: Manager::new(scenario.is_stormy()),
+            nemesis: Nemesis::new(&mut world, &scenario),
+            evidence: Evidence::new(scenario),
+            events: 0,
+            world,
+        }
+    }
+
+    pub(crate) fn run(&mut self) -> Verdict {
+        self.world.topology.peers().for_each(|peer| self.world.start(peer));
+        self.run_until(self.evidence.scenario.storm.end)?;
+        trace!(self.world, "phase", "the storm is over");
+        self.converge()?;
+        trace!(self.world, "phase", "converged");
+        self.probe(Verb::Write)?;
+        self.verify()?;
+        self.probe(Verb::Read)?;
+        for group in self.evidence.groups() {
+            p9_recovery::at_end(&mut self.world, &self.evidence, group)?;
+        }
+        p6_short_stall::at_end(&self.evidence)
+    }
+
+    fn converge(&mut self) -> Verdict {
+        let mut unwell = self.world.now;
+        let converged = self.wait_for(CONVERGENCE_TIME, |simulation| {
+            let Simulation { world, evidence, nemesis, .. } = simulation;
+            if !nemesis.is_done() || !p9_recovery::has_converged(evidence) {
+                unwell = world.now;
+            }
+            world.now > unwell + SETTLING_TIME && evidence.history.open.is_empty()
+        })?;
+        require!(converged, "P9 no convergence", "{}", p9_recovery::describe(&self.evidence));
+        Ok(())
+    }
+
+    /// Writes a sector of every volume, or reads all of it, through every gateway.
+    fn probe(&mut self, verb: Verb) -> Verdict {
+        let volumes = self.evidence.history.live_volumes();
+        let volumes: Vec<_> = volumes.map(|volume| (volume.address.volume, volume.size)).collect();
+        let mut probes = Vec::new();
+        for gateway in self.world.topology.gateways() {
+            for &(volume, size) in &volumes {
+                let extent =
+                    Extent { offset: 0, len: if verb == Verb::Read { size } else { SECTOR } };
+                self.world.advance(self.world.now);
+                let (world, evidence) = (&mut self.world, &mut self.evidence);
+                probes.push(Clients::issue(world, evidence, gateway, volume, verb, extent));
+                self.take_notices()?;
+            }
+        }
+        self.wait_for(CONVERGENCE_TIME, |simulation| simulation.evidence.history.open.is_empty())?;
+        let history = &self.evidence.history;
+        probes
+            .iter()
+            .try_for_each(|tag| p9_recovery::on_probe(&self.evidence, history.request(*tag)))
+    }
+
+    fn verify(&mut self) -> Verdict {
+        for group in self.evidence.groups() {
+            self.manager.verify(&mut self.world, &mut self.evidence, group);
+        }
+        let done =
+            self.wait_for(CONVERGENCE_TIME, |this| p9_recovery::is_verified(&this.evidence))?;
+        require!(done, "P9 verify never ended", "{}", p9_recovery::describe(&self.evidence));
+        Ok(())
+    }
+
+    /// Says whether the condition came to hold in time.
+    fn wait_for(
+        &mut self,
+        patience: Duration,
+        mut holds: impl FnMut(&Simulation) -> bool,
+    ) -> Result<bool, Violation> {
+        let deadline = self.world.now + patience;
+        while self.world.now < deadline {
+            self.run_until(self.world.now + GLANCE)?;
+            self.referee.look_around(&self.world, &self.evidence)?;
+            if holds(self) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn run_until(&mut self, end: Time) -> Verdict {
+        loop {
+            self.take_notices()?;
+            let Simulation { world, evidence, clients, manager, nemesis, .. } = self;
+            let next = world.next_at().min(clients.next_at()).min(manager.next_at());
+            let next = next.min(nemesis.next_at());
+            world.advance(next.min(end));
+            if next >= end {
+                return Ok(());
+            } else if next == world.next_at() {
+                world.step();
+            } else if next == clients.next_at() {
+                clients.step(world, evidence);
+            } else if next == manager.next_at() {
+                manager.step(world, evidence);
+            } else {
+                if nemesis.step(world, evidence) {
+                    clients.burst(&mut world.dice, world.now);
+                }
+                self.referee.isolation.survey(world);
+            }
+            self.events += 1;
+            require!(self.events < EVENTS_MAX, "P9 a livelock", "{EVENTS_MAX} events");
+        }
+    }
+
+    fn take_notices(&mut self) -> Verdict {
+        while let Some(notice) = self.world.notices.pop_front() {
+            self.take(notice)?;
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, notice: Notice) -> Verdict {
+        let Simulation { world, evidence, referee, .. } = self;
+        match notice {
+            Notice::Started(peer) => self.manager.on_start(world, evidence, peer),
+            Notice::Stopped(peer) => referee.on_stop(world, evidence, peer)?,
+            Notice::Paused(peer) => referee.on_pause(peer),
+            Notice::Resumed(peer) => referee.on_resume(world, peer),
+            Notice::Aborted(node) => self.nemesis.on_abort(world, Peer::Node(node)),
+            Notice::Did(peer, mark) => self.mark(peer, mark),
+            Notice::Copies(node, copies) => self.take_copies(node, copies)?,
+            Notice::Groups(witness, groups) => self.take_groups(witness, groups)?,
+            Notice::Arbitration(witness, arbitration) => {
+                self.mark(Peer::Witness(witness), Mark::of("rule", &arbitration.rule));
+                self.take_config(arbitration.group, &arbitration.config)?;
+            }
+            Notice::Promotion(witness, result) => {
+                self.mark(Peer::Witness(witness), Mark::of("promotion", &result));
+            }
+            Notice::Answer { tag, result, from } => {
+                referee.on_answer(world, evidence, tag, &result, from)?;
+                self.clients.react(world, evidence.history.request(tag), result.is_ok());
+            }
+        }
+        Ok(())
+    }
+
+    fn take_copies(&mut self, node: NodeId, copies: Vec<CopyStatus>) -> Verdict {
+        if self.evidence.copies[node.0 as usize] == copies {
+            return Ok(());
+        }
+        let before = std::mem::replace(&mut self.evidence.copies[node.0 as usize], copies.clone());
+        for copy in copies.iter().filter(|copy| !before.contains(copy)) {
+            trace!(self.world, "status", "{} {}", Name::from(node), summary(copy));
+            let old = before.iter().find(|old| old.group == copy.group);
+            for mark in coverage::news(old, copy) {
+                self.mark(Peer::Node(node), mark);
+            }
+            if let Some(config) = &copy.config {
+                self.take_config(copy.group, config)?;
+            }
+            Referee::on_copy(&mut self.world, &mut self.evidence, copy)?;
+            self.manager.on_copy(&mut self.world, &mut self.evidence, copy);
+        }
+        Ok(())
+    }
+
+    fn take_groups(&mut self, witness: WitnessId, groups: Vec<GroupStatus>) -> Verdict {
+        for status in &groups {
+            if self.evidence.verdict(status.group, witness) != Some(status) {
+                let GroupStatus { group, config, waiting_for, heard, at_risk } = status;
+                let what = (config.id, at_risk);
+                trace!(
+                    self.world,
+                    "status",
+                    "{witness:?} {group:?} {what:?} hears {heard:?} awaits {waiting_for:?}"
+                );
+            }
+            // What it has not saved yet, it may never tell a node.
+            if self.world.has_saved_all(witness) {
+                self.take_config(status.group, &status.config)?;
+            }
+            self.referee.on_group(&self.world, &self.evidence, witness, status)?;
+        }
+        self.evidence.verdicts[usize::from(witness.0)] = groups;
+        Ok(())
+    }
+
+    fn take_config(&mut self, group: GroupId, config: &Config) -> Verdict {
+        let Simulation { world, evidence, .. } = self;
+        if Referee::on_config(world, evidence, group, config)? {
+            self.manager.on_config(world, evidence, group);
+            self.clients.burst(&mut world.dice, world.now);
+        }
+        Ok(())
+    }
+
+    /// Counts something that a process did, and gives the nemesis the chance to strike just then.
+    fn mark(&mut self, peer: Peer, mark: Mark) {
+        let world = &mut self.world;
+        let rarity = 1.0 / world.coverage.count(mark) as f64;
+        if self.nemesis.ambush(world, peer, mark, rarity) || world.dice.chance(rarity / 20.0) {
+            self.clients.burst(&mut world.dice, world.now);
+        }
+    }
+}
+
+fn summary(copy: &CopyStatus) -> String {
+    let CopyStatus { group, state, layout_revision, at_risk, resyncs, .. } = copy;
+    let config = copy.config.as_ref().map(|config| config.id);
+    let verify = copy.verify.filter(|verify| verify.done).map(|verify| verify.request);
+    format!(
+        "{group:?} {state:?} {config:?} r{layout_revision} {at_risk:?} verified {verify:?} {resyncs:?}"
+    )
+}

@@ -1,0 +1,97 @@
+//! A witness's disk.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use twinsite_protocol::ids::{GroupId, Peer, WitnessId};
+use twinsite_protocol::time::Instant;
+use twinsite_protocol::witness::{Docket, SaveId, Witness, WitnessInput, WitnessOutput};
+
+use super::{Happening, Input, Notice, World};
+use crate::coverage::Mark;
+use crate::topology::Name;
+use crate::trace::trace;
+
+pub(crate) type Dockets = BTreeMap<GroupId, Docket>;
+
+#[derive(Default)]
+pub(super) struct Cabinet {
+    durable: Dockets,
+    unsaved: VecDeque<(SaveId, GroupId, Option<Docket>)>,
+}
+
+impl Cabinet {
+    /// Makes the oldest `count` saves durable, and names the last of them.
+    fn save(&mut self, count: usize) -> Option<SaveId> {
+        let mut last = None;
+        for (id, group, docket) in self.unsaved.drain(..count) {
+            match docket {
+                Some(docket) => self.durable.insert(group, docket),
+                None => self.durable.remove(&group),
+            };
+            last = Some(id);
+        }
+        last
+    }
+}
+
+impl World {
+    pub(crate) fn dockets(&mut self, witness: WitnessId) -> &mut Dockets {
+        &mut self.cabinets[usize::from(witness.0)].durable
+    }
+
+    pub(crate) fn has_saved_all(&self, witness: WitnessId) -> bool {
+        self.cabinets[usize::from(witness.0)].unsaved.is_empty()
+    }
+
+    pub(super) fn boot_witness(&mut self, id: WitnessId, seed: u64, now: Instant) -> Witness {
+        Witness::new(id, seed, self.dockets(id).clone().into_iter().collect(), now)
+    }
+
+    pub(super) fn file(&mut self, witness: WitnessId, output: WitnessOutput) {
+        let peer = Peer::Witness(witness);
+        trace!(self, "witness", "{} {output:?}", Name(peer));
+        match output {
+            WitnessOutput::Save(id, group, docket) => {
+                if self.has_saved_all(witness) {
+                    self.schedule_save(witness);
+                }
+                self.cabinets[usize::from(witness.0)].unsaved.push_back((id, group, docket));
+                self.notices.push_back(Notice::Did(peer, Mark::new("witness", "Save")));
+            }
+            WitnessOutput::Arbitration(arbitration) => {
+                self.notices.push_back(Notice::Arbitration(witness, arbitration));
+            }
+            WitnessOutput::Promotion(_, result) => {
+                self.notices.push_back(Notice::Promotion(witness, result));
+            }
+        }
+    }
+
+    pub(super) fn save(&mut self, witness: WitnessId) {
+        let peer = Peer::Witness(witness);
+        if self.disk_health(peer).is_stuck() {
+            return self.schedule_save(witness);
+        }
+        let cabinet = &mut self.cabinets[usize::from(witness.0)];
+        let last = cabinet.save(self.dice.within(1..=cabinet.unsaved.len()));
+        if !self.has_saved_all(witness) {
+            self.schedule_save(witness);
+        }
+        if let Some(last) = last {
+            trace!(self, "witness", "{} saved {last:?}", Name(peer));
+            self.tell(peer, Input::Witness(WitnessInput::Saved(last)));
+        }
+    }
+
+    pub(super) fn crash_cabinet(&mut self, witness: WitnessId) {
+        let cabinet = &mut self.cabinets[usize::from(witness.0)];
+        cabinet.save(self.dice.within(0..=cabinet.unsaved.len()));
+        cabinet.unsaved.clear();
+    }
+
+    fn schedule_save(&mut self, witness: WitnessId) {
+        let peer = Peer::Witness(witness);
+        let (run, delay) = (self.process(peer).run, self.disk_latency(peer));
+        self.after(delay, Happening::Save(witness, run));
+    }
+}

@@ -1,0 +1,332 @@
+//! A node's disk, with the real journal, store and recovery on it.
+//!
+//! The node's three storage threads become three [`Worker`]s, whose steps are delayed separately.
+
+use std::collections::VecDeque;
+
+use twinsite_protocol::extent::{Extent, Piece};
+use twinsite_protocol::ids::{NodeId, Peer, VolumeId};
+use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
+use twinsite_protocol::store::StoreOp;
+use twinsite_protocol::time::{DISK_PATIENCE, Instant};
+use twinsite_storage::{
+    Batch, Checkpoint, DiskError, FileKind, Geometry, Journal, Recovered, SimDisk, Store, recover,
+};
+
+use super::salvage::{Salvage, read};
+use super::{Death, DiskHealth, Happening, Input, Notice, World};
+use crate::agenda::{Time, ms};
+use crate::coverage::Mark;
+use crate::dice::Dice;
+use crate::topology::Name;
+use crate::trace::trace;
+
+/// After this long without a record, a journal is sealed.
+const IDLE: Time = ms(100);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Worker {
+    Journal,
+    Store,
+    Checkpoint,
+}
+
+const WORKERS: [Worker; 3] = [Worker::Journal, Worker::Store, Worker::Checkpoint];
+
+pub(super) struct Drive {
+    disk: SimDisk,
+    geometry: Geometry,
+    /// The next sync fails if it comes before this.
+    sync_fails_until: Time,
+    engine: Option<Engine>,
+}
+
+/// What a running node's storage holds in memory.
+struct Engine {
+    journal: Journal,
+    store: Store,
+    ops: VecDeque<StoreOp>,
+    /// Each of these is done in two steps, and says whether the first is over.
+    batch: Option<(Batch, bool)>,
+    checkpoint: Option<(Checkpoint, bool)>,
+    /// When each worker began its present step.
+    busy_since: [Option<Time>; 3],
+    out_of_space: [bool; 3],
+    stalled: bool,
+    last_record: Time,
+    replies: Vec<NodeInput>,
+}
+
+impl Drive {
+    pub(super) fn new(dice: &mut Dice) -> Drive {
+        let geometry = Geometry::TINY.with_journal_bytes(dice.one_of(&[16, 32, 64, 128]) << 10);
+        Drive { disk: SimDisk::new(), geometry, sync_fails_until: Time::ZERO, engine: None }
+    }
+}
+
+impl Engine {
+    fn new(journal: Journal, store: Store) -> Engine {
+        Engine {
+            journal,
+            store,
+            ops: VecDeque::new(),
+            batch: None,
+            checkpoint: None,
+            busy_since: [None; 3],
+            out_of_space: [false; 3],
+            stalled: false,
+            last_record: Time::ZERO,
+            replies: Vec::new(),
+        }
+    }
+
+    fn has_work(&self, worker: Worker) -> bool {
+        match worker {
+            Worker::Journal => self.batch.is_some() || self.journal.has_batch(),
+            Worker::Store => !self.ops.is_empty() || !self.store.is_tidy(),
+            Worker::Checkpoint => self.checkpoint.is_some(),
+        }
+    }
+
+    /// A step that fails for lack of space can be taken again.
+    fn step(
+        &mut self,
+        worker: Worker,
+        disk: &mut SimDisk,
+        dice: &mut Dice,
+    ) -> Result<(), DiskError> {
+        match worker {
+            Worker::Journal => self.write_journal(disk),
+            Worker::Store if self.ops.is_empty() => self.store.tidy(disk).map(drop),
+            Worker::Store => (0..dice.within(1..=8)).try_for_each(|_| self.perform(disk)),
+            Worker::Checkpoint => self.save_checkpoint(disk),
+        }
+    }
+
+    fn write_journal(&mut self, disk: &mut SimDisk) -> Result<(), DiskError> {
+        if let Some((batch, _)) = self.batch.take_if(|(_, written)| *written) {
+            batch.sync(disk)?;
+            self.replies.push(NodeInput::Synced(self.journal.synced(batch)));
+            return Ok(());
+        }
+        self.batch = self.batch.take().or_else(|| Some((self.journal.next_batch()?, false)));
+        if let Some((batch, written)) = &mut self.batch {
+            batch.write(disk)?;
+            *written = true;
+        }
+        Ok(())
+    }
+
+    fn perform(&mut self, disk: &mut SimDisk) -> Result<(), DiskError> {
+        match self.ops.front() {
+            Some(StoreOp::Change(change)) => self.store.apply(disk, change)?,
+            Some(StoreOp::Query(id, query)) => {
+                self.replies.push(NodeInput::Answer(*id, self.store.answer(disk, query)?));
+            }
+            Some(StoreOp::Checkpoint { lsn, state }) => {
+                let begun =
+                    Checkpoint::begin(&mut self.journal, &mut self.store, *lsn, state.clone());
+                self.checkpoint = Some((begun, false));
+            }
+            None => {}
+        }
+        self.ops.pop_front();
+        Ok(())
+    }
+
+    fn save_checkpoint(&mut self, disk: &mut SimDisk) -> Result<(), DiskError> {
+        if let Some((checkpoint, _)) = self.checkpoint.take_if(|(_, saved)| *saved) {
+            return checkpoint.finish(&mut self.journal, &mut self.store, disk);
+        }
+        if let Some((checkpoint, saved)) = &mut self.checkpoint {
+            checkpoint.save(disk)?;
+            *saved = true;
+        }
+        Ok(())
+    }
+}
+
+/// What a node does with its disk.
+impl World {
+    pub(super) fn boot_node(&mut self, id: NodeId, seed: u64, now: Instant) -> Node {
+        let (drive, dice) = (&mut self.drives[id.0 as usize], &mut self.dice);
+        drive.disk.set_full(false);
+        if dice.chance(0.15) {
+            // An earlier attempt to start was cut short.
+            drive.disk.fail_after(dice.within(0..=60));
+            drop(recover(&mut drive.disk, drive.geometry, id, dice.seed()));
+            crash(&mut drive.disk, dice.one_of(&[Death::Kill, Death::PowerLoss]), dice);
+        }
+        let recovered = recover(&mut drive.disk, drive.geometry, id, dice.seed());
+        let Recovered { ledger, last, damaged, journal, store } =
+            recovered.expect("recovery failed");
+        drive.engine = Some(Engine::new(journal, store));
+        trace!(self, "disk", "{} recovers to {last:?}, damaged: {damaged}", Name::from(id));
+        if damaged {
+            self.coverage.count(Mark::new("disk", "JournalDamaged"));
+        }
+        let witnesses = self.topology.witnesses().collect();
+        let scrub_pause = self.dice.one_of(&[ms(700), ms(5000), ms(3_600_000)]);
+        Node::new(NodeOptions { id, witnesses, seed, scrub_pause }, ledger, last, now)
+    }
+
+    pub(super) fn submit(&mut self, node: NodeId, output: NodeOutput) {
+        let Some(engine) = &mut self.drives[node.0 as usize].engine else { return };
+        match output {
+            NodeOutput::Journal(lsn, record) => {
+                trace!(self, "record", "{} {} {record:?}", Name::from(node), lsn.0);
+                self.notices.push_back(Notice::Did(Peer::Node(node), Mark::of("record", &record)));
+                engine.journal.append(lsn, &record);
+                engine.last_record = self.now;
+            }
+            NodeOutput::Store(op) => {
+                if let StoreOp::Checkpoint { lsn, .. } = &op {
+                    trace!(self, "disk", "{} checkpoints {lsn:?}", Name::from(node));
+                    let mark = Mark::new("disk", "Checkpoint");
+                    self.notices.push_back(Notice::Did(Peer::Node(node), mark));
+                } else {
+                    trace!(self, "store", "{} {op:?}", Name::from(node));
+                }
+                engine.ops.push_back(op);
+            }
+        }
+        self.rouse(node);
+    }
+
+    pub(super) fn work(&mut self, node: NodeId, worker: Worker) {
+        let health = self.disk_health(Peer::Node(node));
+        let drive = &mut self.drives[node.0 as usize];
+        let Some(engine) = drive.engine.as_mut().filter(|_| health != DiskHealth::Hung) else {
+            return self.schedule(node, worker);
+        };
+        drive.disk.set_full(health == DiskHealth::Full);
+        drive.disk.revive();
+        if self.now < drive.sync_fails_until {
+            drive.disk.fail_next_sync();
+        }
+        let result = engine.step(worker, &mut drive.disk, &mut self.dice);
+        engine.out_of_space[worker as usize] = matches!(result, Err(DiskError::Full));
+        match result {
+            Ok(()) => engine.busy_since[worker as usize] = None,
+            Err(DiskError::Full) => self.schedule(node, worker),
+            Err(error) => {
+                assert!(self.now < drive.sync_fails_until, "storage failed by itself: {error}");
+                (drive.sync_fails_until, drive.engine) = (Time::ZERO, None);
+                trace!(self, "disk", "{} aborts: {error}", Name::from(node));
+                self.stop(Peer::Node(node), Death::Kill);
+                return self.notices.push_back(Notice::Aborted(node));
+            }
+        }
+        self.reply(node);
+    }
+
+    /// The storage threads' own timers.
+    pub(super) fn watch_drive(&mut self, node: NodeId) {
+        let Some(engine) = &mut self.drives[node.0 as usize].engine else { return };
+        if self.now > engine.last_record + IDLE {
+            engine.journal.seal();
+        }
+        if engine.store.wants_checkpoint() && self.dice.chance(0.02) {
+            engine.journal.want_checkpoint();
+        }
+        let hung =
+            engine.busy_since.iter().flatten().any(|since| self.now > *since + DISK_PATIENCE);
+        let stalled = hung || engine.out_of_space.contains(&true);
+        if std::mem::replace(&mut engine.stalled, stalled) != stalled {
+            engine.replies.push(NodeInput::DiskStalled(stalled));
+            self.coverage.count(Mark::new("disk", "Stalled"));
+        }
+        self.reply(node);
+    }
+
+    /// Often the end comes in the middle of a step.
+    pub(super) fn crash_drive(&mut self, node: NodeId, death: Death) {
+        let (drive, dice) = (&mut self.drives[node.0 as usize], &mut self.dice);
+        if let Some(mut engine) = drive.engine.take()
+            && let Some(worker) = dice.pick(WORKERS.into_iter().filter(|w| engine.has_work(*w)))
+        {
+            drive.disk.fail_after(dice.within(0..=12));
+            if engine.step(worker, &mut drive.disk, dice).is_err() {
+                self.coverage.count(Mark::new("disk", "CrashInsideStep"));
+            }
+        }
+        crash(&mut drive.disk, death, dice);
+    }
+
+    fn reply(&mut self, node: NodeId) {
+        let Some(engine) = &mut self.drives[node.0 as usize].engine else { return };
+        if engine.journal.take_checkpoint_due() {
+            engine.replies.push(NodeInput::CheckpointDue);
+        }
+        for input in std::mem::take(&mut engine.replies) {
+            trace!(self, "disk", "{} {input:?}", Name::from(node));
+            self.tell(Peer::Node(node), Input::Node(input));
+        }
+        self.rouse(node);
+    }
+
+    fn rouse(&mut self, node: NodeId) {
+        for worker in WORKERS {
+            let Some(engine) = &mut self.drives[node.0 as usize].engine else { return };
+            if engine.busy_since[worker as usize].is_none() && engine.has_work(worker) {
+                engine.busy_since[worker as usize] = Some(self.now);
+                self.schedule(node, worker);
+            }
+        }
+    }
+
+    fn schedule(&mut self, node: NodeId, worker: Worker) {
+        let peer = Peer::Node(node);
+        let (run, delay) = (self.process(peer).run, self.disk_latency(peer));
+        // A batch takes two steps.
+        self.after(delay / 2, Happening::Disk(node, run, worker));
+    }
+}
+
+/// What faults and checkers do with it.
+impl World {
+    pub(crate) fn fail_next_sync(&mut self, node: NodeId, until: Time) {
+        self.drives[node.0 as usize].sync_fails_until = until;
+    }
+
+    /// The disk as it would be after a power loss now.
+    pub(crate) fn copy_disk(&mut self, node: NodeId) -> SimDisk {
+        let mut disk = self.drives[node.0 as usize].disk.clone();
+        disk.set_full(false);
+        crash(&mut disk, Death::PowerLoss, &mut self.dice);
+        disk
+    }
+
+    pub(crate) fn salvage(&mut self, node: NodeId) -> Salvage {
+        Salvage::new(self.copy_disk(node), self.drives[node.0 as usize].geometry, node)
+    }
+
+    /// Gives a stopped node an old disk, or an empty one.
+    pub(crate) fn swap_disk(&mut self, node: NodeId, disk: Option<&SimDisk>) {
+        self.drives[node.0 as usize].disk = disk.cloned().unwrap_or_default();
+    }
+
+    pub(crate) fn rot(&mut self, node: NodeId, kind: FileKind) {
+        let unreadable = kind != FileKind::Journal && self.dice.chance(0.3);
+        let (disk, dice) = (&mut self.drives[node.0 as usize].disk, &mut self.dice);
+        let random = |bound| dice.below(bound);
+        let file = if unreadable { disk.ruin(kind, random) } else { disk.rot(kind, random) };
+        trace!(self, "fault", "{} rots in {file:?}, unreadable: {unreadable}", Name::from(node));
+    }
+
+    /// Whether a running node could read all of an extent. Recovery can hide rot, by writing again.
+    pub(crate) fn is_readable(&mut self, node: NodeId, volume: VolumeId, extent: Extent) -> bool {
+        let Drive { disk, engine: Some(engine), .. } = &mut self.drives[node.0 as usize] else {
+            return false;
+        };
+        read(&mut engine.store, disk, volume, extent)
+            .is_ok_and(|all| !all.iter().any(Piece::is_lost))
+    }
+}
+
+fn crash(disk: &mut SimDisk, death: Death, dice: &mut Dice) {
+    match death {
+        Death::Kill => disk.revive(),
+        Death::PowerLoss => disk.power_loss(|bound| dice.below(bound)),
+    }
+}

@@ -1,0 +1,170 @@
+//! The deployment: the real machines, on a simulated network, disks and clocks.
+//!
+//! The world judges nothing and plans nothing. It runs, takes orders, and posts [`Notice`]s.
+
+mod cabinet;
+mod clock;
+mod drive;
+mod network;
+mod process;
+mod program;
+mod salvage;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use twinsite_protocol::gateway::{Failure, Outcome, Tag};
+use twinsite_protocol::ids::{NodeId, Peer, WitnessId};
+use twinsite_protocol::message::Lane;
+use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
+use twinsite_protocol::time::WallTime;
+use twinsite_protocol::witness::PromotionRefused;
+
+pub(crate) use self::cabinet::Dockets;
+pub(crate) use self::network::{Obstacle, Route};
+pub(crate) use self::process::Death;
+pub(crate) use self::program::Input;
+pub(crate) use self::salvage::Salvage;
+use crate::agenda::{Agenda, Time, ms, us};
+use crate::coverage::{Coverage, Mark};
+use crate::dice::Dice;
+use crate::topology::Topology;
+use crate::trace::Trace;
+
+pub(crate) struct World {
+    pub(crate) now: Time,
+    pub(crate) dice: Dice,
+    pub(crate) topology: Topology,
+    pub(crate) notices: VecDeque<Notice>,
+    pub(crate) coverage: Coverage,
+    pub(crate) trace: Trace,
+    pub(crate) trace_beats: bool,
+    /// What the witnesses' wall clocks showed when the run began, had they always been as now.
+    pub(crate) wall_origin: WallTime,
+    agenda: Agenda<Happening>,
+    network: network::Network,
+    processes: Vec<process::Process>,
+    disk_health: Vec<DiskHealth>,
+    drives: Vec<drive::Drive>,
+    cabinets: Vec<cabinet::Cabinet>,
+}
+
+/// Something that can be seen from outside a machine.
+pub(crate) enum Notice {
+    Started(Peer),
+    Stopped(Peer),
+    Paused(Peer),
+    Resumed(Peer),
+    /// A node stopped itself, or could not start, because of its disk.
+    Aborted(NodeId),
+    /// A process sent a message or wrote a record.
+    Did(Peer, Mark),
+    Copies(NodeId, Vec<CopyStatus>),
+    Groups(WitnessId, Vec<GroupStatus>),
+    Arbitration(WitnessId, Arbitration),
+    Promotion(WitnessId, Result<(), PromotionRefused>),
+    Answer {
+        tag: Tag,
+        result: Result<Outcome, Failure>,
+        /// The node whose message completed the request, where that can be told.
+        from: Option<NodeId>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum DiskHealth {
+    #[default]
+    Good,
+    /// Each operation takes up to this long.
+    Slow(Duration),
+    Hung,
+    Full,
+}
+
+impl DiskHealth {
+    fn is_stuck(self) -> bool {
+        matches!(self, DiskHealth::Hung | DiskHealth::Full)
+    }
+}
+
+/// A number after a process is the run that the happening belongs to.
+enum Happening {
+    Tick(Peer, u32),
+    Poll(Peer, u32),
+    Disk(NodeId, u32, drive::Worker),
+    Save(WitnessId, u32),
+    Handshake(Route),
+    Arrival(Route, Lane),
+}
+
+impl World {
+    pub(crate) fn new(topology: Topology, mut dice: Dice, trace: Trace) -> World {
+        World {
+            now: Time::ZERO,
+            topology,
+            notices: VecDeque::new(),
+            coverage: Coverage::default(),
+            trace,
+            trace_beats: false,
+            wall_origin: WallTime(1 << 40),
+            agenda: Agenda::default(),
+            network: network::Network::new(topology),
+            processes: topology.peers().map(|_| Default::default()).collect(),
+            disk_health: topology.peers().map(|_| DiskHealth::Good).collect(),
+            drives: topology.nodes().map(|_| drive::Drive::new(&mut dice)).collect(),
+            cabinets: topology.witnesses().map(|_| Default::default()).collect(),
+            dice,
+        }
+    }
+
+    pub(crate) fn next_at(&self) -> Time {
+        self.agenda.next_at()
+    }
+
+    /// Moves to `at`, or to just after the last event if that is later.
+    pub(crate) fn advance(&mut self, at: Time) {
+        self.now = at.max(self.now + Duration::from_nanos(1));
+    }
+
+    pub(crate) fn step(&mut self) {
+        match self.agenda.pop() {
+            Some(Happening::Tick(peer, run)) if self.process(peer).run == run => self.tick(peer),
+            Some(Happening::Poll(peer, run)) if self.process(peer).run == run => self.poll(peer),
+            Some(Happening::Disk(node, run, worker))
+                if self.process(Peer::Node(node)).run == run =>
+            {
+                self.work(node, worker);
+            }
+            Some(Happening::Save(witness, run))
+                if self.process(Peer::Witness(witness)).run == run =>
+            {
+                self.save(witness);
+            }
+            Some(Happening::Handshake(route)) => self.handshake(route),
+            Some(Happening::Arrival(route, lane)) => self.arrive(route, lane),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn disk_health(&self, peer: Peer) -> DiskHealth {
+        self.disk_health[self.topology.index(peer)]
+    }
+
+    pub(crate) fn set_disk_health(&mut self, peer: Peer, health: DiskHealth) {
+        self.disk_health[self.topology.index(peer)] = health;
+    }
+
+    /// How long the next disk operation takes, or how long until a stuck one is looked at again.
+    fn disk_latency(&mut self, peer: Peer) -> Duration {
+        match self.disk_health(peer) {
+            DiskHealth::Good if self.dice.chance(0.03) => self.dice.spread(ms(1)..=ms(20)),
+            DiskHealth::Good => self.dice.spread(us(50)..=ms(2)),
+            DiskHealth::Slow(most) => self.dice.within(most / 4..=most),
+            DiskHealth::Hung | DiskHealth::Full => ms(100),
+        }
+    }
+
+    fn after(&mut self, delay: Duration, happening: Happening) {
+        self.agenda.add(self.now + delay, happening);
+    }
+}

@@ -1,0 +1,275 @@
+//! Connections, as [`twinsite_protocol::Machine`] defines them.
+//!
+//! A cut holds traffic and releases it at the heal, as TCP's retransmission does. An end that
+//! was never told of a close learns of it when something it sends reaches a live host.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use twinsite_protocol::Event;
+use twinsite_protocol::ids::Peer;
+use twinsite_protocol::message::{Lane, Message};
+
+use super::{Happening, World};
+use crate::agenda::{Time, ms, us};
+use crate::topology::{Name, Topology, site_of};
+use crate::trace::trace;
+
+const LANES: [Lane; 2] = [Lane::Beat, Lane::Data];
+
+/// One direction between two processes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Route {
+    pub(crate) from: Peer,
+    pub(crate) to: Peer,
+}
+
+impl Route {
+    pub(crate) fn back(self) -> Route {
+        Route { from: self.to, to: self.from }
+    }
+}
+
+/// Something wrong with a route. They add up, and each is lifted by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Obstacle {
+    Cut,
+    StuckDataLane,
+    /// Each message takes up to this much longer.
+    Lag(Duration),
+}
+
+pub(super) struct Network {
+    topology: Topology,
+    size: usize,
+    paths: Vec<Path>,
+    connections: u64,
+}
+
+/// The state of a route, and of the end that it starts from.
+#[derive(Default)]
+struct Path {
+    /// The connection that this end believes to be open.
+    connection: Option<u64>,
+    wants_connection: bool,
+    dialling: bool,
+    obstacles: Vec<Obstacle>,
+    lanes: [Pipe; 2],
+}
+
+#[derive(Default)]
+struct Pipe {
+    packets: VecDeque<Packet>,
+    /// Whether an arrival is on the agenda.
+    moving: bool,
+}
+
+struct Packet {
+    due: Time,
+    connection: u64,
+    /// A packet without a message closes the connection.
+    message: Option<Message>,
+}
+
+impl Network {
+    pub(super) fn new(topology: Topology) -> Network {
+        let size = topology.peers().count();
+        let paths = (0..size * size).map(|_| Path::default()).collect();
+        Network { topology, size, paths, connections: 0 }
+    }
+
+    fn index(&self, route: Route) -> usize {
+        self.topology.index(route.from) * self.size + self.topology.index(route.to)
+    }
+
+    fn path(&mut self, route: Route) -> &mut Path {
+        let index = self.index(route);
+        &mut self.paths[index]
+    }
+}
+
+impl Path {
+    fn blocks(&self, lane: Lane) -> bool {
+        self.obstacles.iter().any(|obstacle| match obstacle {
+            Obstacle::Cut => true,
+            Obstacle::StuckDataLane => lane == Lane::Data,
+            Obstacle::Lag(_) => false,
+        })
+    }
+
+    fn lag(&self) -> Option<Duration> {
+        let lag = |obstacle: &Obstacle| match obstacle {
+            Obstacle::Lag(lag) => Some(*lag),
+            Obstacle::Cut | Obstacle::StuckDataLane => None,
+        };
+        self.obstacles.iter().filter_map(lag).max()
+    }
+}
+
+/// What faults do to the network.
+impl World {
+    pub(crate) fn obstruct(&mut self, route: Route, obstacle: Obstacle) {
+        self.network.path(route).obstacles.push(obstacle);
+    }
+
+    pub(crate) fn clear(&mut self, route: Route, obstacle: Obstacle) {
+        let obstacles = &mut self.network.path(route).obstacles;
+        if let Some(index) = obstacles.iter().position(|other| *other == obstacle) {
+            obstacles.remove(index);
+        }
+        for lane in LANES {
+            let pipe = &mut self.network.path(route).lanes[lane as usize];
+            if !pipe.moving && !pipe.packets.is_empty() {
+                pipe.moving = true;
+                let retransmission = self.dice.spread(us(100)..=ms(200));
+                self.after(retransmission, Happening::Arrival(route, lane));
+            }
+        }
+    }
+
+    pub(crate) fn is_cut(&self, route: Route) -> bool {
+        self.network.paths[self.network.index(route)].blocks(Lane::Beat)
+    }
+
+    /// Breaks the connection at the end that `route` starts from.
+    pub(crate) fn reset(&mut self, route: Route) {
+        if self.network.path(route).connection.is_some() {
+            let tell = self.dice.chance(0.8);
+            self.hang_up(route, tell);
+            self.deliver(route.from, Event::Disconnected(route.to));
+        }
+    }
+}
+
+/// What processes do with it.
+impl World {
+    pub(super) fn dial(&mut self, route: Route) {
+        self.network.path(route).wants_connection = true;
+        let handshake = self.latency(route) * 3;
+        self.dial_after(route, handshake);
+    }
+
+    pub(super) fn send(&mut self, route: Route, message: Message) {
+        if let Some(connection) = self.network.path(route).connection {
+            self.transmit(route, message.lane(), connection, Some(message));
+        }
+    }
+
+    /// Closes one end. Part of what it has sent may never arrive.
+    pub(super) fn hang_up(&mut self, route: Route, tell: bool) {
+        let path = self.network.path(route);
+        let Some(connection) = path.connection.take() else { return };
+        for pipe in &mut path.lanes {
+            pipe.packets.truncate(self.dice.within(0..=2 * pipe.packets.len()));
+        }
+        trace!(self, "net", "{} closes {}", Name(route.from), Name(route.to));
+        if tell {
+            let lane = self.dice.one_of(&LANES);
+            self.transmit(route, lane, connection, None);
+        }
+        let pause = self.dice.spread(ms(2)..=ms(100));
+        self.dial_after(route, pause);
+    }
+
+    /// Closes all the ends of a process that has died.
+    pub(super) fn unplug(&mut self, from: Peer, tell: bool) {
+        for to in self.topology.peers() {
+            self.network.path(Route { from, to }).wants_connection = false;
+            self.hang_up(Route { from, to }, tell);
+        }
+    }
+
+    fn dial_after(&mut self, route: Route, pause: Duration) {
+        let path = self.network.path(route);
+        if path.wants_connection && path.connection.is_none() && !path.dialling {
+            path.dialling = true;
+            self.after(pause, Happening::Handshake(route));
+        }
+    }
+
+    pub(super) fn handshake(&mut self, route: Route) {
+        let path = self.network.path(route);
+        path.dialling = false;
+        if !path.wants_connection || path.connection.is_some() {
+            return;
+        }
+        let ways = [route, route.back()];
+        let open = |way: &Route| {
+            let path = &self.network.paths[self.network.index(*way)];
+            self.is_awake(way.from) && !path.blocks(Lane::Data)
+        };
+        if !ways.iter().all(open) {
+            let pause = self.dice.within(ms(50)..=ms(200));
+            return self.dial_after(route, pause);
+        }
+        self.network.connections += 1;
+        let connection = Some(self.network.connections);
+        trace!(self, "net", "{} connects {}", Name(route.from), Name(route.to));
+        for way in ways {
+            let path = self.network.path(way);
+            path.connection = connection;
+            path.lanes.iter_mut().for_each(|pipe| pipe.packets.clear());
+        }
+        for way in ways {
+            self.deliver(way.from, Event::Connected(way.to));
+        }
+    }
+
+    fn transmit(&mut self, route: Route, lane: Lane, connection: u64, message: Option<Message>) {
+        let due = self.now + self.latency(route);
+        let pipe = &mut self.network.path(route).lanes[lane as usize];
+        pipe.packets.push_back(Packet { due, connection, message });
+        if !std::mem::replace(&mut pipe.moving, true) {
+            self.agenda.add(due, Happening::Arrival(route, lane));
+        }
+    }
+
+    fn latency(&mut self, route: Route) -> Duration {
+        let base = match (site_of(route.from), site_of(route.to)) {
+            (None, _) | (_, None) => 5000,
+            (from, to) if from == to => 50,
+            _ => 750,
+        };
+        let hiccup = if self.dice.chance(0.02) { 15_000 } else { 0 };
+        let lag = self.network.path(route).lag().map_or(0, |lag| lag.as_micros() as u64);
+        us(self.dice.within(base..=base * 3 / 2 + hiccup + lag))
+    }
+
+    pub(super) fn arrive(&mut self, route: Route, lane: Lane) {
+        let path = self.network.path(route);
+        let blocked = path.blocks(lane);
+        let pipe = &mut path.lanes[lane as usize];
+        let ready = !blocked && pipe.packets.front().is_some_and(|packet| packet.due <= self.now);
+        let packet = if ready { pipe.packets.pop_front() } else { None };
+        let next = pipe.packets.front().filter(|_| !blocked);
+        pipe.moving = next.is_some();
+        if let Some(next) = next {
+            self.agenda.add(next.due, Happening::Arrival(route, lane));
+        }
+        if let Some(packet) = packet {
+            self.receive(route, lane, packet);
+        }
+    }
+
+    fn receive(&mut self, route: Route, lane: Lane, packet: Packet) {
+        let known = self.network.path(route.back()).connection == Some(packet.connection);
+        match packet.message {
+            Some(message) if known => {
+                if lane == Lane::Data {
+                    trace!(self, "recv", "{}>{} {message:?}", Name(route.from), Name(route.to));
+                } else if self.trace_beats {
+                    trace!(self, "beat", "{}>{} {message:?}", Name(route.from), Name(route.to));
+                }
+                self.deliver(route.to, Event::Message(route.from, message));
+            }
+            Some(_) if self.is_up(route.to) => {
+                self.transmit(route.back(), lane, packet.connection, None);
+            }
+            None if known => {
+                self.hang_up(route.back(), false);
+                self.deliver(route.to, Event::Disconnected(route.from));
+            }
+            Some(_) | None => {}
+        }
+    }
+}

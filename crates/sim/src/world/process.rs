@@ -1,0 +1,267 @@
+//! The life of a process: it starts, takes events, pauses and dies.
+
+use std::collections::VecDeque;
+
+use twinsite_protocol::gateway::{Gateway, GatewayOutput};
+use twinsite_protocol::ids::{NodeId, Peer};
+use twinsite_protocol::message::Lane;
+use twinsite_protocol::status::CopyStatus;
+use twinsite_protocol::time::{TICK, WallTime};
+use twinsite_protocol::witness::WitnessInput;
+use twinsite_protocol::{Effect, Event};
+
+use super::clock::Clock;
+use super::program::{Input, Output, Program};
+use super::{Happening, Notice, Route, World};
+use crate::agenda::{ms, us};
+use crate::coverage::Mark;
+use crate::topology::{Name, site_of_gateway};
+use crate::trace::trace;
+
+/// A process that does nothing but beat is still asked for its status this often.
+const TICKS_PER_STATUS: u32 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Death {
+    /// Its sockets close and the kernel keeps what it wrote.
+    Kill,
+    /// Nobody is told, and unsynced writes are lost, torn or reordered.
+    PowerLoss,
+}
+
+#[derive(Default)]
+pub(super) struct Process {
+    program: Option<Program>,
+    /// Counts starts and deaths, so that one run's timers do not fire in another.
+    pub(super) run: u32,
+    clock: Clock,
+    ticks: u32,
+    pause: Pause,
+    /// What arrived while it was paused.
+    inbox: VecDeque<Event<Input>>,
+    batch: Batch,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Pause {
+    #[default]
+    No,
+    /// It will stop once it has handled a message, before it polls.
+    Soon,
+    Yes,
+}
+
+/// The events handled since the last poll.
+#[derive(Clone, Copy, Default)]
+struct Batch {
+    events: u32,
+    /// Whether there was more than ticks and beats.
+    eventful: bool,
+    last_sender: Option<NodeId>,
+}
+
+impl World {
+    pub(super) fn process(&mut self, peer: Peer) -> &mut Process {
+        &mut self.processes[self.topology.index(peer)]
+    }
+
+    pub(crate) fn is_up(&self, peer: Peer) -> bool {
+        self.processes[self.topology.index(peer)].program.is_some()
+    }
+
+    pub(crate) fn is_awake(&self, peer: Peer) -> bool {
+        self.is_up(peer) && self.processes[self.topology.index(peer)].pause != Pause::Yes
+    }
+
+    /// What a node would say of its copies at this very moment, even if it is paused.
+    pub(crate) fn copies(&self, node: NodeId) -> Vec<CopyStatus> {
+        let process = &self.processes[self.topology.index(Peer::Node(node))];
+        match &process.program {
+            Some(Program::Node(node)) => node.status(process.clock.read(self.now)),
+            _ => Vec::new(),
+        }
+    }
+
+    pub(crate) fn start(&mut self, peer: Peer) {
+        if self.is_up(peer) {
+            return;
+        }
+        if let Peer::Node(node) = peer
+            && self.disk_health(peer).is_stuck()
+        {
+            return self.notices.push_back(Notice::Aborted(node));
+        }
+        let clock = Clock::boot(&mut self.dice, self.now);
+        let (seed, now) = (self.dice.seed(), clock.read(self.now));
+        trace!(self, "process", "{} starts at {now:?}", Name(peer));
+        let program = match peer {
+            Peer::Node(id) => Program::Node(Box::new(self.boot_node(id, seed, now))),
+            Peer::Witness(id) => Program::Witness(Box::new(self.boot_witness(id, seed, now))),
+            Peer::Gateway(id) => {
+                Program::Gateway(Box::new(Gateway::new(id, site_of_gateway(id), seed, now)))
+            }
+        };
+        let run = self.process(peer).run + 1;
+        *self.process(peer) = Process { program: Some(program), run, clock, ..Process::default() };
+        self.after(us(1), Happening::Tick(peer, run));
+        self.notices.push_back(Notice::Started(peer));
+    }
+
+    pub(crate) fn stop(&mut self, peer: Peer, death: Death) {
+        match peer {
+            Peer::Node(node) => self.crash_drive(node, death),
+            Peer::Witness(witness) => self.crash_cabinet(witness),
+            Peer::Gateway(_) => {}
+        }
+        if self.is_up(peer) {
+            trace!(self, "process", "{} stops: {death:?}", Name(peer));
+            let run = self.process(peer).run + 1;
+            *self.process(peer) = Process { run, ..Process::default() };
+            self.unplug(peer, death == Death::Kill);
+            self.notices.push_back(Notice::Stopped(peer));
+        }
+    }
+
+    pub(crate) fn pause(&mut self, peer: Peer, before_poll: bool) {
+        if self.is_awake(peer) {
+            self.process(peer).pause = if before_poll { Pause::Soon } else { Pause::Yes };
+            self.notices.push_back(Notice::Paused(peer));
+        }
+    }
+
+    pub(crate) fn resume(&mut self, peer: Peer) {
+        if std::mem::take(&mut self.process(peer).pause) == Pause::No {
+            return;
+        }
+        self.notices.push_back(Notice::Resumed(peer));
+        self.poll(peer);
+        while let Some(event) = self.process(peer).inbox.pop_front() {
+            self.deliver(peer, event);
+        }
+    }
+
+    /// Gives a process an input from outside. A dead one misses it.
+    pub(crate) fn tell(&mut self, peer: Peer, input: Input) {
+        self.deliver(peer, Event::Local(input));
+    }
+
+    pub(super) fn tick(&mut self, peer: Peer) {
+        let run = self.process(peer).run;
+        let lateness = us(self.dice.within(0..=2000));
+        self.after(TICK + lateness, Happening::Tick(peer, run));
+        if !self.is_awake(peer) {
+            return;
+        }
+        let process = self.process(peer);
+        process.batch.eventful |= process.ticks.is_multiple_of(TICKS_PER_STATUS);
+        process.ticks += 1;
+        match peer {
+            Peer::Node(node) => self.watch_drive(node),
+            Peer::Witness(_) => {
+                let wall = WallTime(self.wall_origin.0 + self.now.as_millis() as u64);
+                let now = self.now;
+                let process = self.process(peer);
+                if let Some(program) = &mut process.program {
+                    let input = Input::Witness(WitnessInput::WallTime(wall));
+                    program.handle(process.clock.read(now), Event::Local(input));
+                }
+            }
+            Peer::Gateway(_) => {}
+        }
+        self.deliver(peer, Event::Tick);
+    }
+
+    pub(super) fn deliver(&mut self, peer: Peer, event: Event<Input>) {
+        let process = &mut self.processes[self.topology.index(peer)];
+        let Some(program) = &mut process.program else { return };
+        if process.pause == Pause::Yes {
+            return process.inbox.push_back(event);
+        }
+        if process.pause == Pause::Soon && matches!(event, Event::Message(..)) {
+            process.pause = Pause::Yes;
+        }
+        process.batch.add(&event);
+        program.handle(process.clock.read(self.now), event);
+        let (run, first) = (process.run, process.batch.events == 1);
+        if self.dice.chance(0.85) {
+            self.poll(peer);
+        } else if first {
+            let delay = self.dice.spread(us(5)..=ms(1));
+            self.after(delay, Happening::Poll(peer, run));
+        }
+    }
+
+    pub(super) fn poll(&mut self, peer: Peer) {
+        let process = &mut self.processes[self.topology.index(peer)];
+        let Some(program) = &mut process.program else { return };
+        if process.pause == Pause::Yes || process.batch.events == 0 {
+            return;
+        }
+        let batch = std::mem::take(&mut process.batch);
+        let now = process.clock.read(self.now);
+        let effects = program.poll(now);
+        if batch.eventful || effects.iter().any(is_eventful) {
+            self.notices.extend(match (peer, &*program) {
+                (Peer::Node(id), Program::Node(node)) => Some(Notice::Copies(id, node.status(now))),
+                (Peer::Witness(id), Program::Witness(witness)) => {
+                    Some(Notice::Groups(id, witness.status(now)))
+                }
+                _ => None,
+            });
+        }
+        for effect in effects {
+            self.carry_out(peer, effect, batch.last_sender.filter(|_| batch.events == 1));
+        }
+    }
+
+    fn carry_out(&mut self, from: Peer, effect: Effect<Output>, cause: Option<NodeId>) {
+        match (effect, from) {
+            (Effect::Dial(to), _) => self.dial(Route { from, to }),
+            (Effect::Close(to), _) => {
+                self.process(from).inbox.retain(|event| !concerns(event, to));
+                self.hang_up(Route { from, to }, true);
+            }
+            (Effect::Send(to, message), _) => {
+                if message.lane() == Lane::Data {
+                    trace!(self, "send", "{}>{} {message:?}", Name(from), Name(to));
+                    self.notices.push_back(Notice::Did(from, Mark::of("message", &message)));
+                }
+                self.send(Route { from, to }, message);
+            }
+            (Effect::Local(Output::Node(output)), Peer::Node(node)) => self.submit(node, output),
+            (Effect::Local(Output::Witness(output)), Peer::Witness(witness)) => {
+                self.file(witness, output);
+            }
+            (Effect::Local(Output::Gateway(GatewayOutput::Done(tag, result))), _) => {
+                self.notices.push_back(Notice::Answer { tag, result, from: cause });
+            }
+            (Effect::Local(_), _) => unreachable!("an output came from a process of another role"),
+        }
+    }
+}
+
+impl Batch {
+    fn add(&mut self, event: &Event<Input>) {
+        self.events += 1;
+        self.eventful |= match event {
+            Event::Tick => false,
+            Event::Message(_, message) => message.lane() == Lane::Data,
+            Event::Connected(_) | Event::Disconnected(_) | Event::Local(_) => true,
+        };
+        self.last_sender = match event {
+            Event::Message(Peer::Node(node), message) if message.lane() == Lane::Data => {
+                Some(*node)
+            }
+            _ => None,
+        };
+    }
+}
+
+fn is_eventful(effect: &Effect<Output>) -> bool {
+    !matches!(effect, Effect::Send(_, message) if message.lane() == Lane::Beat)
+}
+
+fn concerns(event: &Event<Input>, peer: Peer) -> bool {
+    matches!(event, Event::Connected(other) | Event::Disconnected(other) | Event::Message(other, _)
+        if *other == peer)
+}

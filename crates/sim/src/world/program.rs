@@ -1,0 +1,78 @@
+//! The three machines behind one face, so that one driver serves them all.
+
+use twinsite_protocol::gateway::{Gateway, GatewayInput, GatewayOutput};
+use twinsite_protocol::node::{Node, NodeInput, NodeOutput};
+use twinsite_protocol::time::Instant;
+use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::{Effect, Event, Machine};
+
+pub(super) enum Program {
+    Node(Box<Node>),
+    Witness(Box<Witness>),
+    Gateway(Box<Gateway>),
+}
+
+pub(crate) enum Input {
+    Node(NodeInput),
+    Witness(WitnessInput),
+    Gateway(GatewayInput),
+}
+
+pub(super) enum Output {
+    Node(NodeOutput),
+    Witness(WitnessOutput),
+    Gateway(GatewayOutput),
+}
+
+impl Program {
+    pub(super) fn handle(&mut self, now: Instant, event: Event<Input>) {
+        match (self, event) {
+            (Program::Node(node), Event::Local(Input::Node(input))) => {
+                node.handle(now, Event::Local(input));
+            }
+            (Program::Witness(witness), Event::Local(Input::Witness(input))) => {
+                witness.handle(now, Event::Local(input));
+            }
+            (Program::Gateway(gateway), Event::Local(Input::Gateway(input))) => {
+                gateway.handle(now, Event::Local(input));
+            }
+            (Program::Node(node), event) => node.handle(now, common(event)),
+            (Program::Witness(witness), event) => witness.handle(now, common(event)),
+            (Program::Gateway(gateway), event) => gateway.handle(now, common(event)),
+        }
+    }
+
+    pub(super) fn poll(&mut self, now: Instant) -> Vec<Effect<Output>> {
+        match self {
+            Program::Node(node) => poll(&mut **node, now, Output::Node),
+            Program::Witness(witness) => poll(&mut **witness, now, Output::Witness),
+            Program::Gateway(gateway) => poll(&mut **gateway, now, Output::Gateway),
+        }
+    }
+}
+
+fn common<Local>(event: Event<Input>) -> Event<Local> {
+    match event {
+        Event::Connected(peer) => Event::Connected(peer),
+        Event::Disconnected(peer) => Event::Disconnected(peer),
+        Event::Message(peer, message) => Event::Message(peer, message),
+        Event::Tick => Event::Tick,
+        Event::Local(_) => unreachable!("an input went to a process of another role"),
+    }
+}
+
+fn poll<M: Machine>(
+    machine: &mut M,
+    now: Instant,
+    wrap: fn(M::Output) -> Output,
+) -> Vec<Effect<Output>> {
+    let mut effects = Vec::new();
+    machine.poll(now, &mut effects);
+    let widen = |effect| match effect {
+        Effect::Dial(peer) => Effect::Dial(peer),
+        Effect::Close(peer) => Effect::Close(peer),
+        Effect::Send(peer, message) => Effect::Send(peer, message),
+        Effect::Local(output) => Effect::Local(wrap(output)),
+    };
+    effects.into_iter().map(widen).collect()
+}

@@ -1,0 +1,45 @@
+//! Reading a copy of a node's disk, with no node running on it.
+
+use twinsite_protocol::extent::{Extent, Piece};
+use twinsite_protocol::ids::{GroupId, NodeId, VolumeId};
+use twinsite_protocol::store::{Answer, Query};
+use twinsite_storage::{DiskError, Geometry, Recovered, SimDisk, Store, recover};
+
+pub(crate) struct Salvage {
+    disk: SimDisk,
+    recovered: Recovered,
+}
+
+impl Salvage {
+    pub(super) fn new(mut disk: SimDisk, geometry: Geometry, node: NodeId) -> Salvage {
+        let recovered = recover(&mut disk, geometry, node, 0).expect("recovery failed");
+        Salvage { disk, recovered }
+    }
+
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.recovered.damaged
+    }
+
+    /// Makes the store hold a copy's whole image, by applying its unsettled log.
+    pub(crate) fn settle(&mut self, group: GroupId) {
+        for change in self.recovered.ledger.unsettled(group) {
+            self.recovered.store.apply(&mut self.disk, &change).expect("the disk is sound");
+        }
+    }
+
+    pub(crate) fn read(&mut self, volume: VolumeId, extent: Extent) -> Vec<Piece> {
+        read(&mut self.recovered.store, &mut self.disk, volume, extent).expect("the disk is sound")
+    }
+}
+
+pub(super) fn read(
+    store: &mut Store,
+    disk: &mut SimDisk,
+    volume: VolumeId,
+    extent: Extent,
+) -> Result<Vec<Piece>, DiskError> {
+    match store.answer(disk, &Query::Read { volume, extents: vec![extent], budget: u64::MAX })? {
+        Answer::Read(pieces) => Ok(pieces),
+        other => panic!("a read was answered with {other:?}"),
+    }
+}

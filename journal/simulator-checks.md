@@ -1,0 +1,46 @@
+# How the simulator judges a run
+
+All of this was reasoned; no alternative was built and measured.
+
+## The problem
+A million seeds must fit in minutes on one machine, which leaves some tens of milliseconds for each.
+In that time a run has to check linearizability, write order on crash images and durability, with
+writes that fail, gateways that die, and promotions that are allowed to lose data. And a failure
+has to point at the moment when things went wrong.
+
+## Linearizability
+- **Search over linearizations** (Wing and Gong; Porcupine). General, but exponential in the number
+  of open writes, and a failed write stays open for ever. It can only run at the end.
+- **Unique values** (Gibbons and Korach). Each sector of each write carries its tag, so a read names
+  its write, and the check is that no two writes must each come before the other. It is linear for
+  each sector read, and runs as each answer arrives. **Chosen.**
+
+The rule that a failed write never lands on top of a later one is one more edge in that order. Only
+pairs are compared, so a longer cycle through such edges would be missed. Zeros cannot be unique: a
+read of zeros passes if any write of zeros explains it. Both gaps can miss a bug, and neither can
+raise a false alarm.
+
+The same order judges disks. An image is a read of every sector: P1 asks that it lack nothing known
+so far, P4 nothing known before its newest write was issued, and P2 nothing known before the split.
+
+## What the checkers may know
+Looking inside the machines would find bugs sooner, but would repeat the protocol's own assumptions
+and break at each change to it. The checkers see only requests and answers, the statuses that the
+manager gets, and what real recovery makes of a clone of a disk after a power loss.
+
+## Promotion
+A promotion forks history, so plain linearizability fails by design. Ending the checks there would
+leave the return of the old survivor untested. Instead the promoted images are checked first (P2,
+P4). Then each write since the split becomes optional, but may not appear later if it is gone.
+Requests under way at that moment prove nothing and are not held against either history.
+
+## Which faults, and when
+With every kind of fault on in every seed, a group is seldom well enough to resync. So each seed
+draws a subset. The windows that matter (between a grant and its adoption, or a seal and its
+admission) last milliseconds in a run of half a minute, so random times would seldom hit them. A
+hand-written list of windows would miss those that nobody thought of. Instead any message, record
+or change of status can trigger a fault, with a chance that falls as the run sees more of that kind.
+
+Faults that destroy information are rationed by `faults/budget.rs`. It is stricter than it need be
+in two ways: one harm at a time in the whole deployment, and no harm to a node's disk and no
+promotion in a run that has a standby witness.
