@@ -61,8 +61,8 @@ impl Client {
     }
 
     /// What [`Client::promote`] would give up.
-    pub fn loss(&self, group: &Name, site: Site) -> Result<Loss, Error> {
-        self.get(&format!("groups/{group}/loss/{site}"))
+    pub fn loss(&self, group: &Name) -> Result<Loss, Error> {
+        self.get(&format!("groups/{group}/loss"))
     }
 
     /// Accepts the loss, and returns once the group serves at `site`.

@@ -122,11 +122,8 @@ pub struct Imported {
 /// What a promotion would give up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
-    /// Since when the other site has run alone, if it has.
-    pub since: Option<String>,
-    /// At least this many acknowledged writes.
-    pub writes: u64,
-    pub bytes: u64,
+    /// None if no site is known to have run alone. The counts may be zero, as a lower bound.
+    pub exposure: Option<AtRisk>,
 }
 
 /// A comparison of a group's copies, summed over its shards.
