@@ -1,0 +1,119 @@
+//! A group as the operator wants it.
+
+use serde::{Deserialize, Serialize};
+use twinsite_api::Name;
+use twinsite_api::admin::{GroupOptions, ResumeMode};
+use twinsite_protocol::ids::{GroupId, ShardIndex, Site, VolumeId};
+use twinsite_protocol::layout::{Layout, Resume, Seat, VolumeSpec};
+
+use crate::clock;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Group {
+    pub id: GroupId,
+    pub name: Name,
+    pub revision: u64,
+    pub prefer: Site,
+    pub options: GroupOptions,
+    pub seats: Vec<Seat>,
+    pub founded: bool,
+    pub volumes: Vec<Volume>,
+    /// Tombstones, kept for the nodes and gateways that have been away.
+    pub deleted_volumes: Vec<(VolumeId, Name)>,
+    /// How many losses of each site the operator has said to resume from.
+    pub acknowledged: [u32; 2],
+    pub verify: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Volume {
+    pub name: Name,
+    pub spec: VolumeSpec,
+    /// The size that the shard is known to have committed. Gateways are told no more than this.
+    pub committed: Option<u64>,
+    /// The revision that ordered its deletion.
+    pub deleted_in: Option<u64>,
+}
+
+/// What is left of a deleted group. Only this makes a node let go of data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tombstone {
+    pub id: GroupId,
+    pub seats: Vec<Seat>,
+    pub deleted_volumes: Vec<(VolumeId, Name)>,
+}
+
+impl Group {
+    pub(crate) fn new(name: Name, prefer: Site, options: GroupOptions, seats: Vec<Seat>) -> Group {
+        Group {
+            id: GroupId(rand::random()),
+            name,
+            revision: 1,
+            prefer,
+            options,
+            seats,
+            founded: false,
+            volumes: Vec::new(),
+            deleted_volumes: Vec::new(),
+            acknowledged: [0; 2],
+            verify: 0,
+        }
+    }
+
+    /// A copy to make changes in. Its revision is at least the time of day, so that a catalog
+    /// restored from a backup does not give a used revision to different contents.
+    pub(crate) fn revised(&self) -> Group {
+        Group { revision: (self.revision + 1).max(clock::wall_time().0), ..self.clone() }
+    }
+
+    pub(crate) fn shards(&self) -> impl Iterator<Item = ShardIndex> + use<> {
+        (0..self.options.shards).map(ShardIndex)
+    }
+
+    /// Puts a new volume in the shard that holds the fewest bytes.
+    pub(crate) fn add_volume(&mut self, name: Name, size: u64) {
+        let bytes_in = |shard: &ShardIndex| {
+            let specs = self.volumes.iter().map(|volume| volume.spec);
+            specs
+                .filter(|spec| spec.shard == *shard)
+                .map(|spec| u128::from(spec.size))
+                .sum::<u128>()
+        };
+        let shard = self.shards().min_by_key(bytes_in).expect("a group has a shard");
+        let spec = VolumeSpec { id: VolumeId(rand::random()), shard, size };
+        self.volumes.push(Volume { name, spec, committed: None, deleted_in: None });
+    }
+
+    pub(crate) fn layout(&self) -> Layout {
+        let (deleting, kept): (Vec<_>, Vec<_>) =
+            self.volumes.iter().partition(|volume| volume.deleted_in.is_some());
+        let deleted = self.deleted_volumes.iter().map(|(id, _)| *id);
+        Layout {
+            group: self.id,
+            revision: self.revision,
+            prefer: self.prefer,
+            when_stale: self.options.when_stale,
+            resume: match self.options.resume {
+                ResumeMode::Auto => Resume::Auto,
+                ResumeMode::Manual => Resume::Manual { acknowledged: self.acknowledged },
+            },
+            seats: self.seats.clone(),
+            founded: self.founded,
+            volumes: kept.iter().map(|volume| volume.spec).collect(),
+            deleted_volumes: deleted.chain(deleting.iter().map(|volume| volume.spec.id)).collect(),
+            verify: self.verify,
+        }
+    }
+
+    pub(crate) fn tombstone(&self) -> Tombstone {
+        let Group { id, seats, deleted_volumes, .. } = self.clone();
+        Tombstone { id, seats, deleted_volumes }
+    }
+}
+
+impl Volume {
+    /// Whether something has been ordered that is not known to be committed.
+    pub(crate) fn is_pending(&self) -> bool {
+        self.deleted_in.is_some() || self.committed != Some(self.spec.size)
+    }
+}

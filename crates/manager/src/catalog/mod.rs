@@ -1,0 +1,79 @@
+//! What the manager keeps on disk: a small set of records that is read whole at start.
+
+mod embedded;
+mod group;
+mod memory;
+
+pub(crate) use embedded::Embedded;
+pub(crate) use group::{Group, Tombstone, Volume};
+pub(crate) use memory::Memory;
+use serde::{Deserialize, Serialize};
+use twinsite_api::admin::Event;
+use twinsite_protocol::ids::GroupId;
+
+pub(crate) trait Catalog: Send {
+    fn load(&mut self) -> Result<Vec<Record>, CatalogError>;
+
+    /// Makes all the edits durable, in order, or none of them.
+    fn commit(&mut self, edits: &[Edit]) -> Result<(), CatalogError>;
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the manager cannot use its catalog: {0}; check its disk")]
+pub(crate) struct CatalogError(Box<dyn std::error::Error + Send + Sync>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Record {
+    Group(Group),
+    Tombstone(Tombstone),
+    Memory(GroupId, Memory),
+    Event(u64, Event),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Key {
+    /// A group, and later its tombstone.
+    Group(GroupId),
+    Memory(GroupId),
+    Event(u64),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Edit {
+    Put(Record),
+    Remove(Key),
+}
+
+impl Record {
+    fn key(&self) -> Key {
+        match self {
+            Record::Group(group) => Key::Group(group.id),
+            Record::Tombstone(tombstone) => Key::Group(tombstone.id),
+            Record::Memory(group, _) => Key::Memory(*group),
+            Record::Event(number, _) => Key::Event(*number),
+        }
+    }
+}
+
+impl std::fmt::Display for Key {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Key::Group(group) => write!(f, "group/{:016x}", group.0),
+            Key::Memory(group) => write!(f, "memory/{:016x}", group.0),
+            Key::Event(number) => write!(f, "event/{number:016x}"),
+        }
+    }
+}
+
+impl From<Group> for Edit {
+    fn from(group: Group) -> Edit {
+        Edit::Put(Record::Group(group))
+    }
+}
+
+impl From<Tombstone> for Edit {
+    fn from(tombstone: Tombstone) -> Edit {
+        Edit::Put(Record::Tombstone(tombstone))
+    }
+}

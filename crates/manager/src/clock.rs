@@ -1,0 +1,17 @@
+//! The time of day, for reports and for counters that must outlive a lost catalog.
+
+use std::time::{Duration, SystemTime};
+
+use twinsite_protocol::time::WallTime;
+
+/// The end of the year 9999, which is the last moment that RFC 3339 can express.
+const WALL_TIME_MAX: WallTime = WallTime(253_402_300_799_999);
+
+pub(crate) fn wall_time() -> WallTime {
+    WallTime(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
+}
+
+pub(crate) fn rfc3339(time: WallTime) -> String {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_millis(time.min(WALL_TIME_MAX).0);
+    humantime::format_rfc3339_millis(time).to_string()
+}

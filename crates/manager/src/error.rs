@@ -1,0 +1,97 @@
+//! Why a command was not carried out. Each message names the next step.
+
+use twinsite_api::Name;
+use twinsite_protocol::extent::{SECTOR, VOLUME_SIZE_MAX};
+use twinsite_protocol::ids::Site;
+use twinsite_protocol::witness::PromotionRefused;
+
+use crate::catalog::CatalogError;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Error {
+    #[error("{0}")]
+    Malformed(String),
+    #[error(
+        "volume {volume} cannot have {size} bytes: a size is a multiple of {SECTOR} bytes, \
+         from {SECTOR} up to {} TiB",
+        VOLUME_SIZE_MAX >> 40
+    )]
+    BadSize { volume: Name, size: u64 },
+    #[error("a group has 1 or 2 copies per site, and at least 1 shard")]
+    BadShape,
+    #[error("volume {0} is listed twice; give each volume one row")]
+    RepeatedRow(Name),
+    #[error("a row says that group {group} prefers site {}, but it prefers site {prefer}", prefer.other())]
+    MixedPreference { group: Name, prefer: Site },
+    #[error("promotion loses acknowledged writes, so it needs --accept-data-loss")]
+    LossNotAccepted,
+
+    #[error("there is no group {0}; `twinsite group list` shows those there are")]
+    NoSuchGroup(Name),
+    #[error("there is no volume {0}; `twinsite volume list` shows those there are")]
+    NoSuchVolume(Name),
+
+    #[error("group {0} already exists; choose another name")]
+    GroupExists(Name),
+    #[error("volume {volume} already exists, in group {group}; choose another name")]
+    VolumeExists { volume: Name, group: Name },
+    #[error("group {0} is still being created; try again in a moment")]
+    StillFounding(Name),
+    #[error("volume {0} is being deleted")]
+    BeingDeleted(Name),
+    #[error(
+        "group {group} still has {volumes} volume(s); delete them first \
+         (`twinsite volume list --group {group}` shows them)"
+    )]
+    GroupNotEmpty { group: Name, volumes: usize },
+    #[error(
+        "the nodes of group {0} hold volumes that the catalog does not list, so the catalog is \
+         out of date; restore a newer one"
+    )]
+    UnlistedVolumes(Name),
+    #[error("volume {volume} has {size} bytes, and volumes never shrink; give a larger size")]
+    Shrink { volume: Name, size: u64 },
+    #[error(
+        "each copy of each shard needs a node of its own, which is {needed} in site {site}, but \
+         it has {configured}; add nodes, or ask for fewer copies or shards"
+    )]
+    TooFewNodes { site: Site, needed: usize, configured: usize },
+    #[error("group {0} resumes by itself; only one created with --resume manual is ever held")]
+    ResumesByItself(Name),
+    #[error("group {0} is already being promoted or deleted; see `twinsite status`")]
+    PromotionUnderWay(Name),
+    #[error("the witness will not promote group {group}: {refusal}; see `twinsite status`")]
+    PromotionRefused { group: Name, refusal: PromotionRefused },
+
+    #[error(
+        "nothing was created: a new group needs all its nodes and a witness, and is waiting for \
+         {missing}; bring them back and try again"
+    )]
+    CannotFound { missing: String },
+    #[error(
+        "nothing was changed: group {group} is unavailable ({reason}); try again once it serves"
+    )]
+    Unavailable { group: Name, reason: String },
+    #[error(
+        "group {group} has not committed the change to volume {volume} ({reason}); it stays \
+         ordered, and takes effect once the group serves"
+    )]
+    Uncommitted { group: Name, volume: Name, reason: String },
+    #[error(
+        "no witness answered the promotion of group {0}; start one, then see `twinsite status`"
+    )]
+    NoWitness(Name),
+    #[error("group {group} has been promoted, but does not serve at site {site} yet ({reason})")]
+    PromotionUnfinished { group: Name, site: Site, reason: String },
+    #[error(
+        "group {0} will resume, but its nodes have not all heard so yet; see `twinsite status`"
+    )]
+    ResumeUnheard(Name),
+    #[error("the copies of group {group} could not be compared ({reason}); see `twinsite status`")]
+    NotCompared { group: Name, reason: String },
+    #[error("timed out with {count} of {total} group(s) not in sync, such as {group} ({reason})")]
+    NotInSync { count: usize, total: usize, group: Name, reason: String },
+
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+}

@@ -1,0 +1,152 @@
+//! The operator's routes.
+
+use std::time::Duration;
+
+use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::extract::{Path, Query, Request, State};
+use axum::middleware::map_request_with_state;
+use axum::routing::{delete, get, post};
+use axum::{Json, Router};
+use twinsite_api::Name;
+use twinsite_api::admin::*;
+
+use crate::error::Error;
+use crate::manager::{Manager, joined};
+use crate::ops::{groups, import, inspect, recovery, verify, volumes};
+
+// Rejections reach the handlers, so that they are answered as every other error is.
+type Body<T> = Result<Json<T>, JsonRejection>;
+type Named = Result<Path<Name>, PathRejection>;
+type Filter = Result<Query<GroupFilter>, QueryRejection>;
+type Answer<T> = Result<Json<T>, Error>;
+
+pub(super) fn routes(manager: &Manager) -> Router<Manager> {
+    Router::new()
+        .route("/status", get(status))
+        .route("/events", get(events))
+        .route("/wait/in-sync", post(wait_in_sync))
+        .route("/groups", post(create_group))
+        .route("/groups/{group}", get(group).delete(delete_group))
+        .route("/groups/{group}/loss", get(loss))
+        .route("/groups/{group}/promote", post(promote))
+        .route("/groups/{group}/resume", post(resume))
+        .route("/groups/{group}/verify", post(verify))
+        .route("/volumes", get(volumes).post(create_volume))
+        .route("/volumes/{volume}", delete(delete_volume))
+        .route("/volumes/{volume}/grow", post(grow_volume))
+        .route("/import", post(import))
+        .route_layer(map_request_with_state(manager.clone(), once_introduced))
+        .route("/roles", get(roles))
+}
+
+async fn once_introduced(State(manager): State<Manager>, request: Request) -> Request {
+    inspect::await_introductions(&manager).await;
+    request
+}
+
+/// Runs a change to its end, or to its undoing, even if the operator hangs up.
+async fn to_the_end<T: Send + 'static>(
+    change: impl Future<Output = Result<T, Error>> + Send + 'static,
+) -> Answer<T> {
+    joined(tokio::spawn(change)).await.map(Json)
+}
+
+async fn status(State(manager): State<Manager>) -> Json<Status> {
+    Json(inspect::status(&manager.state()))
+}
+
+async fn roles(State(manager): State<Manager>) -> Json<Roles> {
+    Json(inspect::roles(&manager.state()))
+}
+
+async fn events(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<Event>> {
+    inspect::events(&manager.state(), filter?.group.as_ref()).map(Json)
+}
+
+async fn wait_in_sync(State(manager): State<Manager>, body: Body<WaitInSync>) -> Answer<()> {
+    inspect::wait_in_sync(manager, Duration::from_millis(body?.timeout_ms)).await.map(Json)
+}
+
+async fn group(State(manager): State<Manager>, name: Named) -> Answer<GroupView> {
+    inspect::group(&manager.state(), &name?.0).map(Json)
+}
+
+async fn create_group(
+    State(manager): State<Manager>,
+    body: Body<CreateGroup>,
+) -> Answer<GroupView> {
+    to_the_end(groups::create(manager, body?.0)).await
+}
+
+async fn delete_group(State(manager): State<Manager>, name: Named) -> Answer<()> {
+    to_the_end(groups::delete(manager, name?.0)).await
+}
+
+async fn loss(State(manager): State<Manager>, name: Named) -> Answer<Loss> {
+    inspect::loss(&manager.state(), &name?.0).map(Json)
+}
+
+async fn promote(
+    State(manager): State<Manager>,
+    name: Named,
+    body: Body<Promote>,
+) -> Answer<GroupView> {
+    to_the_end(recovery::promote(manager, name?.0, body?.0)).await
+}
+
+async fn resume(
+    State(manager): State<Manager>,
+    name: Named,
+    body: Body<ResumeSite>,
+) -> Answer<GroupView> {
+    to_the_end(recovery::resume(manager, name?.0, body?.site)).await
+}
+
+async fn verify(State(manager): State<Manager>, name: Named) -> Answer<Verification> {
+    to_the_end(verify::verify(manager, name?.0)).await
+}
+
+async fn volumes(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<VolumeView>> {
+    inspect::volumes(&manager.state(), filter?.group.as_ref()).map(Json)
+}
+
+async fn create_volume(
+    State(manager): State<Manager>,
+    body: Body<CreateVolume>,
+) -> Answer<VolumeView> {
+    to_the_end(volumes::create(manager, body?.0)).await
+}
+
+async fn grow_volume(
+    State(manager): State<Manager>,
+    name: Named,
+    body: Body<GrowVolume>,
+) -> Answer<VolumeView> {
+    to_the_end(volumes::grow(manager, name?.0, body?.size_bytes)).await
+}
+
+async fn delete_volume(State(manager): State<Manager>, name: Named) -> Answer<()> {
+    to_the_end(volumes::delete(manager, name?.0)).await
+}
+
+async fn import(State(manager): State<Manager>, body: Body<Import>) -> Answer<Imported> {
+    to_the_end(import::import(manager, body?.0)).await
+}
+
+impl From<JsonRejection> for Error {
+    fn from(rejection: JsonRejection) -> Error {
+        Error::Malformed(rejection.body_text())
+    }
+}
+
+impl From<PathRejection> for Error {
+    fn from(rejection: PathRejection) -> Error {
+        Error::Malformed(rejection.body_text())
+    }
+}
+
+impl From<QueryRejection> for Error {
+    fn from(rejection: QueryRejection) -> Error {
+        Error::Malformed(rejection.body_text())
+    }
+}

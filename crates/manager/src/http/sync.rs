@@ -1,0 +1,59 @@
+//! Takes a role's call, and holds the reply until there is a reason to send it.
+
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::routing::post;
+use tokio::time::{Instant, timeout_at};
+use twinsite_api::sync::wire::{self, Call, Cursor, HOLD, Reply, Stamp};
+
+use crate::error::Error;
+use crate::manager::Manager;
+use crate::state::{Gateways, Nodes, Role, Witnesses};
+
+/// How long a reply is held while a command waits for reports.
+const HURRIED_HOLD: Duration = Duration::from_millis(10);
+
+pub(super) fn routes() -> Router<Manager> {
+    Router::new()
+        .route(wire::NODE_PATH, post(exchange::<Nodes>))
+        .route(wire::GATEWAY_PATH, post(exchange::<Gateways>))
+        .route(wire::WITNESS_PATH, post(exchange::<Witnesses>))
+}
+
+async fn exchange<R: Role>(State(manager): State<Manager>, body: Bytes) -> Result<Vec<u8>, Error> {
+    let call: Call<R::Id, R::News> = postcard::from_bytes(&body)
+        .map_err(|error| Error::Malformed(format!("the call makes no sense: {error}")))?;
+    let arrived = Instant::now();
+    let (id, obeyed, is_greeting) = (call.id, call.obeyed, call.report.is_none());
+    let heard = R::hear(&mut manager.state(), call)?;
+    if heard.had_news {
+        manager.reconcile_soon();
+    }
+
+    let mut hurries = manager.watch_hurries();
+    loop {
+        let hurried = *hurries.borrow_and_update() > 0 && R::HAS_NEWS;
+        let due = arrived + if hurried { HURRIED_HOLD } else { HOLD };
+        let reply = reply::<R>(&manager, id, obeyed, heard.wants_whole);
+        if is_greeting || reply.wants_whole || !reply.orders.is_empty() || Instant::now() >= due {
+            return Ok(postcard::to_stdvec(&reply).expect("replies are plain data"));
+        }
+        // Either way it is time to look again.
+        let _ = timeout_at(due, hurries.changed()).await;
+    }
+}
+
+fn reply<R: Role>(
+    manager: &Manager,
+    id: R::Id,
+    obeyed: Option<Cursor>,
+    wants_whole: bool,
+) -> Reply<R::Order> {
+    let state = manager.state();
+    let (orders, version) = R::orders(&state, id, state.version_of(obeyed));
+    let stamp = Stamp { manager: state.run, elapsed: state.now };
+    Reply { stamp, wants_whole, orders, cursor: Cursor { manager: state.run, version } }
+}

@@ -1,0 +1,171 @@
+//! Shares the state between the tasks that serve roles and operators.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use tokio::sync::{Notify, watch};
+use twinsite_settings::NodeEntry;
+
+use crate::catalog::{Catalog, CatalogError, Edit};
+use crate::error::Error;
+use crate::rules::reconcile;
+use crate::state::{Moment, State};
+
+/// How often a command looks at the state while it waits.
+const POLL: Duration = Duration::from_millis(5);
+/// Tasks that scan every group rest this many times as long as they worked.
+const REST_FACTOR: u32 = 3;
+const CATALOG_RETRY: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub(crate) struct Manager(Arc<Shared>);
+
+struct Shared {
+    started: Instant,
+    patience: Duration,
+    /// Held for the whole of an edit, so that edits go one at a time. Taken before `state`.
+    catalog: Mutex<Box<dyn Catalog>>,
+    /// Never held across I/O, so that a slow catalog delays neither reports nor `status`.
+    state: Mutex<State>,
+    /// How many commands are in a hurry. Replies that are being held watch it, so it is also
+    /// touched when there may be new orders.
+    hurries: watch::Sender<usize>,
+    unreconciled: Notify,
+}
+
+/// While one exists, roles are asked to report as often as they can afford.
+pub(crate) struct Hurry(Manager);
+
+impl Manager {
+    pub(crate) fn load(
+        mut catalog: Box<dyn Catalog>,
+        nodes: Vec<NodeEntry>,
+        patience: Duration,
+    ) -> Result<Manager, CatalogError> {
+        let state = State::new(nodes, catalog.load()?);
+        Ok(Manager(Arc::new(Shared {
+            started: Instant::now(),
+            patience,
+            catalog: Mutex::new(catalog),
+            state: Mutex::new(state),
+            hurries: watch::Sender::new(0),
+            unreconciled: Notify::new(),
+        })))
+    }
+
+    pub(crate) fn now(&self) -> Moment {
+        self.0.started.elapsed()
+    }
+
+    /// How long a command waits for work that makes no progress.
+    pub(crate) fn patience(&self) -> Duration {
+        self.0.patience
+    }
+
+    pub(crate) fn state(&self) -> MutexGuard<'_, State> {
+        let mut state = self.0.state.lock().expect("nothing panics while it holds the state");
+        state.now = self.now();
+        state
+    }
+
+    /// Changes what is only in memory, and tells those who may care.
+    pub(crate) fn update(&self, change: impl FnOnce(&mut State)) {
+        change(&mut self.state());
+        self.0.hurries.send_modify(|_| ());
+        self.reconcile_soon();
+    }
+
+    /// Plans edits, makes them durable, and only then lets anybody see them. No other edit comes
+    /// between, and once begun it is finished even if the caller goes away.
+    pub(crate) async fn edit<T: Send + 'static>(
+        &self,
+        plan: impl FnOnce(&State) -> Result<(Vec<Edit>, T), Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let manager = self.clone();
+        let work = tokio::task::spawn_blocking(move || {
+            let mut catalog = manager.0.catalog.lock().expect("nothing panics during an edit");
+            let (edits, outcome) = plan(&manager.state())?;
+            if !edits.is_empty() {
+                catalog.commit(&edits)?;
+                manager.update(|state| edits.into_iter().for_each(|edit| state.apply(edit)));
+            }
+            Ok(outcome)
+        });
+        joined(work).await
+    }
+
+    /// Waits for `check` to give something, for at most `timeout`. It is tried at least once.
+    pub(crate) async fn until<T>(
+        &self,
+        timeout: Duration,
+        mut check: impl FnMut(&State) -> Option<T>,
+    ) -> Option<T> {
+        let began = self.now();
+        loop {
+            let (found, checked_at) = {
+                let state = self.state();
+                (check(&state), state.now)
+            };
+            if found.is_some() || checked_at - began >= timeout {
+                return found;
+            }
+            tokio::time::sleep(POLL + (self.now() - checked_at) * REST_FACTOR).await;
+        }
+    }
+
+    /// Waits for `remaining` to reach zero, for as long as it keeps falling.
+    pub(crate) async fn until_none(&self, remaining: impl Fn(&State) -> usize) -> bool {
+        let mut fewest = usize::MAX;
+        while fewest > 0 {
+            let fewer = |state: &State| Some(remaining(state)).filter(|count| *count < fewest);
+            let Some(count) = self.until(self.patience(), fewer).await else { return false };
+            fewest = count;
+        }
+        true
+    }
+
+    pub(crate) fn hurry(&self) -> Hurry {
+        self.0.hurries.send_modify(|hurries| *hurries += 1);
+        Hurry(self.clone())
+    }
+
+    pub(crate) fn watch_hurries(&self) -> watch::Receiver<usize> {
+        self.0.hurries.subscribe()
+    }
+
+    pub(crate) fn reconcile_soon(&self) {
+        self.0.unreconciled.notify_one();
+    }
+
+    pub(crate) async fn keep_reconciling(self) {
+        loop {
+            self.0.unreconciled.notified().await;
+            let planned = self.edit(|state| {
+                let began = Instant::now();
+                Ok((reconcile::edits(state), began.elapsed()))
+            });
+            let rest = planned.await.map(|worked| worked * REST_FACTOR).unwrap_or_else(|error| {
+                tracing::error!("{error}");
+                self.reconcile_soon();
+                CATALOG_RETRY
+            });
+            tokio::time::sleep(rest).await;
+        }
+    }
+}
+
+impl Drop for Hurry {
+    fn drop(&mut self) {
+        self.0.0.hurries.send_modify(|hurries| *hurries -= 1);
+    }
+}
+
+/// The result of a task that nobody aborts.
+pub(crate) async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
+    match task.await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop the caller too.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,146 @@
+//! Brings new groups into being: all of them, or none.
+
+use std::collections::BTreeSet;
+
+use twinsite_api::Name;
+use twinsite_api::admin::GroupOptions;
+use twinsite_protocol::ids::{GroupId, NodeId, Site};
+use twinsite_settings::NodeEntry;
+
+use crate::catalog::{Edit, Group};
+use crate::error::Error;
+use crate::manager::Manager;
+use crate::rules::placement::{Placer, nodes_per_site};
+use crate::state::State;
+
+/// How many of those who are missing an error names.
+const NAMES_MAX: usize = 8;
+
+/// Returns once every group is durably founded, and so may have volumes.
+pub(crate) async fn found(
+    manager: &Manager,
+    groups: Vec<(Name, Site)>,
+    options: GroupOptions,
+) -> Result<Vec<GroupId>, Error> {
+    if groups.is_empty() {
+        return Ok(Vec::new());
+    }
+    check(&manager.state(), &groups, options)?;
+    let _hurry = manager.hurry();
+    // If they do not turn up, planning says who they are.
+    let all_present = |state: &State| absentees(state, options).is_empty().then_some(());
+    manager.until(manager.patience() / 2, all_present).await;
+    let ids = manager.edit(move |state| plan(state, groups, options)).await?;
+
+    if manager.until_none(|state| unfounded(state, &ids).count()).await {
+        return Ok(ids);
+    }
+    let missing = laggards(&manager.state(), &ids);
+    undo(manager, ids).await?;
+    Err(cannot_found(missing))
+}
+
+/// Deletes groups that were founded in vain, unless somebody has put volumes in them.
+pub(crate) async fn undo(manager: &Manager, ids: Vec<GroupId>) -> Result<(), Error> {
+    let bury = move |state: &State| {
+        let groups = ids.iter().filter_map(|id| state.wanted.get(*id));
+        let empty = groups.filter(|group| group.volumes.is_empty());
+        Ok((empty.map(|group| group.tombstone().into()).collect(), ()))
+    };
+    manager.edit(bury).await
+}
+
+fn check(state: &State, groups: &[(Name, Site)], options: GroupOptions) -> Result<(), Error> {
+    if let Some((name, _)) = groups.iter().find(|(name, _)| state.wanted.find(name).is_some()) {
+        return Err(Error::GroupExists(name.clone()));
+    }
+    if !(1..=2).contains(&options.copies_per_site) || options.shards == 0 {
+        return Err(Error::BadShape);
+    }
+    let needed = nodes_per_site(options);
+    for site in Site::BOTH {
+        let configured = nodes_in(state, site).count();
+        if configured < needed {
+            return Err(Error::TooFewNodes { site, needed, configured });
+        }
+    }
+    Ok(())
+}
+
+fn plan(
+    state: &State,
+    groups: Vec<(Name, Site)>,
+    options: GroupOptions,
+) -> Result<(Vec<Edit>, Vec<GroupId>), Error> {
+    check(state, &groups, options)?;
+    let missing = absentees(state, options);
+    if !missing.is_empty() {
+        return Err(cannot_found(missing));
+    }
+    let heard = state.fleet.nodes().iter().filter(|node| state.reports.hears(node.id, state.now));
+    let mut placer = Placer::new(
+        heard.map(|node| (node.id, node.site)).collect(),
+        state.wanted.groups().map(|group| group.seats.as_slice()),
+    );
+    let placed = groups.into_iter().map(|(name, prefer)| {
+        let seats = placer.place(options).expect("enough nodes are heard in each site");
+        let group = Group::new(name, prefer, options, seats);
+        let id = group.id;
+        (Edit::from(group), id)
+    });
+    Ok(placed.unzip())
+}
+
+fn nodes_in(state: &State, site: Site) -> impl Iterator<Item = &NodeEntry> {
+    state.fleet.nodes().iter().filter(move |node| node.site == site)
+}
+
+/// Those whose silence keeps a group of this shape from being placed and founded.
+fn absentees(state: &State, options: GroupOptions) -> Vec<String> {
+    let mut missing = Vec::new();
+    for site in Site::BOTH {
+        let (heard, silent): (Vec<_>, Vec<_>) =
+            nodes_in(state, site).partition(|node| state.reports.hears(node.id, state.now));
+        if heard.len() < nodes_per_site(options) {
+            missing.extend(silent.iter().map(|node| node.name.clone()));
+        }
+    }
+    if !state.reports.hears_a_witness(state.now) {
+        missing.push("the witness".to_owned());
+    }
+    missing
+}
+
+fn unfounded<'a>(state: &'a State, ids: &'a [GroupId]) -> impl Iterator<Item = &'a Group> {
+    ids.iter().filter_map(|id| state.wanted.get(*id)).filter(|group| !group.founded)
+}
+
+/// Those whom a founding that has stalled is waiting for. Anybody who is silent would stall all
+/// the others, so the others are named only if nobody is.
+fn laggards(state: &State, ids: &[GroupId]) -> Vec<String> {
+    let mut nodes: BTreeSet<NodeId> = BTreeSet::new();
+    for group in unfounded(state, ids) {
+        let configured = |node: &NodeId| {
+            let mut copies = state.reports.copies(group).map(|copy| copy.status);
+            copies.any(|copy| copy.seat.node == *node && copy.config.is_some())
+        };
+        nodes.extend(group.seats.iter().map(|seat| seat.node).filter(|node| !configured(node)));
+    }
+    let silent = nodes.iter().filter(|node| !state.reports.hears(**node, state.now));
+    let mut missing: Vec<_> = silent.map(|node| state.fleet.name(*node)).collect();
+    if !state.reports.hears_a_witness(state.now) {
+        missing.push("the witness".to_owned());
+    }
+    if missing.is_empty() {
+        missing.extend(nodes.iter().map(|node| state.fleet.name(*node)));
+    }
+    missing
+}
+
+fn cannot_found(mut missing: Vec<String>) -> Error {
+    if missing.len() > NAMES_MAX {
+        let others = missing.split_off(NAMES_MAX).len();
+        missing.push(format!("{others} more"));
+    }
+    Error::CannotFound { missing: missing.join(", ") }
+}

@@ -1,0 +1,114 @@
+//! The commands that change nothing.
+
+use std::time::Duration;
+
+use twinsite_api::Name;
+use twinsite_api::admin::{Event, GroupView, Loss, RoleView, Roles, Status, VolumeView};
+use twinsite_protocol::time::{LEASE, with_drift};
+
+use crate::catalog::{Group, Volume};
+use crate::error::Error;
+use crate::manager::Manager;
+use crate::rules::health::{self, Evidence};
+use crate::state::{SILENCE, State};
+
+/// Enough for a role that is up to notice that the manager is.
+const REDIAL: Duration = Duration::from_millis(300);
+
+/// A manager that has just started would take everybody for dead. This waits until it knows better.
+pub(crate) async fn await_introductions(manager: &Manager) {
+    let introduced = |state: &State| {
+        let mut nodes = state.fleet.nodes().iter();
+        let all_met = nodes.all(|node| state.reports.hears(node.id, state.now))
+            && state.reports.hears_a_witness(state.now);
+        (state.now >= SILENCE || all_met && state.now >= REDIAL).then_some(())
+    };
+    manager.until(SILENCE, introduced).await;
+}
+
+pub(crate) fn status(state: &State) -> Status {
+    let groups = state.wanted.groups().map(|group| health::view(state, group)).collect();
+    Status { groups, roles: roles(state) }
+}
+
+pub(crate) fn roles(state: &State) -> Roles {
+    let (reports, now) = (&state.reports, state.now);
+    let role = |name, reachable| RoleView { name, reachable };
+    let nodes = state.fleet.nodes().iter();
+    let (gateways, witnesses) = (reports.gateways(now), reports.witnesses(now));
+    Roles {
+        nodes: nodes.map(|node| role(node.name.clone(), reports.hears(node.id, now))).collect(),
+        gateways: gateways.map(|(id, heard)| role(format!("gateway {}", id.0), heard)).collect(),
+        witnesses: witnesses.map(|(id, heard)| role(format!("witness {}", id.0), heard)).collect(),
+    }
+}
+
+pub(crate) fn group(state: &State, name: &Name) -> Result<GroupView, Error> {
+    Ok(health::view(state, state.wanted.group(name)?))
+}
+
+pub(crate) fn loss(state: &State, name: &Name) -> Result<Loss, Error> {
+    let memory = state.memories.get(&state.wanted.group(name)?.id);
+    Ok(Loss { exposure: memory.and_then(health::exposure) })
+}
+
+pub(crate) fn volume(state: &State, name: &Name) -> Result<VolumeView, Error> {
+    state.wanted.volume(name).map(|(group, volume)| volume_view(group, volume))
+}
+
+pub(crate) fn volumes(state: &State, group: Option<&Name>) -> Result<Vec<VolumeView>, Error> {
+    let groups = match group {
+        Some(name) => vec![state.wanted.group(name)?],
+        None => state.wanted.groups().collect(),
+    };
+    let mut views = Vec::new();
+    for group in groups {
+        views.extend(group.volumes.iter().map(|volume| volume_view(group, volume)));
+    }
+    views.sort_by(|one, other| (&one.group, &one.name).cmp(&(&other.group, &other.name)));
+    Ok(views)
+}
+
+/// A deleted group still has a history.
+pub(crate) fn events(state: &State, group: Option<&Name>) -> Result<Vec<Event>, Error> {
+    let concerns = |event: &&Event| group.is_none() || event.group.as_ref() == group;
+    let events: Vec<_> = state.history.events().filter(concerns).cloned().collect();
+    if let Some(name) = group.filter(|_| events.is_empty()) {
+        state.wanted.group(name)?;
+    }
+    Ok(events)
+}
+
+/// Succeeds only on reports that were gathered a whole lease after it was called. Until then a copy
+/// that has just been cut off still says, truthfully, that it serves.
+pub(crate) async fn wait_in_sync(manager: Manager, timeout: Duration) -> Result<(), Error> {
+    let lease = with_drift(LEASE);
+    let after = manager.now() + lease;
+    let is_whole =
+        |state: &State, group: &Group| Evidence::gathered_after(state, group, after).is_whole();
+    let all_whole =
+        |state: &State| state.wanted.groups().all(|it| is_whole(state, it)).then_some(());
+    // However short the timeout, the nodes get the time to answer once.
+    if manager.until(timeout.max(lease + SILENCE), all_whole).await.is_some() {
+        return Ok(());
+    }
+    let state = manager.state();
+    let mut behind = state.wanted.groups().filter(|group| !is_whole(&state, group));
+    let Some(group) = behind.next() else { return Ok(()) };
+    Err(Error::NotInSync {
+        count: 1 + behind.count(),
+        total: state.wanted.groups().len(),
+        group: group.name.clone(),
+        reason: Evidence::gathered_after(&state, group, after).reason(),
+    })
+}
+
+fn volume_view(group: &Group, volume: &Volume) -> VolumeView {
+    VolumeView {
+        name: volume.name.clone(),
+        group: group.name.clone(),
+        shard: volume.spec.shard.0,
+        size_bytes: volume.spec.size,
+        pending: volume.is_pending(),
+    }
+}

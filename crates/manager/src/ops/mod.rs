@@ -1,0 +1,38 @@
+//! The operator's commands.
+
+pub(crate) mod founding;
+pub(crate) mod groups;
+pub(crate) mod import;
+pub(crate) mod inspect;
+pub(crate) mod recovery;
+pub(crate) mod verify;
+pub(crate) mod volumes;
+
+use twinsite_api::Name;
+
+use crate::error::Error;
+use crate::manager::Manager;
+use crate::rules::health::Evidence;
+use crate::state::State;
+
+/// Waits out an arbitration, so that a command for a group that stays down changes nothing.
+async fn await_service(manager: &Manager, name: &Name) -> Result<(), Error> {
+    let serves = |state: &State| match state.wanted.founded_group(name) {
+        Ok(group) => Evidence::of(state, group).serves().then_some(Ok(())),
+        Err(error) => Some(Err(error)),
+    };
+    manager.until(manager.patience() / 2, serves).await.unwrap_or_else(|| {
+        Err(Error::Unavailable { group: name.clone(), reason: reason(manager, name) })
+    })
+}
+
+/// How a group is doing, in words.
+fn reason(manager: &Manager, name: &Name) -> String {
+    let state = manager.state();
+    let reason = state.wanted.find(name).map(|group| Evidence::of(&state, group).reason());
+    reason.unwrap_or_else(|| "it has been deleted".to_owned())
+}
+
+fn record(manager: &Manager, group: Option<&Name>, message: String) {
+    manager.update(|state| state.record(group, message));
+}

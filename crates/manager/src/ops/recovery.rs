@@ -1,0 +1,106 @@
+//! The two things that only an operator may say after a site was lost.
+
+use std::time::Duration;
+
+use twinsite_api::Name;
+use twinsite_api::admin::{AtRisk, GroupView, Promote, ResumeMode};
+use twinsite_protocol::ids::{GroupId, Site};
+use twinsite_protocol::witness::PromotionRefused;
+
+use super::{inspect, reason, record};
+use crate::error::Error;
+use crate::manager::Manager;
+use crate::rules::health::Evidence;
+use crate::state::State;
+
+/// The witness takes a moment to miss a survivor that has just been switched off, and to hear from
+/// copies that have just been started, so a refusal stands only once it has lasted this long.
+const REFUSAL_GRACE: Duration = Duration::from_secs(3);
+const ASK_AGAIN: Duration = Duration::from_millis(250);
+
+pub(crate) async fn promote(
+    manager: Manager,
+    name: Name,
+    request: Promote,
+) -> Result<GroupView, Error> {
+    let site = request.site;
+    let id = manager.state().wanted.founded_group(&name)?.id;
+    if !request.accept_data_loss {
+        return Err(Error::LossNotAccepted);
+    }
+    let lost = match inspect::loss(&manager.state(), &name)?.exposure {
+        Some(AtRisk { since, writes, .. }) => format!("at least {writes} write(s) since {since}"),
+        None => "no known writes".to_owned(),
+    };
+    let _hurry = manager.hurry();
+    let began = manager.now();
+    while let Err(refusal) = ask_witness(&manager, &name, id, site).await? {
+        if manager.now() - began >= REFUSAL_GRACE {
+            record(&manager, Some(&name), format!("promotion at site {site} refused: {refusal}"));
+            return Err(Error::PromotionRefused { group: name, refusal });
+        }
+        tokio::time::sleep(ASK_AGAIN).await;
+    }
+    record(&manager, Some(&name), format!("promoted at site {site}, giving up {lost}"));
+
+    let granted = manager.now();
+    let serves = |state: &State| {
+        let evidence = Evidence::gathered_after(state, state.wanted.get(id)?, granted);
+        evidence.serves_at(site).then(|| evidence.view())
+    };
+    manager.until(manager.patience(), serves).await.ok_or_else(|| Error::PromotionUnfinished {
+        reason: reason(&manager, &name),
+        group: name,
+        site,
+    })
+}
+
+async fn ask_witness(
+    manager: &Manager,
+    name: &Name,
+    group: GroupId,
+    site: Site,
+) -> Result<Result<(), PromotionRefused>, Error> {
+    let no_witness = || Error::NoWitness(name.clone());
+    let in_charge = |state: &State| Some(state.reports.witness_in_charge(group, state.now)?.0);
+    let witness = manager.until(manager.patience() / 2, in_charge).await.ok_or_else(no_witness)?;
+    let mut begun = false;
+    manager.update(|state| begun = state.orders.begin_promotion(witness, group, site));
+    if !begun {
+        return Err(Error::PromotionUnderWay(name.clone()));
+    }
+    let answer = manager.until(manager.patience(), |state| state.orders.promotion_answer(group));
+    let answer = answer.await;
+    manager.update(|state| state.orders.end_promotion(group));
+    answer.ok_or_else(no_witness)
+}
+
+/// Lets a site's hosts back in, after the losses so far but not after the next.
+pub(crate) async fn resume(manager: Manager, name: Name, site: Site) -> Result<GroupView, Error> {
+    let _hurry = manager.hurry();
+    let planned = name.clone();
+    let acknowledge = move |state: &State| {
+        let mut group = state.wanted.founded_group(&planned)?.revised();
+        if group.options.resume == ResumeMode::Auto {
+            return Err(Error::ResumesByItself(planned));
+        }
+        if let Some(memory) = state.memories.get(&group.id) {
+            group.acknowledged[site.index()] = memory.config.losses[site.index()];
+        }
+        let (id, revision) = (group.id, group.revision);
+        Ok((vec![group.into()], (id, revision)))
+    };
+    let (id, revision) = manager.edit(acknowledge).await?;
+    record(&manager, Some(&name), format!("resumed at site {site}"));
+
+    let heard = |state: &State| {
+        let copies = state.reports.copies(state.wanted.get(id)?);
+        let in_reach = copies.filter(|copy| copy.is_fresh(state.now));
+        let oldest = in_reach.map(|copy| copy.status.layout_revision).min()?;
+        (oldest >= revision).then_some(())
+    };
+    match manager.until(manager.patience(), heard).await {
+        Some(()) => inspect::group(&manager.state(), &name),
+        None => Err(Error::ResumeUnheard(name)),
+    }
+}

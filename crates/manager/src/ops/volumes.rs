@@ -1,0 +1,137 @@
+//! Creates, grows and deletes volumes. Each returns once hosts can see the change.
+
+use twinsite_api::Name;
+use twinsite_api::admin::{CreateVolume, VolumeView};
+use twinsite_protocol::extent::{SECTOR, VOLUME_SIZE_MAX};
+use twinsite_protocol::ids::GroupId;
+
+use super::{await_service, inspect, reason, record};
+use crate::catalog::{Group, Volume};
+use crate::error::Error;
+use crate::manager::Manager;
+use crate::state::State;
+
+pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<VolumeView, Error> {
+    let CreateVolume { name, group, size_bytes } = request;
+    let (volume, owner) = (name.clone(), group.clone());
+    let plan = move |state: &State| {
+        check_new(state, &volume, size_bytes)?;
+        let mut group = state.wanted.founded_group(&owner)?.revised();
+        group.add_volume(volume.clone(), size_bytes);
+        Ok(group)
+    };
+    change(&manager, &name, plan, format!("volume {name} created with {size_bytes} bytes")).await?;
+    inspect::volume(&manager.state(), &name)
+}
+
+pub(crate) async fn grow(manager: Manager, name: Name, size: u64) -> Result<VolumeView, Error> {
+    let planned = name.clone();
+    let plan = move |state: &State| {
+        check_size(&planned, size)?;
+        revise(state, &planned, |volume, _| {
+            if volume.deleted_in.is_some() {
+                return Err(Error::BeingDeleted(planned.clone()));
+            }
+            if size < volume.spec.size {
+                return Err(Error::Shrink { volume: planned.clone(), size: volume.spec.size });
+            }
+            volume.spec.size = size;
+            Ok(())
+        })
+    };
+    change(&manager, &name, plan, format!("volume {name} grown to {size} bytes")).await?;
+    inspect::volume(&manager.state(), &name)
+}
+
+pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
+    let planned = name.clone();
+    let plan = move |state: &State| {
+        revise(state, &planned, |volume, revision| {
+            volume.deleted_in.get_or_insert(revision);
+            Ok(())
+        })
+    };
+    change(&manager, &name, plan, format!("volume {name} deleted")).await
+}
+
+pub(super) fn check_new(state: &State, name: &Name, size: u64) -> Result<(), Error> {
+    check_size(name, size)?;
+    match state.wanted.volume(name) {
+        Ok((_, volume)) if volume.deleted_in.is_some() => Err(Error::BeingDeleted(name.clone())),
+        Ok((group, _)) => {
+            Err(Error::VolumeExists { volume: name.clone(), group: group.name.clone() })
+        }
+        Err(_) => Ok(()),
+    }
+}
+
+/// Waits until the groups have committed what was ordered for the volumes that `is_ours` picks,
+/// and the gateways in reach have heard.
+pub(super) async fn await_commit(
+    manager: &Manager,
+    groups: &[GroupId],
+    is_ours: impl Fn(&Name) -> bool,
+) -> Result<(), Error> {
+    let is_awaited = |volume: &&Volume| volume.is_pending() && is_ours(&volume.name);
+    let count = |state: &State| volumes_of(state, groups).filter(|(_, it)| is_awaited(it)).count();
+    if !manager.until_none(count).await {
+        let stuck = volumes_of(&manager.state(), groups)
+            .find(|(_, volume)| is_awaited(volume))
+            .map(|(group, volume)| (group.name.clone(), volume.name.clone()));
+        if let Some((group, volume)) = stuck {
+            return Err(Error::Uncommitted { reason: reason(manager, &group), group, volume });
+        }
+    }
+    // A gateway either takes the directory or falls silent, and gets it when it returns.
+    let version = manager.state().orders.directory_version();
+    let told = |state: &State| state.reports.gateways_have(version, state.now).then_some(());
+    manager.until(manager.patience(), told).await;
+    Ok(())
+}
+
+fn volumes_of<'a>(
+    state: &'a State,
+    groups: &'a [GroupId],
+) -> impl Iterator<Item = (&'a Group, &'a Volume)> {
+    let groups = groups.iter().filter_map(|id| state.wanted.get(*id));
+    groups.flat_map(|group| group.volumes.iter().map(move |volume| (group, volume)))
+}
+
+fn check_size(name: &Name, size: u64) -> Result<(), Error> {
+    if size == 0 || size > VOLUME_SIZE_MAX || !size.is_multiple_of(SECTOR) {
+        return Err(Error::BadSize { volume: name.clone(), size });
+    }
+    Ok(())
+}
+
+/// The next revision of a volume's group. `change` gets the volume and that revision's number.
+fn revise(
+    state: &State,
+    name: &Name,
+    change: impl FnOnce(&mut Volume, u64) -> Result<(), Error>,
+) -> Result<Group, Error> {
+    let mut group = state.wanted.volume(name)?.0.revised();
+    let volume = group.volumes.iter_mut().find(|volume| volume.name == *name);
+    change(volume.expect("it was found in this group"), group.revision)?;
+    Ok(group)
+}
+
+/// `plan` is tried before any waiting, so that a bad request is refused at once.
+async fn change(
+    manager: &Manager,
+    name: &Name,
+    plan: impl Fn(&State) -> Result<Group, Error> + Send + 'static,
+    event: String,
+) -> Result<(), Error> {
+    let group = plan(&manager.state())?.name;
+    let _hurry = manager.hurry();
+    await_service(manager, &group).await?;
+    let edit = move |state: &State| {
+        let group = plan(state)?;
+        let id = group.id;
+        Ok((vec![group.into()], id))
+    };
+    let id = manager.edit(edit).await?;
+    record(manager, Some(&group), event);
+    await_commit(manager, &[id], |volume| volume == name).await
+}

@@ -1,0 +1,229 @@
+//! How a group is doing.
+//!
+//! Membership comes from the newest configuration that anybody has ever reported, and service only
+//! from reports that are fresh. So a dead node's last words never make a group look well.
+
+#[cfg(test)]
+mod tests;
+
+use twinsite_api::admin::{AtRisk, CopyView, GroupState, GroupView, ResumeMode, Resync};
+use twinsite_protocol::config::Config;
+use twinsite_protocol::ids::{NodeId, Site};
+use twinsite_protocol::layout::Seat;
+use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus, Wait};
+
+use crate::catalog::{Group, Memory};
+use crate::clock;
+use crate::state::{Fleet, Moment, State};
+
+/// All that a group's health follows from.
+pub(crate) struct Evidence<'a> {
+    fleet: &'a Fleet,
+    group: &'a Group,
+    memory: Option<&'a Memory>,
+    /// From fresh reports only.
+    copies: Vec<&'a CopyStatus>,
+    /// From a fresh report of the witness in charge.
+    docket: Option<&'a GroupStatus>,
+}
+
+pub(crate) fn view(state: &State, group: &Group) -> GroupView {
+    Evidence::of(state, group).view()
+}
+
+/// The exposure that is going on, even if no write has been counted in it.
+pub(crate) fn exposure(memory: &Memory) -> Option<AtRisk> {
+    Some(AtRisk {
+        site: memory.config.sole_site()?,
+        since: clock::rfc3339(memory.config.exposed_since.unwrap_or_default()),
+        writes: memory.at_risk.writes,
+        bytes: memory.at_risk.bytes,
+    })
+}
+
+impl<'a> Evidence<'a> {
+    pub(crate) fn of(state: &'a State, group: &'a Group) -> Evidence<'a> {
+        Evidence::gathered_after(state, group, Moment::ZERO)
+    }
+
+    /// Leaves out what nodes may have seen before `moment`.
+    pub(crate) fn gathered_after(state: &'a State, group: &'a Group, moment: Moment) -> Self {
+        let copies = state.reports.copies(group);
+        let copies =
+            copies.filter(|copy| copy.is_fresh(state.now) && copy.gathered_after >= moment);
+        let witness = state.reports.witness_in_charge(group.id, state.now);
+        Evidence {
+            fleet: &state.fleet,
+            group,
+            memory: state.memories.get(&group.id),
+            copies: copies.map(|copy| copy.status).collect(),
+            docket: witness.and_then(|(_, docket)| docket),
+        }
+    }
+
+    pub(crate) fn view(&self) -> GroupView {
+        let (group, state, held_sites) = (self.group, self.state(), self.held_sites());
+        let serves_hosts = |site: &Site| self.serves_at(*site) && !held_sites.contains(site);
+        let sizes = group.volumes.iter().filter_map(|volume| volume.committed);
+        GroupView {
+            name: group.name.clone(),
+            state,
+            serving_sites: Site::BOTH.into_iter().filter(serves_hosts).collect(),
+            copies: group.seats.iter().map(|seat| self.copy_view(*seat)).collect(),
+            at_risk: self.memory.and_then(exposure).filter(|at_risk| at_risk.writes > 0),
+            resync: self.resync(),
+            reason: (state != GroupState::InSync).then(|| self.reason()),
+            waiting_for: if self.serves() { Vec::new() } else { self.waiting_for() },
+            held_sites,
+            prefer: group.prefer,
+            options: group.options,
+            volumes: group.volumes.len(),
+            size_bytes: sizes.fold(0, u64::saturating_add),
+        }
+    }
+
+    fn state(&self) -> GroupState {
+        if !self.serves() {
+            GroupState::Unavailable
+        } else if self.all_in_sync() {
+            GroupState::InSync
+        } else if self.config().and_then(Config::sole_site).is_none() {
+            GroupState::Degraded
+        } else if self.resync().is_some() {
+            GroupState::Resyncing
+        } else {
+            GroupState::SingleSite
+        }
+    }
+
+    /// Whether every seat says that it serves, under a configuration that has them all.
+    pub(crate) fn is_whole(&self) -> bool {
+        let is_full = |config: &Config| config.members.len() == self.group.seats.len();
+        self.all_in_sync() && self.copies.iter().all(|it| it.config.as_ref().is_some_and(is_full))
+    }
+
+    fn all_in_sync(&self) -> bool {
+        self.group.founded && self.group.seats.iter().all(|seat| self.is_in_sync(*seat))
+    }
+
+    pub(crate) fn serves(&self) -> bool {
+        Site::BOTH.into_iter().any(|site| self.serves_at(site))
+    }
+
+    /// Whether every shard has a copy in service at the site, even if its hosts are held.
+    pub(crate) fn serves_at(&self, site: Site) -> bool {
+        let seats = || self.group.seats.iter().filter(|seat| seat.site == site);
+        let is_served = |shard| seats().any(|seat| seat.shard == shard && self.is_in_sync(*seat));
+        self.group.founded && self.group.shards().all(is_served)
+    }
+
+    /// What is wrong with each copy that is not in sync.
+    pub(crate) fn reason(&self) -> String {
+        let seats = self.group.seats.iter().filter(|seat| !self.is_in_sync(**seat));
+        let complaint =
+            |seat: &Seat| format!("{} {}", self.fleet.name(seat.node), self.complaint(seat.node));
+        let founding = (!self.group.founded).then(|| "it is being created".to_owned());
+        let parts: Vec<_> = founding.into_iter().chain(seats.map(complaint)).collect();
+        if parts.is_empty() { "all its copies serve".to_owned() } else { parts.join("; ") }
+    }
+
+    fn config(&self) -> Option<&'a Config> {
+        self.memory.map(|memory| &memory.config)
+    }
+
+    fn is_member(&self, node: NodeId) -> bool {
+        self.config().is_none_or(|config| config.has(node))
+    }
+
+    fn copy(&self, node: NodeId) -> Option<&'a CopyStatus> {
+        self.copies.iter().copied().find(|copy| copy.seat.node == node)
+    }
+
+    fn is_in_sync(&self, seat: Seat) -> bool {
+        self.config().is_some_and(|newest| newest.has(seat.node))
+            && self.copy(seat.node).is_some_and(|copy| copy.state == CopyState::Serving)
+    }
+
+    fn copy_view(&self, seat: Seat) -> CopyView {
+        CopyView {
+            node: self.fleet.name(seat.node),
+            site: seat.site,
+            shard: seat.shard.0,
+            in_sync: self.is_in_sync(seat),
+            repaired_bytes: self.copy(seat.node).map_or(0, |copy| copy.repaired_bytes),
+        }
+    }
+
+    fn resync(&self) -> Option<Resync> {
+        let sources = self.copies.iter().filter(|copy| self.is_member(copy.seat.node));
+        let resyncs = sources.flat_map(|copy| &copy.resyncs);
+        let resyncs = resyncs.filter(|resync| !self.is_member(resync.joiner));
+        // A site is admitted whole, so what remains includes the shards that wait their turn.
+        resyncs.clone().any(|resync| resync.running).then(|| {
+            resyncs.fold(Resync::default(), |sum, resync| Resync {
+                remaining_bytes: sum.remaining_bytes.saturating_add(resync.remaining_bytes),
+                copied_bytes: sum.copied_bytes.saturating_add(resync.copied_bytes),
+                comparing: sum.comparing || resync.comparing,
+            })
+        })
+    }
+
+    fn held_sites(&self) -> Vec<Site> {
+        let losses = self.config().map_or([0; 2], |config| config.losses);
+        let is_held = |site: &Site| {
+            self.group.options.resume == ResumeMode::Manual
+                && losses[site.index()] > self.group.acknowledged[site.index()]
+        };
+        Site::BOTH.into_iter().filter(is_held).collect()
+    }
+
+    fn complaint(&self, node: NodeId) -> String {
+        let Some(copy) = self.copy(node) else { return "is not reporting".to_owned() };
+        let mut resyncs = self.copies.iter().flat_map(|source| &source.resyncs);
+        if resyncs.any(|resync| resync.joiner == node && resync.running) {
+            return "is catching up".to_owned();
+        }
+        match &copy.state {
+            _ if !self.is_member(node) => "is not current",
+            CopyState::Out | CopyState::Serving => "is not current",
+            CopyState::Waiting(Wait::Witness) => "waits for the witness",
+            CopyState::Waiting(Wait::Disk) => "waits for its disk",
+            CopyState::Waiting(Wait::Promotion) => "has an old disk, and waits for `group promote`",
+            CopyState::Waiting(Wait::Members(members)) => {
+                let names: Vec<_> = members.iter().map(|node| self.fleet.name(*node)).collect();
+                return format!("waits for {}", names.join(" and "));
+            }
+        }
+        .to_owned()
+    }
+
+    fn waiting_for(&self) -> Vec<String> {
+        let members = self.group.seats.iter().filter(|seat| self.is_member(seat.node));
+        let mut names: Vec<_> = members.flat_map(|seat| self.awaited_by(seat.node)).collect();
+        names.sort();
+        names.dedup();
+        names
+    }
+
+    fn awaited_by(&self, member: NodeId) -> Vec<String> {
+        let names = |nodes: &[NodeId]| nodes.iter().map(|node| self.fleet.name(*node)).collect();
+        match self.copy(member).map(|copy| &copy.state) {
+            Some(CopyState::Serving) => Vec::new(),
+            None | Some(CopyState::Waiting(Wait::Disk)) => names(&[member]),
+            Some(CopyState::Waiting(Wait::Members(members))) => names(members),
+            Some(CopyState::Waiting(Wait::Witness)) => match self.docket {
+                Some(docket) if !docket.waiting_for.is_empty() => names(&docket.waiting_for),
+                _ => vec!["witness".to_owned()],
+            },
+            Some(CopyState::Out) if self.another_member_may_be_current() => Vec::new(),
+            Some(CopyState::Out | CopyState::Waiting(Wait::Promotion)) => {
+                vec!["operator".to_owned()]
+            }
+        }
+    }
+
+    fn another_member_may_be_current(&self) -> bool {
+        let mut members = self.group.seats.iter().filter(|seat| self.is_member(seat.node));
+        members.any(|seat| self.copy(seat.node).is_none_or(|copy| copy.state != CopyState::Out))
+    }
+}

@@ -1,0 +1,209 @@
+use twinsite_api::admin::{GroupOptions, GroupState::*};
+use twinsite_protocol::ids::ShardIndex;
+use twinsite_protocol::status::{CopyState::*, Exposure, ResyncStatus};
+use twinsite_settings::NodeEntry;
+
+use super::*;
+
+const NAMES: [&str; 4] = ["a0", "b0", "a1", "b1"];
+
+fn node(name: &str) -> NodeId {
+    NodeId(NAMES.iter().position(|known| *known == name).unwrap() as u32)
+}
+
+fn site(node: NodeId) -> Site {
+    Site::BOTH[node.0 as usize % 2]
+}
+
+/// A group, its newest configuration, and the fresh reports about it.
+struct Scene {
+    group: Group,
+    memory: Memory,
+    copies: Vec<CopyStatus>,
+    docket: Option<GroupStatus>,
+}
+
+/// Nodes a0 and b0 have shard 0. Nodes a1 and b1 have second copies of it, or shard 1.
+fn scene(copies_per_site: u8, shards: u16, members: &str) -> Scene {
+    let seat = |id: u16| {
+        let node = NodeId(id.into());
+        Seat { shard: ShardIndex(id / 2 % shards), site: site(node), node }
+    };
+    let seats = (0..2 * u16::from(copies_per_site) * shards).map(seat).collect();
+    let options = GroupOptions { copies_per_site, shards, ..GroupOptions::default() };
+    let group =
+        Group { founded: true, ..Group::new("g".parse().unwrap(), Site::A, options, seats) };
+    let mut config = Config::first(&group.layout());
+    config.members.retain(|seat| members.split(' ').any(|name| node(name) == seat.node));
+    Scene { group, memory: Memory::new(&config), copies: Vec::new(), docket: None }
+}
+
+fn pair(members: &str) -> Scene {
+    scene(1, 1, members)
+}
+
+impl Scene {
+    fn says(mut self, names: &str, state: CopyState) -> Scene {
+        for name in names.split(' ') {
+            self.copies.push(CopyStatus {
+                group: self.group.id,
+                seat: self.group.layout().seat_of(node(name)).unwrap(),
+                layout_revision: 1,
+                config: Some(self.memory.config.clone()),
+                state: state.clone(),
+                volumes: Vec::new(),
+                at_risk: Exposure::default(),
+                resyncs: Vec::new(),
+                verify: None,
+                repaired_bytes: 0,
+            });
+        }
+        self
+    }
+
+    /// The copy that spoke last is the source.
+    fn feeding(mut self, joiner: &str, running: bool) -> Scene {
+        self.copies.last_mut().unwrap().resyncs.push(ResyncStatus {
+            joiner: node(joiner),
+            running,
+            comparing: false,
+            remaining_bytes: 30,
+            copied_bytes: 4,
+        });
+        self
+    }
+
+    fn witness_awaits(mut self, name: &str) -> Scene {
+        self.docket = Some(GroupStatus {
+            group: self.group.id,
+            config: self.memory.config.clone(),
+            waiting_for: vec![node(name)],
+            heard: Vec::new(),
+            at_risk: Exposure::default(),
+        });
+        self
+    }
+
+    fn judge<T>(&self, question: impl FnOnce(&Evidence) -> T) -> T {
+        let entry = |name: &str| {
+            let id = node(name);
+            NodeEntry { id, name: name.into(), site: site(id), address: String::new() }
+        };
+        question(&Evidence {
+            fleet: &Fleet::new(NAMES.map(entry).into()),
+            group: &self.group,
+            memory: Some(&self.memory),
+            copies: self.copies.iter().collect(),
+            docket: self.docket.as_ref(),
+        })
+    }
+
+    fn view(&self) -> GroupView {
+        self.judge(|evidence| evidence.view())
+    }
+}
+
+#[test]
+fn the_state_follows_from_members_and_fresh_reports() {
+    let all = "a0 b0 a1 b1";
+    let alone = || pair("a0").says("a0", Serving);
+    let for_b0 = Waiting(Wait::Members(vec![node("b0")]));
+    let for_witness = || pair("a0 b0").says("a0", Waiting(Wait::Witness));
+    // The scene, its state, the serving sites, the copies in sync, and who is waited for.
+    #[rustfmt::skip]
+    let table = [
+        (pair("a0 b0").says("a0 b0", Serving),                InSync,      "a b", "a0 b0",    ""),
+        (pair("a0 b0"),                                       Unavailable, "",    "",         "a0 b0"),
+        (pair("a0 b0").says("a0", Serving),                   Degraded,    "a",   "a0",       ""),
+        (pair("a0 b0").says("a0", for_b0),                    Unavailable, "",    "",         "b0"),
+        (for_witness().says("b0", Waiting(Wait::Witness)),    Unavailable, "",    "",         "witness"),
+        (for_witness().witness_awaits("b0"),                  Unavailable, "",    "",         "b0"),
+        (pair("a0 b0").says("a0 b0", Out),                    Unavailable, "",    "",         "operator"),
+        (alone(),                                             SingleSite,  "a",   "a0",       ""),
+        (alone().says("b0", Serving),                         SingleSite,  "a",   "a0",       ""),
+        (alone().feeding("b0", false),                        SingleSite,  "a",   "a0",       ""),
+        (alone().feeding("b0", true).says("b0", Out),         Resyncing,   "a",   "a0",       ""),
+        (pair("a0").says("b0", Serving),                      Unavailable, "",    "",         "a0"),
+        (pair("a0").says("a0", Waiting(Wait::Disk)),          Unavailable, "",    "",         "a0"),
+        (pair("a0").says("a0", Waiting(Wait::Promotion)),     Unavailable, "",    "",         "operator"),
+        (scene(2, 1, all).says(all, Serving),                 InSync,      "a b", all,        ""),
+        (scene(2, 1, "a0 a1 b1").says(all, Serving),          Degraded,    "a b", "a1 a0 b1", ""),
+        (scene(2, 1, "b0 b1").says("b0 b1", Serving),         SingleSite,  "b",   "b0 b1",    ""),
+        (scene(1, 2, "a0 a1").says("a0 a1", Serving),         SingleSite,  "a",   "a0 a1",    ""),
+        (scene(1, 2, "a0 a1").says("a0", Serving),            Unavailable, "",    "a0",       "a1"),
+    ];
+    for (row, (scene, state, sites, in_sync, waiting_for)) in table.into_iter().enumerate() {
+        let view = scene.view();
+        let serving: Vec<_> = view.serving_sites.iter().map(Site::to_string).collect();
+        assert_eq!((view.state, serving.join(" ").as_str()), (state, sites), "row {row}");
+        for copy in &view.copies {
+            assert_eq!(copy.in_sync, in_sync.contains(&copy.node), "row {row}: {copy:?}");
+        }
+        assert_eq!(view.waiting_for.join(" "), waiting_for, "row {row}");
+        assert_eq!(view.resync.is_some(), state == Resyncing, "row {row}");
+        assert_eq!(view.reason.is_none(), state == InSync, "row {row}");
+        assert_eq!(scene.judge(|evidence| evidence.is_whole()), state == InSync, "row {row}");
+    }
+}
+
+#[test]
+fn a_group_is_not_whole_until_each_copy_has_the_full_configuration() {
+    let mut scene = pair("a0 b0").says("a0 b0", Serving);
+    scene.copies[0].config = Some(pair("a0").memory.config);
+    assert!(!scene.judge(|evidence| evidence.is_whole()));
+}
+
+#[test]
+fn resync_is_summed_over_the_shards() {
+    let scene = scene(1, 2, "a0 a1").says("a0", Serving).feeding("b0", true);
+    let resync = scene.says("a1", Serving).feeding("b1", false).view().resync;
+    assert_eq!(resync, Some(Resync { remaining_bytes: 60, copied_bytes: 8, comparing: false }));
+}
+
+#[test]
+fn only_writes_that_one_site_holds_are_at_risk() {
+    for (members, writes, shown) in [("a0", 0, false), ("a0", 1, true), ("a0 b0", 1, false)] {
+        let mut scene = pair(members);
+        scene.memory.see_counts(Exposure { writes, bytes: 512 });
+        assert_eq!(scene.view().at_risk.is_some(), shown, "{members}, {writes}");
+    }
+}
+
+#[test]
+fn counts_last_as_long_as_their_exposure() {
+    type Change = fn(&mut Config);
+    let changes: [(&str, Change, u64); 4] = [
+        ("the same members again", |_| (), 7),
+        ("a later split", |config| config.exposed_since = Some(clock::wall_time()), 0),
+        ("a promotion", |config| config.id.era.promotions += 1, 0),
+        ("an admission", |config| config.members = pair("a0 b0").memory.config.members, 0),
+    ];
+    for (what, change, writes) in changes {
+        let mut memory = pair("a0").memory;
+        memory.see_counts(Exposure { writes: 7, bytes: 512 });
+        memory.see_counts(Exposure { writes: 2, bytes: 512 });
+        let (older, mut next) = (memory.config.clone(), memory.config.clone());
+        next.id.epoch += 1;
+        change(&mut next);
+        memory.see_config(&next);
+        memory.see_config(&older);
+        assert_eq!((memory.at_risk.writes, memory.config), (writes, next), "{what}");
+    }
+}
+
+#[test]
+fn a_site_is_held_until_its_loss_is_acknowledged() {
+    for (resume, acknowledged, held) in [
+        (ResumeMode::Auto, 0, false),
+        (ResumeMode::Manual, 1, true),
+        (ResumeMode::Manual, 2, false),
+    ] {
+        let mut scene = pair("a0 b0").says("a0 b0", Serving);
+        scene.memory.config.losses = [0, 2];
+        (scene.group.options.resume, scene.group.acknowledged) = (resume, [0, acknowledged]);
+        let view = scene.view();
+        assert_eq!(view.state, InSync);
+        assert_eq!(view.held_sites.contains(&Site::B), held);
+        assert_eq!(view.serving_sites.contains(&Site::B), !held);
+    }
+}

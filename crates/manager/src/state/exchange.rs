@@ -1,0 +1,172 @@
+//! The manager's half of the exchange with each role.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use twinsite_api::admin::{Event, EventKind};
+use twinsite_api::sync::wire::{
+    Call, Changes, Cursor, GatewayOrder, NodeOrder, Notice, Run, WitnessNews, WitnessOrder,
+};
+use twinsite_protocol::ids::{GatewayId, NodeId, WitnessId};
+use twinsite_protocol::status::{Arbitration, CopyStatus, Rule};
+
+use super::State;
+use super::reports::Visit;
+use crate::clock;
+use crate::error::Error;
+
+pub(crate) trait Role: 'static {
+    type Id: Copy + DeserializeOwned + Send;
+    type News: DeserializeOwned + Send;
+    type Order: Serialize + Send;
+    /// Whether commands wait for what it reports.
+    const HAS_NEWS: bool = true;
+
+    fn hear(state: &mut State, call: Call<Self::Id, Self::News>) -> Result<Heard, Error>;
+
+    /// The orders after `version`, and the version that they lead to.
+    fn orders(state: &State, id: Self::Id, version: u64) -> (Vec<Self::Order>, u64);
+}
+
+pub(crate) struct Heard {
+    pub wants_whole: bool,
+    /// Whether it said anything that it had not said before.
+    pub had_news: bool,
+}
+
+impl Heard {
+    fn nothing(wants_whole: bool) -> Heard {
+        Heard { wants_whole, had_news: false }
+    }
+}
+
+pub(crate) struct Nodes;
+pub(crate) struct Gateways;
+pub(crate) struct Witnesses;
+
+impl Role for Nodes {
+    type Id = NodeId;
+    type News = Changes<CopyStatus>;
+    type Order = NodeOrder;
+
+    fn hear(state: &mut State, call: Call<NodeId, Self::News>) -> Result<Heard, Error> {
+        if state.fleet.get(call.id).is_none() {
+            let message = format!("node {} is not listed in the manager's settings", call.id.0);
+            return Err(Error::Malformed(message));
+        }
+        let account = state.reports.nodes.entry(call.id).or_default();
+        let Some(report) = call.report else {
+            return Ok(Heard::nothing(!account.is_from(call.run)));
+        };
+        if !account.admit(state.run, call.run, &report) {
+            return Ok(Heard::nothing(true));
+        }
+        let changed = account.merge(report.news, |copy| copy.group);
+        changed.iter().for_each(|group| state.remember(*group));
+        Ok(Heard { wants_whole: false, had_news: report.whole || !changed.is_empty() })
+    }
+
+    fn orders(state: &State, id: NodeId, version: u64) -> (Vec<NodeOrder>, u64) {
+        let feed = state.orders.nodes.get(&id);
+        feed.map(|feed| (feed.since(version).cloned().collect(), feed.version()))
+            .unwrap_or_default()
+    }
+}
+
+impl Role for Gateways {
+    type Id = GatewayId;
+    type News = ();
+    type Order = GatewayOrder;
+    const HAS_NEWS: bool = false;
+
+    fn hear(state: &mut State, call: Call<GatewayId, ()>) -> Result<Heard, Error> {
+        let visit = Visit { at: state.now, directory_version: state.version_of(call.obeyed) };
+        state.reports.gateways.insert(call.id, visit);
+        Ok(Heard::nothing(false))
+    }
+
+    fn orders(state: &State, _: GatewayId, version: u64) -> (Vec<GatewayOrder>, u64) {
+        let feed = &state.orders.gateways;
+        (feed.since(version).cloned().collect(), feed.version())
+    }
+}
+
+impl Role for Witnesses {
+    type Id = WitnessId;
+    type News = WitnessNews;
+    type Order = WitnessOrder;
+
+    fn hear(state: &mut State, call: Call<WitnessId, WitnessNews>) -> Result<Heard, Error> {
+        let account = state.reports.witnesses.entry(call.id).or_default();
+        let Some(report) = call.report else {
+            return Ok(Heard::nothing(!account.is_from(call.run)));
+        };
+        if !account.admit(state.run, call.run, &report) {
+            return Ok(Heard::nothing(true));
+        }
+        let WitnessNews { groups, notices } = report.news;
+        let changed = account.merge(groups, |status| status.group);
+        for group in &changed {
+            state.remember(*group);
+            state.orders.repeat_burial(*group);
+        }
+        let had_news = !changed.is_empty() || !notices.is_empty();
+        state.take_notices(call.id, call.run, notices);
+        Ok(Heard { wants_whole: false, had_news })
+    }
+
+    fn orders(state: &State, id: WitnessId, version: u64) -> (Vec<WitnessOrder>, u64) {
+        let feed = &state.orders.witnesses;
+        let mine = feed.since(version).filter(|(to, _)| to.is_none_or(|to| to == id));
+        (mine.map(|(_, order)| *order).collect(), feed.version())
+    }
+}
+
+impl State {
+    /// How far a role has got through the orders of this run.
+    pub(crate) fn version_of(&self, cursor: Option<Cursor>) -> u64 {
+        cursor.filter(|cursor| cursor.manager == self.run).map_or(0, |cursor| cursor.version)
+    }
+
+    fn take_notices(&mut self, witness: WitnessId, run: Run, notices: Vec<(u64, Notice)>) {
+        let taken = self.reports.notices_taken.get(&witness).filter(|(of, _)| *of == run);
+        let taken = taken.map_or(0, |(_, number)| *number);
+        for (number, notice) in notices.into_iter().filter(|(number, _)| *number > taken) {
+            self.reports.notices_taken.insert(witness, (run, number));
+            match notice {
+                Notice::Arbitration(arbitration) => self.record_arbitration(&arbitration),
+                Notice::Promotion(group, answer) => self.orders.answer_promotion(group, answer),
+            }
+        }
+    }
+
+    fn record_arbitration(&mut self, arbitration: &Arbitration) {
+        let Arbitration { group, at, config, rule } = arbitration;
+        let members: Vec<_> =
+            config.members.iter().map(|seat| self.fleet.name(seat.node)).collect();
+        let outcome = match config.sole_site() {
+            Some(site) => format!("site {site} carries on alone"),
+            None => "both sites are current".to_owned(),
+        };
+        self.history.push(Event {
+            at: clock::rfc3339(*at),
+            kind: EventKind::Arbitration,
+            group: self.wanted.get(*group).map(|group| group.name.clone()),
+            rule: Some(*rule),
+            winner: config.sole_site(),
+            message: format!("{outcome}, on {}: {}", members.join(", "), explain(*rule)),
+        });
+    }
+}
+
+fn explain(rule: Rule) -> &'static str {
+    match rule {
+        Rule::Preference => "the sites could not reach each other, and the preferred one won",
+        Rule::Silence => "the other copies did not answer the witness",
+        Rule::Unfit => "the other copies had an old or empty disk, or nobody could vouch for them",
+        Rule::LocalCut => "two copies in one site could not reach each other",
+        Rule::Admission => "copies that had caught up were admitted",
+        Rule::Reissue => "a change did not go through, so the members stay as they were",
+        Rule::Inherited => "the members had adopted this under an earlier term",
+        Rule::Promotion => "the operator promoted it",
+    }
+}

@@ -1,0 +1,92 @@
+//! The latest events, and how far the catalog has kept up with them.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use twinsite_api::admin::Event;
+
+use crate::catalog::{Edit, Key, Record};
+
+/// Two splits and heals of 12,000 groups.
+const EVENTS_MAX: usize = 50_000;
+
+#[derive(Default)]
+pub(crate) struct History {
+    events: VecDeque<(u64, Event)>,
+    /// The catalog has no event outside this range.
+    saved: Range<u64>,
+}
+
+impl History {
+    /// Oldest first.
+    pub(crate) fn events(&self) -> impl Iterator<Item = &Event> {
+        self.events.iter().map(|(_, event)| event)
+    }
+
+    /// What would bring the catalog up to date.
+    pub(crate) fn edits(&self) -> impl Iterator<Item = Edit> {
+        let oldest = self.events.front().map_or(0, |(number, _)| *number);
+        let dropped = self.saved.start..oldest.min(self.saved.end);
+        let first_unsaved = self.events.partition_point(|(number, _)| *number < self.saved.end);
+        let unsaved = self.events.range(first_unsaved..).cloned();
+        dropped
+            .map(|number| Edit::Remove(Key::Event(number)))
+            .chain(unsaved.map(|(number, event)| Edit::Put(Record::Event(number, event))))
+    }
+
+    pub(super) fn push(&mut self, event: Event) {
+        let number = self.events.back().map_or(0, |(last, _)| last + 1);
+        self.events.push_back((number, event));
+        if self.events.len() > EVENTS_MAX {
+            self.events.pop_front();
+        }
+    }
+
+    /// Takes the catalog's events, oldest first.
+    pub(super) fn restore(&mut self, number: u64, event: Event) {
+        self.events.push_back((number, event));
+        self.mark_saved(number);
+    }
+
+    pub(super) fn mark_saved(&mut self, number: u64) {
+        if self.saved.is_empty() {
+            self.saved.start = number;
+        }
+        self.saved.end = number + 1;
+    }
+
+    pub(super) fn mark_removed(&mut self, number: u64) {
+        self.saved.start = number + 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use crate::state::State;
+
+    use super::*;
+
+    #[test]
+    fn the_catalog_keeps_exactly_the_latest_events() {
+        let mut state = State::new(Vec::new(), Vec::new());
+        let mut catalog = BTreeSet::new();
+        let mut total = 0;
+        for burst in [3, EVENTS_MAX - 1, 2 * EVENTS_MAX, 1] {
+            (0..burst).for_each(|_| state.record(None, String::new()));
+            total += burst;
+            for edit in state.history.edits().collect::<Vec<_>>() {
+                match &edit {
+                    Edit::Put(Record::Event(number, _)) => assert!(catalog.insert(*number)),
+                    Edit::Remove(Key::Event(number)) => assert!(catalog.remove(number)),
+                    other => panic!("{other:?}"),
+                }
+                state.apply(edit);
+            }
+            let latest = total.saturating_sub(EVENTS_MAX) as u64..total as u64;
+            assert!(catalog.iter().copied().eq(latest));
+            assert_eq!(state.history.edits().count(), 0);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Everything that the manager has in memory. Nothing here does I/O.
+
+mod exchange;
+mod feed;
+mod history;
+mod orders;
+mod reports;
+mod wanted;
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+pub(crate) use exchange::{Gateways, Nodes, Role, Witnesses};
+pub(crate) use reports::{Moment, Reports, SILENCE};
+use twinsite_api::Name;
+use twinsite_api::admin::{Event, EventKind};
+use twinsite_api::sync::wire::Run;
+use twinsite_protocol::ids::{GroupId, NodeId};
+use twinsite_protocol::status::Exposure;
+use twinsite_settings::NodeEntry;
+
+use crate::catalog::{Edit, Group, Key, Memory, Record};
+use crate::clock;
+
+/// The configured nodes.
+#[derive(Debug)]
+pub(crate) struct Fleet(Vec<NodeEntry>);
+
+pub(crate) struct State {
+    pub run: Run,
+    /// Set each time the state is locked.
+    pub now: Moment,
+    pub fleet: Fleet,
+    pub wanted: wanted::Wanted,
+    pub reports: Reports,
+    pub orders: orders::Orders,
+    pub history: history::History,
+    /// Follows the reports at once, and the catalog follows it.
+    pub memories: HashMap<GroupId, Memory>,
+    pub saved_memories: HashMap<GroupId, Memory>,
+}
+
+impl Fleet {
+    pub(crate) fn new(mut nodes: Vec<NodeEntry>) -> Fleet {
+        nodes.sort_by_key(|node| node.id);
+        Fleet(nodes)
+    }
+
+    pub(crate) fn nodes(&self) -> &[NodeEntry] {
+        &self.0
+    }
+
+    pub(crate) fn get(&self, id: NodeId) -> Option<&NodeEntry> {
+        self.0.binary_search_by_key(&id, |node| node.id).ok().map(|index| &self.0[index])
+    }
+
+    pub(crate) fn name(&self, id: NodeId) -> String {
+        self.get(id).map_or_else(|| format!("node {}", id.0), |node| node.name.clone())
+    }
+}
+
+impl State {
+    pub(crate) fn new(nodes: Vec<NodeEntry>, records: Vec<Record>) -> State {
+        let mut state = State {
+            run: Run(rand::random()),
+            now: Duration::ZERO,
+            fleet: Fleet::new(nodes),
+            wanted: Default::default(),
+            reports: Default::default(),
+            orders: Default::default(),
+            history: Default::default(),
+            memories: HashMap::new(),
+            saved_memories: HashMap::new(),
+        };
+        for record in records {
+            match record {
+                Record::Group(group) if !group.founded => state.wanted.abandon(group),
+                Record::Event(number, event) => state.history.restore(number, event),
+                record => state.apply(Edit::Put(record)),
+            }
+        }
+        state.memories = state.saved_memories.clone();
+        state
+    }
+
+    /// Takes an edit that is durable.
+    pub(crate) fn apply(&mut self, edit: Edit) {
+        match edit {
+            Edit::Put(Record::Group(group)) => {
+                self.orders.publish(&group);
+                self.wanted.put(group);
+            }
+            Edit::Put(Record::Tombstone(tombstone)) => {
+                self.orders.bury(&tombstone);
+                self.wanted.remove(tombstone.id);
+                self.memories.remove(&tombstone.id);
+            }
+            Edit::Put(Record::Memory(group, memory)) => {
+                self.saved_memories.insert(group, memory);
+            }
+            Edit::Put(Record::Event(number, _)) => self.history.mark_saved(number),
+            Edit::Remove(Key::Group(group)) => self.wanted.remove(group),
+            Edit::Remove(Key::Memory(group)) => {
+                self.saved_memories.remove(&group);
+                self.memories.remove(&group);
+            }
+            Edit::Remove(Key::Event(number)) => self.history.mark_removed(number),
+        }
+    }
+
+    /// Adds an operator's act to the history.
+    pub(crate) fn record(&mut self, group: Option<&Name>, message: String) {
+        tracing::info!(group = group.map(Name::as_str), "{message}");
+        self.history.push(Event {
+            at: clock::rfc3339(clock::wall_time()),
+            kind: EventKind::Administration,
+            group: group.cloned(),
+            rule: None,
+            winner: None,
+            message,
+        });
+    }
+
+    /// Brings a group's memory up to date with the reports.
+    fn remember(&mut self, id: GroupId) {
+        let Some(group) = self.wanted.get(id) else { return };
+        let of_copies = self.reports.copies(group).filter_map(|copy| copy.status.config.as_ref());
+        let of_witnesses = self.reports.dockets(id).map(|docket| &docket.status.config);
+        let Some(newest) = of_copies.chain(of_witnesses).max_by_key(|config| config.id) else {
+            return;
+        };
+        let memory = self.memories.entry(id).or_insert_with(|| Memory::new(newest));
+        memory.see_config(newest);
+        memory.see_counts(counted_by_copies(&self.reports, group, memory));
+        for docket in self.reports.dockets(id) {
+            if memory.is_exposure_of(&docket.status.config) {
+                memory.see_counts(docket.status.at_risk);
+            }
+        }
+    }
+}
+
+/// The copies of one shard count the same writes, and those of different shards different ones.
+fn counted_by_copies(reports: &Reports, group: &Group, memory: &Memory) -> Exposure {
+    let shares = group.shards().filter_map(|shard| {
+        let copies = reports.copies(group).map(|copy| copy.status);
+        copies
+            .filter(|copy| copy.seat.shard == shard)
+            .filter(|copy| copy.config.as_ref().is_some_and(|config| memory.is_exposure_of(config)))
+            .map(|copy| copy.at_risk)
+            .max_by_key(|share| share.writes)
+    });
+    shares.fold(Exposure::default(), |sum, share| Exposure {
+        writes: sum.writes.saturating_add(share.writes),
+        bytes: sum.bytes.saturating_add(share.bytes),
+    })
+}

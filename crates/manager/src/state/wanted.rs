@@ -1,0 +1,75 @@
+//! The catalog's groups, found by id, by name or by volume.
+
+use std::collections::{BTreeMap, HashMap};
+
+use twinsite_api::Name;
+use twinsite_protocol::ids::GroupId;
+
+use crate::catalog::{Group, Volume};
+use crate::error::Error;
+
+#[derive(Default)]
+pub(crate) struct Wanted {
+    groups: HashMap<GroupId, Group>,
+    group_names: BTreeMap<Name, GroupId>,
+    volume_names: HashMap<Name, GroupId>,
+    /// Groups that an earlier run of the manager had not founded. They have no name and are
+    /// ordered from nobody, because the catalog may be older than their founding.
+    abandoned: HashMap<GroupId, Group>,
+}
+
+impl Wanted {
+    /// In order of name.
+    pub(crate) fn groups(&self) -> impl ExactSizeIterator<Item = &Group> {
+        self.group_names.values().map(|id| &self.groups[id])
+    }
+
+    pub(crate) fn abandoned(&self) -> impl Iterator<Item = &Group> {
+        self.abandoned.values()
+    }
+
+    pub(crate) fn get(&self, id: GroupId) -> Option<&Group> {
+        self.groups.get(&id)
+    }
+
+    pub(crate) fn find(&self, name: &Name) -> Option<&Group> {
+        self.group_names.get(name).map(|id| &self.groups[id])
+    }
+
+    pub(crate) fn group(&self, name: &Name) -> Result<&Group, Error> {
+        self.find(name).ok_or_else(|| Error::NoSuchGroup(name.clone()))
+    }
+
+    pub(crate) fn founded_group(&self, name: &Name) -> Result<&Group, Error> {
+        let group = self.group(name)?;
+        if group.founded { Ok(group) } else { Err(Error::StillFounding(name.clone())) }
+    }
+
+    pub(crate) fn volume(&self, name: &Name) -> Result<(&Group, &Volume), Error> {
+        let id = self.volume_names.get(name).ok_or_else(|| Error::NoSuchVolume(name.clone()))?;
+        let group = &self.groups[id];
+        let volume = group.volumes.iter().find(|volume| volume.name == *name);
+        Ok((group, volume.expect("the index follows the groups")))
+    }
+
+    pub(super) fn put(&mut self, group: Group) {
+        self.remove(group.id);
+        self.group_names.insert(group.name.clone(), group.id);
+        self.volume_names
+            .extend(group.volumes.iter().map(|volume| (volume.name.clone(), group.id)));
+        self.groups.insert(group.id, group);
+    }
+
+    pub(super) fn abandon(&mut self, group: Group) {
+        self.abandoned.insert(group.id, group);
+    }
+
+    pub(super) fn remove(&mut self, id: GroupId) {
+        self.abandoned.remove(&id);
+        let Some(group) = self.groups.remove(&id) else { return };
+        self.group_names.remove(&group.name);
+        for volume in &group.volumes {
+            self.volume_names.remove(&volume.name);
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! Runs a manager and its roles, and stops and starts any of them.
+
+use std::collections::HashMap;
+use std::fmt::Debug;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::{Duration, Instant};
+
+use twinsite_api::Name;
+use twinsite_api::admin::*;
+use twinsite_api::sync::{self, SyncThread, WitnessOrder, WitnessSync};
+use twinsite_manager::{PATIENCE, Server};
+use twinsite_protocol::ids::{GatewayId, NodeId, Site, WitnessId};
+use twinsite_protocol::status::Rule;
+use twinsite_settings::{ManagerSettings, NodeEntry};
+
+use crate::world::World;
+
+pub(crate) const A0: NodeId = NodeId(0);
+pub(crate) const B0: NodeId = NodeId(1);
+pub(crate) const MIB: u64 = 1 << 20;
+/// Only a failing test waits this long.
+pub(crate) const LONG: Duration = Duration::from_secs(60);
+/// A manager's patience in tests that expect it to run out.
+pub(crate) const SHORT: Duration = Duration::from_secs(4);
+
+pub(crate) struct Deployment {
+    pub client: Client,
+    pub settings: ManagerSettings,
+    pub manager: Option<Server>,
+    pub nodes: HashMap<NodeId, SyncThread>,
+    pub witness: Option<Arc<WitnessSync>>,
+    pub gateway: Option<SyncThread>,
+    world: Arc<Mutex<World>>,
+    _folder: tempfile::TempDir,
+}
+
+impl Deployment {
+    pub(crate) fn new(nodes_per_site: u32) -> Deployment {
+        let folder = tempfile::tempdir().unwrap();
+        let node = |id: u32| {
+            let site = Site::BOTH[id as usize % 2];
+            let name = format!("{site}-node-{}", id / 2);
+            NodeEntry { id: NodeId(id), name, site, address: String::new() }
+        };
+        // On an address of its own, nobody takes the manager's port while it restarts.
+        let [x, y] = rand::random::<[u8; 2]>();
+        let mut settings = ManagerSettings {
+            dir: folder.path().join("manager"),
+            listen: format!("127.{x}.{y}.7:0"),
+            nodes: (0..2 * nodes_per_site).map(node).collect(),
+        };
+        let manager = Server::start(settings.clone(), PATIENCE).unwrap();
+        settings.listen = manager.address().to_string();
+        let mut deployment = Deployment {
+            client: Client::new(&settings.listen),
+            settings,
+            manager: Some(manager),
+            nodes: HashMap::new(),
+            witness: None,
+            gateway: None,
+            world: Arc::default(),
+            _folder: folder,
+        };
+        (0..2 * nodes_per_site).for_each(|id| deployment.start_node(NodeId(id)));
+        deployment.start_witness();
+        deployment.start_gateway();
+        deployment.await_roles();
+        deployment
+    }
+
+    /// With group `g`, which has volume `v`.
+    pub(crate) fn with_volume(options: GroupOptions) -> Deployment {
+        let deployment =
+            Deployment::new(u32::from(options.copies_per_site) * u32::from(options.shards));
+        deployment.create_group("g", options).unwrap();
+        deployment.create_volume("v", MIB).unwrap();
+        deployment
+    }
+
+    pub(crate) fn world(&self) -> MutexGuard<'_, World> {
+        self.world.lock().unwrap()
+    }
+
+    pub(crate) fn start_node(&mut self, id: NodeId) {
+        let (seen, told) = (self.world.clone(), self.world.clone());
+        let status = move || Some(seen.lock().unwrap().node_status(id));
+        let thread = sync::node(&self.settings.listen, id, status, move |orders| {
+            let mut world = told.lock().unwrap();
+            orders.into_iter().for_each(|order| world.obey(id, order));
+        });
+        self.nodes.insert(id, thread);
+    }
+
+    pub(crate) fn start_gateway(&mut self) {
+        let (world, cached) = (self.world.clone(), self.world().directory.clone());
+        self.gateway =
+            Some(sync::gateway(&self.settings.listen, GatewayId(0), cached, move |it| {
+                world.lock().unwrap().directory = it.clone();
+            }));
+    }
+
+    pub(crate) fn start_witness(&mut self) {
+        let (seen, told) = (self.world.clone(), self.world.clone());
+        let handle = Arc::new(Mutex::new(Weak::<WitnessSync>::new()));
+        let mut unset = handle.lock().unwrap();
+        let own_handle = handle.clone();
+        let status = move || Some(seen.lock().unwrap().witness_status());
+        let witness = sync::witness(&self.settings.listen, WitnessId(0), status, move |orders| {
+            let Some(witness) = own_handle.lock().unwrap().upgrade() else { return };
+            let mut world = told.lock().unwrap();
+            for order in orders {
+                world.witness_orders.push(order);
+                if let WitnessOrder::Promote { group, site } = order {
+                    witness.promotion(group, world.promote(site));
+                }
+            }
+        });
+        *unset = Arc::downgrade(self.witness.insert(Arc::new(witness)));
+    }
+
+    pub(crate) fn restart_manager(&mut self, patience: Duration) {
+        self.manager = None;
+        self.manager = Some(Server::start(self.settings.clone(), patience).unwrap());
+        self.client = Client::new(&self.settings.listen);
+        self.await_roles();
+    }
+
+    pub(crate) fn catalog_file(&self) -> PathBuf {
+        self.settings.dir.join("catalog.redb")
+    }
+
+    /// Waits until the manager hears exactly the roles that are running.
+    pub(crate) fn await_roles(&self) {
+        let running =
+            [self.nodes.len(), self.gateway.is_some().into(), self.witness.is_some().into()];
+        eventually(running, || {
+            let Roles { nodes, gateways, witnesses } = self.client.roles().unwrap();
+            [nodes, gateways, witnesses].map(|all| all.iter().filter(|it| it.reachable).count())
+        });
+    }
+
+    pub(crate) fn arbitrate(&self, sites: &[Site], rule: Rule) {
+        let arbitration = self.world().arbitrate(sites, rule);
+        self.witness.as_ref().unwrap().arbitration(arbitration);
+    }
+
+    pub(crate) fn create_group(&self, group: &str, options: GroupOptions) -> Result<(), Error> {
+        let request = CreateGroup { name: name(group), prefer: Site::A, options };
+        self.client.create_group(&request).map(drop)
+    }
+
+    /// In group `g`.
+    pub(crate) fn create_volume(&self, volume: &str, size_bytes: u64) -> Result<(), Error> {
+        let request = CreateVolume { name: name(volume), group: name("g"), size_bytes };
+        self.client.create_volume(&request).map(drop)
+    }
+
+    /// Group `g`.
+    pub(crate) fn group(&self) -> GroupView {
+        self.client.group(&name("g")).unwrap()
+    }
+}
+
+pub(crate) fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+#[track_caller]
+pub(crate) fn eventually<T: PartialEq + Debug>(expected: T, mut look: impl FnMut() -> T) {
+    let began = Instant::now();
+    loop {
+        let seen = look();
+        if seen == expected {
+            return;
+        }
+        assert!(began.elapsed() < LONG, "waited for {expected:?}, but still saw {seen:?}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[track_caller]
+pub(crate) fn assert_refused<T: Debug>(result: Result<T, Error>, words: &str) {
+    match result {
+        Err(Error::Refused { message, .. }) if message.contains(words) => {}
+        other => panic!("expected a refusal that says {words:?}, but got {other:?}"),
+    }
+}

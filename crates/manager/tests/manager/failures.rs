@@ -1,0 +1,150 @@
+//! What the operator sees, and can do, while sites are lost.
+
+use std::time::Duration;
+
+use twinsite_api::admin::GroupState::*;
+use twinsite_api::admin::*;
+use twinsite_protocol::ids::Site::{self, A, B};
+use twinsite_protocol::layout::Resume;
+use twinsite_protocol::status::{Exposure, ResyncStatus, Rule};
+use twinsite_protocol::witness::PromotionRefused;
+
+use crate::deployment::*;
+
+fn writes(writes: u64) -> Exposure {
+    Exposure { writes, bytes: writes * 4096 }
+}
+
+fn writes_at_risk(lab: &Deployment) -> Option<u64> {
+    lab.group().at_risk.map(|at_risk| at_risk.writes)
+}
+
+#[test]
+fn wait_in_sync_does_not_believe_last_words() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.client.wait_in_sync(LONG).unwrap();
+    lab.nodes.remove(&B0);
+    assert_refused(lab.client.wait_in_sync(Duration::ZERO), "b-node-0 is not reporting");
+
+    lab.start_node(B0);
+    lab.witness = None;
+    lab.client.wait_in_sync(LONG).unwrap();
+    lab.world().arbitrate(&[A], Rule::Preference);
+    assert_refused(lab.client.wait_in_sync(Duration::ZERO), "1 of 1 group(s) not in sync");
+}
+
+#[test]
+fn a_split_is_followed_from_start_to_finish() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.nodes.remove(&B0);
+    lab.arbitrate(&[A], Rule::Silence);
+    eventually((SingleSite, vec![A]), || (lab.group().state, lab.group().serving_sites));
+    assert_eq!(writes_at_risk(&lab), None);
+    lab.world().only_group().at_risk = writes(1);
+    eventually(Some(1), || writes_at_risk(&lab));
+
+    lab.create_volume("w", MIB).unwrap();
+    lab.client.grow_volume(&name("w"), 2 * MIB).unwrap();
+    lab.client.delete_volume(&name("v")).unwrap();
+    assert_eq!(["v", "w"].map(|name| lab.world().export(name)), [None, Some(2 * MIB)]);
+
+    lab.start_node(B0);
+    let (remaining_bytes, copied_bytes, comparing) = (9, 3, false);
+    let resync =
+        ResyncStatus { joiner: B0, running: true, comparing, remaining_bytes, copied_bytes };
+    lab.world().only_group().resyncs.push(resync);
+    let shown = Some(Resync { remaining_bytes, copied_bytes, comparing });
+    eventually((Resyncing, shown), || (lab.group().state, lab.group().resync));
+
+    lab.arbitrate(&Site::BOTH, Rule::Admission);
+    lab.client.wait_in_sync(LONG).unwrap();
+    assert_eq!((lab.group().at_risk, lab.group().resync), (None, None));
+    eventually(vec![(Rule::Silence, Some(A)), (Rule::Admission, None)], || {
+        let events = lab.client.events(Some(&name("g"))).unwrap();
+        events.iter().filter_map(|event| Some((event.rule?, event.winner))).collect()
+    });
+}
+
+#[test]
+fn exposure_and_history_outlive_everybody() {
+    let mut lab = Deployment::with_volume(GroupOptions { shards: 2, ..GroupOptions::default() });
+    lab.arbitrate(&[A], Rule::Preference);
+    lab.world().only_group().at_risk = writes(5);
+    eventually(Some(10), || writes_at_risk(&lab));
+    lab.world().only_group().at_risk_by_witness = writes(12);
+    eventually(Some(12), || writes_at_risk(&lab));
+    let at_risk = lab.group().at_risk.unwrap();
+    assert_eq!((at_risk.since.as_str(), at_risk.site), ("1970-01-01T00:00:01.000Z", A));
+    // The pass that records this volume as committed saves all that came before it.
+    lab.create_volume("w", MIB).unwrap();
+    let events = lab.client.events(None).unwrap();
+
+    lab.nodes.clear();
+    lab.witness = None;
+    lab.await_roles();
+    lab.restart_manager(SHORT);
+    assert_eq!((lab.group().state, lab.group().at_risk), (Unavailable, Some(at_risk.clone())));
+    assert_eq!(lab.group().waiting_for, ["a-node-0", "a-node-1"]);
+    assert_eq!(lab.client.events(None).unwrap(), events);
+    assert_refused(lab.create_volume("x", MIB), "nothing was changed");
+
+    lab.world().only_group().at_risk_by_witness = writes(2);
+    lab.start_witness();
+    lab.await_roles();
+    assert_eq!(lab.group().at_risk, Some(at_risk));
+}
+
+#[test]
+fn promotion_is_the_witness_s_to_grant_or_refuse() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.arbitrate(&[A], Rule::Preference);
+    lab.world().only_group().at_risk = writes(3);
+    eventually(Some(3), || writes_at_risk(&lab));
+    lab.world().refusal = Some(PromotionRefused::CurrentCopyReachable(A0));
+    assert_refused(lab.client.promote(&name("g"), B), "a current copy is reachable");
+
+    lab.world().refusal = None;
+    lab.world().witness_orders.clear();
+    lab.nodes.remove(&A0);
+    lab.witness = None;
+    lab.await_roles();
+    lab.start_witness();
+    lab.await_roles();
+    assert_eq!(lab.world().witness_orders, [], "the operator's word has lapsed");
+
+    assert_eq!(lab.client.loss(&name("g")).unwrap().exposure.unwrap().writes, 3);
+    let group = lab.client.promote(&name("g"), B).unwrap();
+    assert_eq!((group.state, group.serving_sites, group.at_risk), (SingleSite, vec![B], None));
+}
+
+#[test]
+fn a_site_that_lost_is_held_until_the_operator_resumes_it() {
+    let manual = GroupOptions { resume: ResumeMode::Manual, ..GroupOptions::default() };
+    let lab = Deployment::with_volume(manual);
+    for losses in 1..=2 {
+        lab.arbitrate(&[A], Rule::Preference);
+        lab.arbitrate(&Site::BOTH, Rule::Admission);
+        eventually((InSync, vec![B]), || (lab.group().state, lab.group().held_sites));
+        assert_eq!(lab.client.resume(&name("g"), B).unwrap().held_sites, []);
+        let resume = lab.world().layouts[&B0].values().next().unwrap().resume;
+        assert_eq!(resume, Resume::Manual { acknowledged: [0, losses] });
+    }
+}
+
+#[test]
+fn those_who_were_away_hear_of_deletions() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.gateway = None;
+    lab.nodes.remove(&B0);
+    lab.await_roles();
+    lab.client.delete_volume(&name("v")).unwrap();
+    lab.client.delete_group(&name("g")).unwrap();
+    lab.restart_manager(SHORT);
+    eventually(1, || lab.world().copies());
+    assert_eq!(lab.world().export("v"), Some(MIB));
+
+    lab.start_gateway();
+    lab.start_node(B0);
+    eventually(0, || lab.world().copies());
+    eventually(None, || lab.world().export("v"));
+}

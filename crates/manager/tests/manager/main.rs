@@ -1,0 +1,7 @@
+//! A real manager, with make-believe roles that speak through the real sync clients.
+
+mod catalog;
+mod deployment;
+mod failures;
+mod provisioning;
+mod world;

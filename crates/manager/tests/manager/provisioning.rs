@@ -1,0 +1,155 @@
+//! Groups and volumes come and go.
+
+use std::collections::HashSet;
+
+use twinsite_api::admin::*;
+use twinsite_api::sync::WitnessOrder;
+use twinsite_protocol::extent::VOLUME_SIZE_MAX;
+use twinsite_protocol::ids::Site;
+use twinsite_protocol::status::VerifyStatus;
+
+use crate::deployment::*;
+
+fn shape(copies_per_site: u8, shards: u16) -> GroupOptions {
+    GroupOptions { copies_per_site, shards, ..GroupOptions::default() }
+}
+
+fn row(group: &str, volume: &str, size_bytes: u64, prefer_site: Site) -> ImportRow {
+    ImportRow { group: name(group), volume: name(volume), size_bytes, prefer_site }
+}
+
+#[test]
+fn hosts_see_each_change_by_the_time_it_returns() {
+    let lab = Deployment::new(1);
+    lab.client.wait_in_sync(std::time::Duration::ZERO).unwrap();
+    lab.create_group("g", shape(1, 1)).unwrap();
+    lab.create_volume("v", MIB).unwrap();
+    assert_eq!(lab.world().export("v"), Some(MIB));
+    lab.client.grow_volume(&name("v"), VOLUME_SIZE_MAX).unwrap();
+    assert_eq!(lab.world().export("v"), Some(VOLUME_SIZE_MAX));
+    let first = lab.world().directory.volumes["v"].address;
+
+    lab.client.delete_volume(&name("v")).unwrap();
+    assert_eq!(lab.world().export("v"), None);
+    assert!(lab.world().only_group().volumes.is_empty());
+    lab.create_volume("v", 512).unwrap();
+    assert_ne!(lab.world().directory.volumes["v"].address, first);
+
+    lab.client.delete_volume(&name("v")).unwrap();
+    lab.client.delete_group(&name("g")).unwrap();
+    assert_eq!(lab.client.status().unwrap().groups, []);
+    eventually(0, || lab.world().copies());
+    eventually(true, || {
+        lab.world().witness_orders.contains(&WitnessOrder::DeleteGroup(first.group))
+    });
+}
+
+#[test]
+fn bad_requests_change_nothing() {
+    let lab = Deployment::with_volume(shape(1, 1));
+    let before = lab.client.volumes(None).unwrap();
+    assert_refused(lab.create_group("g", shape(1, 1)), "already exists");
+    assert_refused(lab.create_group("h", shape(2, 1)), "2 in site a, but it has 1");
+    assert_refused(lab.create_group("h", shape(3, 1)), "1 or 2 copies");
+    assert_refused(lab.create_group("h", shape(1, 0)), "at least 1 shard");
+    assert_refused(lab.create_volume("v", MIB), "already exists");
+    for size in [0, 1000, VOLUME_SIZE_MAX + 512] {
+        assert_refused(lab.create_volume("w", size), "multiple of 512");
+    }
+    assert_refused(lab.client.grow_volume(&name("v"), 512), "never shrink");
+    assert_refused(lab.client.delete_volume(&name("w")), "no volume w");
+    assert_refused(lab.client.delete_group(&name("g")), "still has 1 volume");
+    assert_refused(lab.client.events(Some(&name("h"))), "no group h");
+    assert_refused(lab.client.resume(&name("g"), Site::B), "resumes by itself");
+    for (bad, words) in [
+        (row("h", "x", MIB, Site::B), "listed twice"),
+        (row("h", "v", MIB, Site::B), "already exists"),
+        (row("h", "y", 7, Site::B), "multiple of 512"),
+        (row("h", "y", MIB, Site::A), "but it prefers site b"),
+        (row("g", "y", MIB, Site::B), "but it prefers site a"),
+    ] {
+        let rows = vec![row("h", "x", MIB, Site::B), bad];
+        assert_refused(lab.client.import(&Import { rows, options: shape(1, 1) }), words);
+    }
+    assert_eq!(lab.client.volumes(None).unwrap(), before);
+    assert_eq!(lab.client.status().unwrap().groups.len(), 1);
+    assert_eq!(lab.world().copies(), 2);
+}
+
+#[test]
+fn one_of_several_rivals_gets_the_name() {
+    let lab = Deployment::with_volume(shape(1, 1));
+    let winners = |attempt: &(dyn Fn() -> bool + Sync)| {
+        std::thread::scope(|scope| {
+            let rivals: Vec<_> = (0..8).map(|_| scope.spawn(attempt)).collect();
+            rivals.into_iter().map(|rival| usize::from(rival.join().unwrap())).sum::<usize>()
+        })
+    };
+    assert_eq!(winners(&|| lab.create_group("h", shape(1, 1)).is_ok()), 1);
+    assert_eq!(winners(&|| lab.create_volume("w", MIB).is_ok()), 1);
+}
+
+#[test]
+fn shards_share_the_volumes_and_are_verified_together() {
+    let lab = Deployment::with_volume(shape(2, 2));
+    lab.create_volume("w", MIB).unwrap();
+    let nodes: HashSet<_> = lab.group().copies.into_iter().map(|copy| copy.node).collect();
+    assert_eq!(nodes.len(), 8);
+    let volumes = lab.client.volumes(Some(&name("g"))).unwrap();
+    assert_ne!(volumes[0].shard, volumes[1].shard);
+
+    for blocks_lost in [0, 2] {
+        let findings = VerifyStatus { done: true, copies: 4, blocks_lost, ..Default::default() };
+        lab.world().findings = VerifyStatus { blocks_compared: 10, ..findings };
+        let found = lab.client.verify(&name("g")).unwrap();
+        assert_eq!((found.copies_compared, found.copies_wanted), (4, 4));
+        assert_eq!((found.blocks_compared, found.blocks_lost), (20, 2 * blocks_lost));
+    }
+}
+
+#[test]
+fn a_founding_that_stalls_names_who_is_missing_and_leaves_nothing() {
+    let mut lab = Deployment::new(1);
+    lab.restart_manager(SHORT);
+    lab.world().blank.insert(B0);
+    assert_refused(lab.create_group("g", shape(1, 1)), "waiting for b-node-0;");
+    assert_eq!(lab.client.status().unwrap().groups, []);
+    eventually(0, || lab.world().copies());
+
+    lab.witness = None;
+    lab.nodes.remove(&A0);
+    lab.await_roles();
+    assert_refused(lab.create_group("g", shape(1, 1)), "waiting for a-node-0, the witness;");
+}
+
+#[test]
+fn a_volume_is_published_only_once_it_is_committed() {
+    let mut lab = Deployment::with_volume(shape(1, 1));
+    lab.restart_manager(SHORT);
+    lab.world().commits_stall = true;
+    assert_refused(lab.create_volume("w", MIB), "stays ordered");
+    assert_refused(lab.client.grow_volume(&name("v"), 2 * MIB), "stays ordered");
+    assert_eq!(lab.world().export("w"), None);
+    assert_eq!(lab.world().export("v"), Some(MIB));
+
+    lab.restart_manager(SHORT);
+    lab.world().commits_stall = false;
+    eventually([Some(2 * MIB), Some(MIB)], || ["v", "w"].map(|name| lab.world().export(name)));
+}
+
+#[test]
+fn twelve_thousand_groups_are_imported() {
+    const GROUPS: usize = 12_000;
+    let mut lab = Deployment::new(1);
+    let rows = (0..GROUPS).map(|n| row(&format!("g{n}"), &format!("v{n}"), MIB, Site::BOTH[n % 2]));
+    let imported = lab.client.import(&Import { rows: rows.collect(), options: shape(1, 1) });
+    assert_eq!(imported.unwrap(), Imported { groups: GROUPS, volumes: GROUPS });
+    eventually(GROUPS, || lab.world().directory.volumes.len());
+
+    lab.restart_manager(SHORT);
+    lab.client.wait_in_sync(LONG).unwrap();
+    eventually(GROUPS, || {
+        let groups = lab.client.status().unwrap().groups;
+        groups.iter().filter(|it| it.state == GroupState::InSync && it.size_bytes == MIB).count()
+    });
+}

@@ -1,0 +1,145 @@
+//! Just enough of nodes and a witness to answer a manager. Tests play the protocol's part by hand.
+
+use std::collections::{HashMap, HashSet};
+
+use twinsite_api::sync::{Directory, NodeOrder, WitnessOrder};
+use twinsite_protocol::config::Config;
+use twinsite_protocol::ids::{GroupId, NodeId, Site, VolumeId};
+use twinsite_protocol::layout::Layout;
+use twinsite_protocol::status::*;
+use twinsite_protocol::time::WallTime;
+use twinsite_protocol::witness::PromotionRefused;
+
+#[derive(Default)]
+pub(crate) struct World {
+    pub layouts: HashMap<NodeId, HashMap<GroupId, Layout>>,
+    pub groups: HashMap<GroupId, Group>,
+    pub directory: Directory,
+    /// Nodes that report, but have yet to adopt any configuration.
+    pub blank: HashSet<NodeId>,
+    /// Whether changes to volume tables are kept from committing.
+    pub commits_stall: bool,
+    pub refusal: Option<PromotionRefused>,
+    /// What each shard finds when it is asked to verify.
+    pub findings: VerifyStatus,
+    pub witness_orders: Vec<WitnessOrder>,
+    /// When the latest exposure began.
+    clock: u64,
+}
+
+pub(crate) struct Group {
+    pub config: Config,
+    pub volumes: HashMap<VolumeId, u64>,
+    /// What each shard has counted.
+    pub at_risk: Exposure,
+    pub at_risk_by_witness: Exposure,
+    pub resyncs: Vec<ResyncStatus>,
+}
+
+impl World {
+    pub(crate) fn obey(&mut self, node: NodeId, order: NodeOrder) {
+        let layouts = self.layouts.entry(node).or_default();
+        match order {
+            NodeOrder::DeleteGroup(group) => drop(layouts.remove(&group)),
+            NodeOrder::Layout(layout) => {
+                assert!(layout.founded || layout.volumes.is_empty());
+                assert!(!layout.founded || self.blank.is_empty());
+                self.groups.entry(layout.group).or_insert_with(|| Group {
+                    config: Config::first(&layout),
+                    volumes: HashMap::new(),
+                    at_risk: Exposure::default(),
+                    at_risk_by_witness: Exposure::default(),
+                    resyncs: Vec::new(),
+                });
+                if layouts.get(&layout.group).is_none_or(|had| had.revision < layout.revision) {
+                    layouts.insert(layout.group, layout);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn node_status(&mut self, node: NodeId) -> Vec<CopyStatus> {
+        let status = |layout: &Layout| {
+            let group = self.groups.get_mut(&layout.group).unwrap();
+            let seat = layout.seat_of(node).unwrap();
+            let is_blank = self.blank.contains(&node);
+            let serves = group.config.has(node) && !is_blank;
+            if serves && !self.commits_stall {
+                group.commit(layout);
+            }
+            CopyStatus {
+                group: layout.group,
+                seat,
+                layout_revision: layout.revision,
+                config: (!is_blank).then(|| group.config.clone()),
+                state: if serves { CopyState::Serving } else { CopyState::Out },
+                volumes: group.volumes.iter().map(|(id, size)| (*id, *size)).collect(),
+                at_risk: if serves { group.at_risk } else { Exposure::default() },
+                resyncs: if serves { group.resyncs.clone() } else { Vec::new() },
+                verify: (group.config.sequencer(seat.shard) == Some(node))
+                    .then_some(VerifyStatus { request: layout.verify, ..self.findings }),
+                repaired_bytes: 0,
+            }
+        };
+        self.layouts.entry(node).or_default().values().map(status).collect()
+    }
+
+    pub(crate) fn witness_status(&self) -> Vec<GroupStatus> {
+        let status = |(id, group): (&GroupId, &Group)| GroupStatus {
+            group: *id,
+            config: group.config.clone(),
+            waiting_for: Vec::new(),
+            heard: Vec::new(),
+            at_risk: group.at_risk_by_witness,
+        };
+        self.groups.iter().map(status).collect()
+    }
+
+    pub(crate) fn promote(&mut self, site: Site) -> Result<(), PromotionRefused> {
+        self.refusal.clone().map_or(Ok(()), Err)?;
+        self.arbitrate(&[site], Rule::Promotion);
+        self.only_group().config.id.era.promotions += 1;
+        Ok(())
+    }
+
+    /// Makes the copies in these sites the members.
+    pub(crate) fn arbitrate(&mut self, sites: &[Site], rule: Rule) -> Arbitration {
+        self.clock += 1000;
+        let (at, group) = (WallTime(self.clock), *self.groups.keys().next().unwrap());
+        let Group { config, at_risk, at_risk_by_witness, resyncs, .. } = self.only_group();
+        (config.members, config.absent) = config.seats().partition(|it| sites.contains(&it.site));
+        config.id.epoch += 1;
+        config.exposed_since = config.sole_site().map(|_| at);
+        if let Some(winner) = config.sole_site() {
+            config.losses[winner.other().index()] += 1;
+        }
+        (*at_risk, *at_risk_by_witness, *resyncs) = Default::default();
+        Arbitration { group, at, config: config.clone(), rule }
+    }
+
+    pub(crate) fn only_group(&mut self) -> &mut Group {
+        assert_eq!(self.groups.len(), 1);
+        self.groups.values_mut().next().unwrap()
+    }
+
+    pub(crate) fn copies(&self) -> usize {
+        self.layouts.values().map(HashMap::len).sum()
+    }
+
+    /// The size that the gateway's hosts see.
+    pub(crate) fn export(&self, name: &str) -> Option<u64> {
+        self.directory.volumes.get(name).map(|listing| listing.size)
+    }
+}
+
+impl Group {
+    fn commit(&mut self, layout: &Layout) {
+        for volume in &layout.volumes {
+            let size = self.volumes.entry(volume.id).or_default();
+            *size = volume.size.max(*size);
+        }
+        for volume in &layout.deleted_volumes {
+            self.volumes.remove(volume);
+        }
+    }
+}
