@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
+use twinsite_cli::Target;
 
 /// A block store that runs in two data centers at once.
 #[derive(Parser)]
@@ -32,6 +33,10 @@ enum Command {
     Witness(twinsite_daemon::Args),
     /// Measure latency under a verified load, beside the floor: a bare remote durable write.
     Bench(Box<twinsite_bench::BenchArgs>),
+    /// Run the manager, which keeps the catalog and serves the API.
+    Manager(twinsite_manager::Args),
+    #[command(flatten)]
+    Admin(twinsite_cli::Command),
     /// Run the lab's emulated link between the sites.
     Link(twinsite_link::Args),
     /// Run a whole deployment on this machine, and try faults on it.
@@ -55,6 +60,10 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Gateway(args) => twinsite_daemon::gateway::run(&args),
         Command::Witness(args) => twinsite_daemon::witness::run(&args),
         Command::Bench(args) => twinsite_bench::run(&args, cli.lab.as_deref()),
+        Command::Manager(args) => twinsite_manager::run(&args),
+        Command::Admin(command) => {
+            twinsite_cli::run(&Target { lab: cli.lab, api: cli.api }, command)
+        }
         Command::Link(args) => twinsite_link::run(args),
         Command::Lab(args) => twinsite_lab::run(args),
     }

@@ -1,0 +1,68 @@
+//! The administration commands. Each is a call or two to the manager, and a way to show the answer.
+
+mod group;
+mod import;
+mod output;
+mod size;
+mod status;
+mod target;
+mod volume;
+
+use std::time::Duration;
+
+use output::Format;
+pub use target::Target;
+use twinsite_api::Name;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Show how every group is doing.
+    Status {
+        /// Show only this group.
+        #[arg(long)]
+        group: Option<Name>,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Manage groups: the volumes of a group always fail over together.
+    Group(group::Args),
+    /// Manage volumes.
+    Volume(volume::Args),
+    /// Wait for something to come about.
+    #[command(subcommand)]
+    Wait(Wait),
+    /// Show the latest arbitrations and administrative acts, oldest first.
+    Events {
+        /// Show only this group's.
+        #[arg(long)]
+        group: Option<Name>,
+        #[command(flatten)]
+        format: Format,
+    },
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Wait {
+    /// Wait until every copy of every group is current and in service. Takes a second at least.
+    InSync {
+        #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+        timeout: Duration,
+        #[command(flatten)]
+        format: Format,
+    },
+}
+
+pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
+    let client = target.client()?;
+    match command {
+        Command::Status { group, format } => status::status(&client, group.as_ref(), format),
+        Command::Group(args) => group::run(&client, args),
+        Command::Volume(args) => volume::run(&client, args),
+        Command::Wait(Wait::InSync { timeout, format }) => {
+            client.wait_in_sync(timeout)?;
+            format
+                .print(&serde_json::json!({"in_sync": true}), |_| "All groups are in sync.".into())
+        }
+        Command::Events { group, format } => status::events(&client, group.as_ref(), format),
+    }
+}

@@ -1,0 +1,105 @@
+//! `twinsite volume`.
+
+use std::fs::File;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use serde_json::json;
+use twinsite_api::Name;
+use twinsite_api::admin::{Client, CreateVolume, Import, Imported, VolumeView};
+
+use crate::output::{Format, count, table};
+use crate::{group, import, size};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    /// Create a volume. It is thin, and reads as zeros until it is written.
+    Create {
+        /// Also the name of its NBD export.
+        name: Name,
+        #[arg(long)]
+        group: Name,
+        /// Such as 512MiB or 67GiB; a multiple of 512 bytes.
+        #[arg(long, value_parser = size::parse)]
+        size: u64,
+    },
+    /// List the volumes.
+    List {
+        /// List only this group's.
+        #[arg(long)]
+        group: Option<Name>,
+    },
+    /// Make a volume larger. Hosts see the new size when they next connect.
+    #[command(alias = "resize")]
+    Grow {
+        name: Name,
+        /// The new size.
+        #[arg(long, value_parser = size::parse)]
+        size: u64,
+    },
+    /// Delete a volume and all its data, at both sites.
+    Delete { name: Name },
+    /// Create many volumes, and any groups that they lack. Nothing is done if any row is bad.
+    Import {
+        /// A header and rows of group,volume,size_bytes,prefer_site.
+        #[arg(value_name = "FILE.csv")]
+        file: PathBuf,
+        #[command(flatten)]
+        options: group::Options,
+    },
+}
+
+pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Result<()> {
+    match command {
+        Command::Create { name, group, size } => {
+            let volume = client.create_volume(&CreateVolume { name, group, size_bytes: size })?;
+            format.print(&volume, |VolumeView { name, group, .. }| {
+                format!("Created volume {name}, of {}, in group {group}.", size::show(size))
+            })
+        }
+        Command::List { group } => {
+            let volumes = client.volumes(group.as_ref())?;
+            format.print(&json!({"volumes": volumes}), |_| list(&volumes))
+        }
+        Command::Grow { name, size } => format.print(&client.grow_volume(&name, size)?, |volume| {
+            format!("Volume {name} now has {}.", size::show(volume.size_bytes))
+        }),
+        Command::Delete { name } => {
+            client.delete_volume(&name)?;
+            format.print(&json!({"deleted": name}), |_| format!("Deleted volume {name}."))
+        }
+        Command::Import { file, options } => {
+            let rows = File::open(&file).map_err(Into::into).and_then(import::read_rows);
+            let rows = rows.with_context(|| format!("cannot import {}", file.display()))?;
+            let imported = client.import(&Import { rows, options: options.into() })?;
+            format.print(&imported, |&Imported { groups, volumes }| {
+                let (volumes, groups) = (volumes as u64, groups as u64);
+                format!("Created {} and {}.", count(volumes, "volume"), count(groups, "group"))
+            })
+        }
+    }
+}
+
+fn list(volumes: &[VolumeView]) -> String {
+    if volumes.is_empty() {
+        return "No volumes. Make one with `twinsite volume create V --group G --size 1GiB`."
+            .into();
+    }
+    let rows = volumes.iter().map(|volume| {
+        [
+            volume.name.to_string(),
+            volume.group.to_string(),
+            size::show(volume.size_bytes),
+            if volume.pending { "change pending" } else { "ready" }.to_owned(),
+        ]
+    });
+    table(["VOLUME", "GROUP", "SIZE", "STATE"], rows)
+}
