@@ -5,12 +5,13 @@ use twinsite_protocol::gateway::{Failure, Outcome, Tag};
 use twinsite_protocol::ids::{GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus};
 
+use crate::agenda::Time;
 use crate::check::{
-    Verdict, p1_durable, p2_exposure, p3_fresh_reads, p4_write_order, p5_one_winner,
+    Verdict, Violation, p1_durable, p2_exposure, p3_fresh_reads, p4_write_order, p5_one_winner,
     p6_short_stall, p7_isolation, p8_humble_resync, p9_recovery, require,
 };
 use crate::coverage::Mark;
-use crate::evidence::{Evidence, Image, Reign};
+use crate::evidence::{Evidence, Image, Inquest, Reign};
 use crate::trace::trace;
 use crate::world::World;
 
@@ -19,6 +20,7 @@ const DURABILITY_SAMPLE: f64 = 0.03;
 
 #[derive(Default)]
 pub(crate) struct Referee {
+    inquests: Vec<Inquest>,
     reports: p2_exposure::Reports,
     stopwatch: p6_short_stall::Stopwatch,
     pub(crate) isolation: p7_isolation::Isolation,
@@ -67,6 +69,7 @@ impl Referee {
     }
 
     pub(crate) fn on_copy(
+        &mut self,
         world: &mut World,
         evidence: &mut Evidence,
         copy: &CopyStatus,
@@ -74,6 +77,13 @@ impl Referee {
         let (node, group) = (copy.seat.node, copy.group);
         if copy.state == CopyState::Serving && evidence.harmed.remove(&(node, group)) {
             p9_recovery::on_return(evidence, &evidence.image(world, group, node))?;
+        }
+        for inquest in &mut self.inquests {
+            if inquest.hear(world, copy) {
+                world.coverage.count(Mark::new("promotion", "Examined"));
+                p2_exposure::on_promotion(inquest)?;
+                p4_write_order::on_promotion(inquest)?;
+            }
         }
         p5_one_winner::on_copy(evidence, copy)?;
         p8_humble_resync::on_copy(evidence, copy)?;
@@ -92,11 +102,12 @@ impl Referee {
 
     /// Somebody says that a configuration is in force. Says whether it is the group's new one.
     pub(crate) fn on_config(
+        &mut self,
         world: &mut World,
         evidence: &mut Evidence,
         group: GroupId,
         config: &Config,
-    ) -> Result<bool, crate::Violation> {
+    ) -> Result<bool, Violation> {
         let membership = evidence.membership(group);
         if membership.reigns.iter().rev().any(|reign| reign.config == *config) {
             return Ok(false);
@@ -109,7 +120,7 @@ impl Referee {
         trace!(world, "config", "{group:?} {config:?}");
         p8_humble_resync::on_succession(group, membership.newest(), config)?;
         if config.id.era != membership.newest().id.era {
-            on_promotion(world, evidence, group, config)?;
+            self.on_promotion(world.now, evidence, group, config.clone());
         }
         let reign = Reign { since: world.now, config: config.clone() };
         evidence.memberships[group.0 as usize].reigns.push(reign);
@@ -165,6 +176,14 @@ impl Referee {
         }
     }
 
+    fn on_promotion(&mut self, now: Time, evidence: &mut Evidence, group: GroupId, config: Config) {
+        let out_since = |site| evidence.membership(group).out_since(site);
+        let split = config.sole_site().and_then(out_since).unwrap_or(now);
+        let history = evidence.history.clone();
+        self.inquests.push(Inquest { group, config, split, history, images: Vec::new() });
+        evidence.history.forfeit(group, split, now);
+    }
+
     /// Looks for requests that are never answered at all.
     pub(crate) fn look_around(&self, world: &World, evidence: &Evidence) -> Verdict {
         let history = &evidence.history;
@@ -173,22 +192,6 @@ impl Referee {
             .iter()
             .try_for_each(|tag| self.stopwatch.check(history.request(*tag), world.now))
     }
-}
-
-fn on_promotion(
-    world: &mut World,
-    evidence: &mut Evidence,
-    group: GroupId,
-    config: &Config,
-) -> Verdict {
-    let out_since = |site| evidence.membership(group).out_since(site);
-    let split = config.sole_site().and_then(out_since).unwrap_or(world.now);
-    let images: Vec<Image> =
-        config.members.iter().map(|seat| evidence.image(world, group, seat.node)).collect();
-    p2_exposure::on_promotion(evidence, &images, split)?;
-    p4_write_order::on_promotion(evidence, &images)?;
-    evidence.history.forfeit(group, split, world.now);
-    Ok(())
 }
 
 /// An answer in a few words. A read is told as the runs of values that it found.

@@ -209,7 +209,7 @@ impl Simulation {
             if let Some(config) = &copy.config {
                 self.take_config(copy.group, config)?;
             }
-            Referee::on_copy(&mut self.world, &mut self.evidence, copy)?;
+            self.referee.on_copy(&mut self.world, &mut self.evidence, copy)?;
             self.manager.on_copy(&mut self.world, &mut self.evidence, copy);
         }
         Ok(())
@@ -238,7 +238,7 @@ impl Simulation {
 
     fn take_config(&mut self, group: GroupId, config: &Config) -> Verdict {
         let Simulation { world, evidence, .. } = self;
-        if Referee::on_config(world, evidence, group, config)? {
+        if self.referee.on_config(world, evidence, group, config)? {
             self.manager.on_config(world, evidence, group);
             self.clients.burst(&mut world.dice, world.now);
         }

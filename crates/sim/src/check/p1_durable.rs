@@ -19,9 +19,18 @@ pub(crate) fn on_acknowledgement(
 }
 
 /// A member's disk holds everything that was ever acknowledged or read.
+///
+/// A new member has it in its staged layer, which joins its image when it hears of its admission.
+/// That must be before any later write is acknowledged.
 pub(crate) fn on_image(evidence: &Evidence, image: &Image) -> Verdict {
-    let (group, node) = (image.group, image.seat.node);
-    if !evidence.membership(group).newest().has(node) || evidence.harmed.contains(&(node, group)) {
+    let (group, seat) = (image.group, image.seat);
+    let Some(admitted) = evidence.membership(group).member_since(seat.node) else { return Ok(()) };
+    let relied_on = evidence.history.writes(group).rev().any(|write| {
+        write.address.shard == seat.shard
+            && write.issued > admitted
+            && write.acknowledged_before(NEVER)
+    });
+    if !relied_on || evidence.harmed.contains(&(seat.node, group)) {
         return Ok(());
     }
     unless("P1 a member lacks an acknowledged write", image.gap(&evidence.history, NEVER))

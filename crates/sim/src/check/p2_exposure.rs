@@ -9,7 +9,7 @@ use twinsite_protocol::status::{Exposure, GroupStatus};
 
 use super::{Verdict, require, unless};
 use crate::agenda::{Time, ms};
-use crate::evidence::{Evidence, Image, Membership, Verb};
+use crate::evidence::{Evidence, Inquest, Membership, Verb};
 
 /// How old the reported figures may be.
 const STALENESS: Duration = ms(5000);
@@ -91,8 +91,8 @@ pub(crate) fn on_config(config: &Config) -> Verdict {
 }
 
 /// A promoted copy has everything from before its site dropped out.
-pub(crate) fn on_promotion(evidence: &Evidence, images: &[Image], split: Time) -> Verdict {
-    let gap = images.iter().find_map(|image| image.gap(&evidence.history, split));
+pub(crate) fn on_promotion(inquest: &Inquest) -> Verdict {
+    let gap = inquest.images.iter().find_map(|image| image.gap(&inquest.history, inquest.split));
     unless("P2 promotion lost a write from before the split", gap)
 }
 

@@ -1,23 +1,23 @@
 //! P4: if B was issued after A was acknowledged, no copy of the group holds B without A.
 
 use super::{Verdict, unless};
-use crate::evidence::{Evidence, Image};
+use crate::evidence::{Evidence, History, Image, Inquest};
 
 /// Any copy, member or not, and however its resync was cut short.
 pub(crate) fn on_image(evidence: &Evidence, image: &Image) -> Verdict {
     if evidence.harmed.contains(&(image.seat.node, image.group)) {
         return Ok(());
     }
-    unless("P4 a copy is out of order", gap(evidence, std::slice::from_ref(image)))
+    unless("P4 a copy is out of order", gap(&evidence.history, std::slice::from_ref(image)))
 }
 
 /// The copies that a promotion chose are one image of the whole group.
-pub(crate) fn on_promotion(evidence: &Evidence, images: &[Image]) -> Verdict {
-    unless("P4 a promoted site is out of order", gap(evidence, images))
+pub(crate) fn on_promotion(inquest: &Inquest) -> Verdict {
+    unless("P4 a promoted site is out of order", gap(&inquest.history, &inquest.images))
 }
 
-fn gap(evidence: &Evidence, images: &[Image]) -> Option<String> {
-    let horizon = images.iter().map(|image| image.horizon(&evidence.history)).max()?;
-    let gap = images.iter().find_map(|image| image.gap(&evidence.history, horizon))?;
+fn gap(history: &History, images: &[Image]) -> Option<String> {
+    let horizon = images.iter().map(|image| image.horizon(history)).max()?;
+    let gap = images.iter().find_map(|image| image.gap(history, horizon))?;
     Some(format!("{gap}, but a write issued at {horizon:.6?} is there"))
 }

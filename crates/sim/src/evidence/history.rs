@@ -11,7 +11,7 @@ use super::sector::{Value, sectors};
 use crate::agenda::Time;
 use crate::topology::{Name, site_of_gateway};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct History {
     /// Indexed by tag.
     pub(crate) requests: Vec<Request>,
@@ -21,6 +21,7 @@ pub(crate) struct History {
     pub(crate) open: Vec<Tag>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Volume {
     pub(crate) address: VolumeAddress,
     /// The size that some copy has reported. Clients keep within it.

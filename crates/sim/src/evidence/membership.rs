@@ -1,7 +1,7 @@
 //! The configurations that one group has had in force, as nodes and witnesses reported them.
 
 use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::ids::{NodeId, Site};
 use twinsite_protocol::layout::Layout;
 
 use crate::agenda::Time;
@@ -35,6 +35,11 @@ impl Membership {
     /// Since when a site has had no members, if it has none now.
     pub(crate) fn out_since(&self, site: Site) -> Option<Time> {
         self.unbroken_since(|config| !config.has_site(site))
+    }
+
+    /// Since when a node has been a member, if it is one now.
+    pub(crate) fn member_since(&self, node: NodeId) -> Option<Time> {
+        self.unbroken_since(|config| config.has(node))
     }
 
     /// When the group last began a new history: at its founding, or at a promotion.

@@ -2,6 +2,7 @@
 
 mod history;
 mod image;
+mod inquest;
 mod membership;
 mod register;
 pub(crate) mod sector;
@@ -14,6 +15,7 @@ use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus};
 
 pub(crate) use self::history::{History, Request, Verb, Volume};
 pub(crate) use self::image::Image;
+pub(crate) use self::inquest::Inquest;
 pub(crate) use self::membership::{Membership, Reign};
 use crate::agenda::Time;
 use crate::scenario::Scenario;

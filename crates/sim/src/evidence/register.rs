@@ -11,6 +11,7 @@ use twinsite_protocol::ids::GatewayId;
 use super::sector::Value;
 use crate::agenda::{NEVER, Time};
 
+#[derive(Clone)]
 pub(crate) struct Register {
     versions: Vec<Version>,
 }

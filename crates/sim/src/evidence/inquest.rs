@@ -1,0 +1,35 @@
+//! What a promotion served, set against what clients knew before it.
+
+use twinsite_protocol::config::Config;
+use twinsite_protocol::ids::GroupId;
+use twinsite_protocol::status::CopyStatus;
+
+use super::{History, Image};
+use crate::agenda::Time;
+use crate::world::World;
+
+pub(crate) struct Inquest {
+    pub(crate) group: GroupId,
+    pub(crate) config: Config,
+    /// When the promoted site had dropped out.
+    pub(crate) split: Time,
+    /// As it was before the promotion forfeited anything.
+    pub(crate) history: History,
+    pub(crate) images: Vec<Image>,
+}
+
+impl Inquest {
+    /// Takes a copy's image once it knows of the promotion, since only then does it know whether
+    /// its staged layer counts. Says whether that was the last one needed.
+    pub(crate) fn hear(&mut self, world: &mut World, copy: &CopyStatus) -> bool {
+        let wanted = copy.group == self.group
+            && copy.config.as_ref() == Some(&self.config)
+            && self.config.has(copy.seat.node)
+            && self.images.iter().all(|image| image.seat != copy.seat);
+        if wanted {
+            let mut salvage = world.salvage(copy.seat.node);
+            self.images.push(Image::of(&mut salvage, self.group, copy.seat, &self.history));
+        }
+        wanted && self.images.len() == self.config.members.len()
+    }
+}
