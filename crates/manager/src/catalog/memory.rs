@@ -33,9 +33,8 @@ impl Memory {
     /// Whether counts made under `config` belong to the exposure that is going on. One exposure may
     /// last through several configurations.
     pub(crate) fn is_exposure_of(&self, config: &Config) -> bool {
-        let exposure = |config: &Config| {
-            config.sole_site().map(|site| (site, config.id.era, config.exposed_since))
-        };
+        let exposure =
+            |config: &Config| config.sole_site().map(|site| (site, config.id.era, config.losses));
         exposure(config).is_some() && exposure(config) == exposure(&self.config)
     }
 }

@@ -174,7 +174,7 @@ fn counts_last_as_long_as_their_exposure() {
     type Change = fn(&mut Config);
     let changes: [(&str, Change, u64); 4] = [
         ("the same members again", |_| (), 7),
-        ("a later split", |config| config.exposed_since = Some(clock::wall_time()), 0),
+        ("a later split", |config| config.losses[1] += 1, 0),
         ("a promotion", |config| config.id.era.promotions += 1, 0),
         ("an admission", |config| config.members = pair("a0 b0").memory.config.members, 0),
     ];
