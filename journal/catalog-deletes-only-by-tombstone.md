@@ -1,0 +1,29 @@
+# The catalog is never trusted to be complete
+
+**Problem.** The manager's folder can be lost or restored from a backup like any other (P9). The
+usual way to drive a cluster, making it match the wanted state, would then delete every volume that
+the catalog has forgotten. All of this was reasoned and then tested; there is nothing to measure.
+
+**Options.**
+- *Absence means deletion, guarded by a catalog id.* That catches an empty catalog but not an old one.
+- *Rebuild the catalog from the nodes.* Nodes know no names, so it would be partial at best.
+- *Only tombstones delete* (chosen). Nodes, witnesses and gateways keep what they have until they
+  are told by id to drop it. Tombstones are kept for good, for whoever has been away.
+
+**What else an old catalog could have harmed.**
+- Nodes ignore old revisions. A revision is therefore at least the time of day in milliseconds, so
+  that one number is not given to two layouts, and is raised above any that a node reports, in case
+  the clock is wrong.
+- A backup may show a group as half founded that went on to hold data. Finishing the founding could
+  found it afresh on a wiped node, and undoing it would delete it. So after a restart such a group
+  is ordered from nobody, and is deleted only once every one of its nodes reports no later layout.
+- A backup may show a group as empty. `group delete` is refused if its nodes report volumes.
+
+**Commands and the reconciler.** A command only writes down what is wanted. One function of the
+whole state then records what reports bear out: a founding, a committed volume, an exposure. Gateways
+hear only of what it has recorded. A command that times out, or a manager that dies, thus leaves no
+step undone, and there is no list of steps in progress to recover.
+
+**What is left.** What the catalog has forgotten keeps working but cannot be listed or managed, and
+its names can be given out again, which hides the older volume from hosts. An old catalog also
+publishes again the volumes that were deleted after the backup.
