@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -15,10 +16,11 @@ use twinsite_settings::DiskFaults;
 use crate::folder::{Folder, replace, replace_json};
 use crate::manifest::{Floor, Manifest, ProcessEntry};
 use crate::plan::{Configs, CutList, Member, Plan, Role, Topology};
-use crate::ports;
 use crate::process::{Process, Run};
+use crate::{ports, wait};
 
 const FORMAT: u32 = 1;
+const DYING_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct State {
@@ -170,6 +172,8 @@ impl State {
         if std::mem::replace(&mut state.folder_inode, inode) != inode {
             (state.session, state.runs) = Default::default();
         }
+        // After `kill -9` from outside, a `start` must not take the process for still running.
+        wait::until(DYING_PATIENCE, || !state.runs.values().any(|run| run.process.is_dying()));
         state.runs.retain(|_, run| run.process.is_alive());
         Ok(Some(state))
     }

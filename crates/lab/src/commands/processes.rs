@@ -32,6 +32,9 @@ pub(super) fn start(target: &Target) -> anyhow::Result<()> {
     members.extend(was_down.then(|| plan.link()));
     let launch = Launch::begin(&mut lab, &members)?;
     drop(lab);
+    if launch.started.is_empty() {
+        println!("{} is running already.", target.name);
+    }
     wait::until(LISTEN_PATIENCE, || !launch.not_listening().is_ok_and(|silent| !silent.is_empty()));
     launch.require_alive()
 }

@@ -46,6 +46,15 @@ impl Process {
         self.stat().is_some_and(|stat| !matches!(stat.state, 'Z' | 'X') || stat.threads > 1)
     }
 
+    /// Killed or exiting, but not yet gone.
+    pub(crate) fn is_dying(&self) -> bool {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).unwrap_or_default();
+        let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+        let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+        let killed = pending.is_some_and(|mask| mask >> (Signal::KILL.as_raw() - 1) & 1 == 1);
+        self.is_alive() && (killed || self.stat().is_some_and(|stat| stat.exiting))
+    }
+
     pub(crate) fn is_paused(&self) -> bool {
         self.stat().is_some_and(|stat| matches!(stat.state, 'T' | 't'))
     }
@@ -66,9 +75,13 @@ impl Process {
     }
 }
 
+/// Among the kernel's flags for a task.
+const PF_EXITING: u32 = 4;
+
 struct Stat {
     state: char,
     threads: u32,
+    exiting: bool,
     birth: Birth,
 }
 
@@ -82,7 +95,8 @@ impl Stat {
         let boot = boot_id.get(..8).and_then(|hex| u32::from_str_radix(hex, 16).ok()).unwrap_or(0);
         let birth = Birth { boot, tick: field(22)?.parse().ok()? };
         let (state, threads) = (field(3)?.chars().next()?, field(20)?.parse().ok()?);
-        Some(Stat { state, threads, birth })
+        let exiting = field(9)?.parse::<u32>().ok()? & PF_EXITING != 0;
+        Some(Stat { state, threads, exiting, birth })
     }
 }
 
