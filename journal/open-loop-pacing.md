@@ -32,3 +32,8 @@ write at depth 1; that was reasoned, not measured. Up to four such threads overl
 On disk, with no link, the median was 0.31 ms at depth 1 and 0.81 ms at 150,000 writes/s, and it
 saturated at 210,000 writes/s (820 MiB/s). It cannot be read, so it gets the run's writes at their
 own rate, and no reads.
+
+The floor and the mirror are measured one after the other, because in a lab they share the link and
+the disk. That leaves the ratio open to whatever else the machine does in between: across a 1.5 ms
+link, while builds kept every core busy, the floor's median at depth 1 was 5.3 ms. `--rounds`
+alternates the two to even this out, and a ratio means little unless the floor itself looks right.

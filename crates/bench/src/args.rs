@@ -62,6 +62,9 @@ pub(crate) struct LoadArgs {
     /// How long to measure the floor, and then the mirror.
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     pub(crate) duration: Duration,
+    /// How many times to take them in turn. More and shorter rounds even out a noisy machine.
+    #[arg(long, value_name = "N", default_value = "1")]
+    pub(crate) rounds: NonZero<u32>,
     /// How long the load runs before it is measured.
     #[arg(long, default_value = "2s", value_parser = parse_duration)]
     pub(crate) warmup: Duration,
@@ -172,6 +175,11 @@ impl LoadArgs {
         let fits = self.sizes.iter().all(|size| u64::from(size.bytes) <= self.volume_size);
         ensure!(fits, "--size is larger than --volume-size");
         Ok(())
+    }
+
+    /// How long each of the floor and the mirror is measured in all.
+    pub(crate) fn measured(&self) -> Duration {
+        self.duration * self.rounds.get()
     }
 
     /// The largest part of a block that no request divides.

@@ -1,4 +1,4 @@
-//! A run, from start to end: the floor, then the mirror, then a look at what the mirror holds.
+//! A run, from start to end: the floor and the mirror in turn, then a look at what the mirror holds.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -12,10 +12,16 @@ use crate::report::{Findings, Report};
 use crate::rig::Rig;
 
 pub(crate) fn run(rig: &Rig, args: &LoadArgs, stop: &AtomicBool) -> anyhow::Result<Report> {
-    let floor = Phases::new(rig, args, stop).floor()?;
-    let phases = Phases::new(rig, args, stop);
-    phases.prepare()?;
-    let mirror = phases.mirror()?;
+    let (floor_phases, phases) = (Phases::new(rig, args, stop), Phases::new(rig, args, stop));
+    let (mut floor, mut mirror) = (Tallies::new(), Tallies::new());
+    for round in 0..args.rounds.get() {
+        engine::merge(&mut floor, floor_phases.floor()?);
+        if round == 0 {
+            // Not earlier: the mirror's work after a prefill would slow the floor on a shared disk.
+            phases.prepare()?;
+        }
+        engine::merge(&mut mirror, phases.mirror()?);
+    }
     let (read_back, unreachable) = phases.read_back()?;
     Ok(Report::new(args, rig, &Findings { floor, mirror, read_back, unreachable }))
 }

@@ -107,7 +107,7 @@ fn column(report: &Report, table: &str, key: &str) -> Vec<Value> {
 fn an_honest_mirror_passes_under_contention_and_again_on_used_volumes() {
     let target = mirror(HONEST);
     let journal = "--journal-rate 4000 --journal-blocks 2 --journal-reads 50 --journal-volume j";
-    for load in ["--rate 4000", "--depth 16 --size 512,4KiB,64KiB", "--prefill --compressible 2"] {
+    for load in ["--rounds 2", "--depth 16 --size 512,4KiB,64KiB", "--prefill --compressible 2"] {
         let flags = format!("{target} {journal} {load} --reads 50% --threads 3");
         let report = measure(&flags, None).unwrap();
         report.verdict(false).unwrap();

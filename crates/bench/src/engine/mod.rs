@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 
-pub(crate) use self::tally::{Durations, EXAMPLES, Tallies, Tally};
+pub(crate) use self::tally::{Durations, EXAMPLES, Tallies, Tally, merge};
 use self::worker::{Sockets, Times};
 use crate::check::Checker;
 use crate::load::Job;
@@ -58,9 +58,7 @@ pub(crate) fn run(
             progress.draw(&times);
         }
         for worker in workers {
-            for (key, tally) in join(worker)? {
-                total.entry(key).or_default().absorb(tally);
-            }
+            merge(&mut total, join(worker)?);
         }
         ensure!(!context.stop.load(Relaxed), "interrupted");
         Ok(total)

@@ -16,6 +16,12 @@ pub(crate) const EXAMPLES: usize = 10;
 /// By site and class.
 pub(crate) type Tallies = BTreeMap<(String, Class), Tally>;
 
+pub(crate) fn merge(total: &mut Tallies, part: Tallies) {
+    for (key, tally) in part {
+        total.entry(key).or_default().absorb(tally);
+    }
+}
+
 pub(crate) struct Tally {
     /// From when a request was due until its success, for all that fell due in the window.
     pub(crate) latency: Durations,
@@ -52,7 +58,7 @@ impl Default for Tally {
 }
 
 impl Tally {
-    pub(super) fn absorb(&mut self, other: Tally) {
+    fn absorb(&mut self, other: Tally) {
         self.latency.absorb(&other.latency);
         self.lag.absorb(&other.lag);
         self.completed += other.completed;

@@ -37,7 +37,9 @@ struct Load {
     rate: Option<u32>,
     depth: Option<usize>,
     journal_rate: u32,
+    /// Over all rounds.
     seconds: f64,
+    rounds: u32,
     sizes: Vec<u32>,
     reads: f64,
     volumes: usize,
@@ -99,7 +101,7 @@ impl Report {
     pub(crate) fn new(args: &LoadArgs, rig: &Rig, findings: &Findings) -> Report {
         let rows = |tallies: &Tallies| -> Vec<Row> {
             let row = |((site, class), tally): (&(String, Class), _)| {
-                Row::new(site, *class, tally, args.duration)
+                Row::new(site, *class, tally, args.measured())
             };
             tallies.iter().map(row).collect()
         };
@@ -133,7 +135,8 @@ impl Load {
             rate: args.depth.is_none().then_some(args.rate),
             depth: args.depth.map(NonZero::get),
             journal_rate: args.journal_rate,
-            seconds: args.duration.as_secs_f64(),
+            seconds: args.measured().as_secs_f64(),
+            rounds: args.rounds.get(),
             sizes: args.sizes.iter().map(|size| size.bytes).collect(),
             reads: args.reads,
             volumes: rig.volumes.all.len(),
