@@ -49,6 +49,9 @@ pub struct Config {
     pub members: Vec<Seat>,
     /// The other copies, sorted.
     pub absent: Vec<Seat>,
+    /// While a site is out, the copies that it had when it dropped out. Only together do their
+    /// images keep the order of writes.
+    pub fallback: Vec<NodeId>,
     /// Each copy's latest admission. It is how a copy learns that its staged layer counts.
     pub admissions: Vec<(NodeId, Seal)>,
     /// How often each site has dropped out.
@@ -67,6 +70,7 @@ impl Config {
             prefer: layout.prefer,
             members,
             absent: Vec::new(),
+            fallback: Vec::new(),
             admissions: Vec::new(),
             losses: [0; 2],
             exposed_since: None,
@@ -84,6 +88,13 @@ impl Config {
     /// The site that holds all the members, if one does.
     pub fn sole_site(&self) -> Option<Site> {
         Site::BOTH.into_iter().find(|site| !self.has_site(site.other()))
+    }
+
+    /// Whether the members have lain in one site ever since `earlier`, with no promotion between.
+    pub fn continues_exposure_of(&self, earlier: &Config) -> bool {
+        self.sole_site().is_some()
+            && (self.sole_site(), self.losses, self.id.era)
+                == (earlier.sole_site(), earlier.losses, earlier.id.era)
     }
 
     /// Members and absent copies alike.
@@ -112,5 +123,51 @@ impl Config {
 
     pub fn admission_of(&self, node: NodeId) -> Option<Seal> {
         self.admissions.iter().find(|(admitted, _)| *admitted == node).map(|(_, seal)| *seal)
+    }
+
+    /// The member that catches up an absent copy.
+    pub fn source_of(&self, joiner: Seat) -> Option<NodeId> {
+        self.lead_nearest(joiner.shard, joiner.site)
+    }
+
+    /// The copies that this configuration adds to `base` and that `source` caught up.
+    pub(crate) fn joiners_of(&self, source: NodeId, base: &Config) -> impl Iterator<Item = NodeId> {
+        let added = base.absent.iter().filter(|seat| self.has(seat.node));
+        added.filter(move |seat| base.source_of(**seat) == Some(source)).map(|seat| seat.node)
+    }
+
+    /// Whether every shard has one of `seats` that `counts`.
+    pub(crate) fn is_covered_by(&self, seats: &[Seat], counts: impl Fn(Seat) -> bool) -> bool {
+        self.members
+            .iter()
+            .all(|member| seats.iter().any(|s| s.shard == member.shard && counts(*s)))
+    }
+
+    /// The successor with these members. It still has to be given an id.
+    pub(crate) fn keeping(&self, mut members: Vec<Seat>) -> Config {
+        members.sort();
+        let mut absent: Vec<_> = self.seats().filter(|seat| !members.contains(seat)).collect();
+        absent.sort();
+        let mut next = Config { members, absent, ..self.clone() };
+        match next.sole_site().map(Site::other) {
+            Some(lost) if self.has_site(lost) => {
+                next.losses[lost.index()] += 1;
+                let leavers = self.members.iter().filter(|seat| seat.site == lost);
+                next.fallback = leavers.map(|seat| seat.node).collect();
+            }
+            Some(_) => {}
+            None => next.fallback.clear(),
+        }
+        next
+    }
+
+    /// The successor that adds these sealed copies.
+    pub(crate) fn admitting(&self, sealed: &[(NodeId, Seal)]) -> Config {
+        let joins = |node| sealed.iter().any(|(joiner, _)| *joiner == node);
+        let members = self.seats().filter(|seat| self.has(seat.node) || joins(seat.node));
+        let mut next = self.keeping(members.collect());
+        next.admissions.retain(|(node, _)| !joins(*node));
+        next.admissions.extend(sealed);
+        next
     }
 }

@@ -4,18 +4,25 @@
 //! [`gateway::Gateway`]. Each takes events and gives effects. The daemons and the simulator drive
 //! the very same code.
 
+mod alarms;
 pub mod config;
+mod dice;
 pub mod extent;
 pub mod gateway;
 pub mod ids;
 pub mod layout;
+pub mod log;
 pub mod machine;
+pub mod membership;
 pub mod message;
 pub mod node;
 pub mod sabotage;
+pub mod session;
 pub mod status;
 pub mod store;
 pub mod time;
+mod turns;
+mod window;
 pub mod witness;
 
 pub use machine::{Effect, Event, Machine};

@@ -1,6 +1,23 @@
 //! What peers say to each other.
+//!
+//! Most notes state the sender's whole position on a group rather than a step from the last one.
+//! They are sent whenever it changes and on every new connection, so nothing needs a retry timer.
 
 use serde::{Deserialize, Serialize};
+
+use crate::config::{Config, ConfigId, Era, Seal, Term};
+use crate::extent::{Extent, Piece};
+use crate::gateway::{Failure, Outcome};
+use crate::ids::{Boot, GroupId, NodeId, Site, VolumeId, newtype};
+use crate::log::{Entry, Index, Log, Position, RequestId, Tail, View, Write};
+use crate::membership::{Report, Ruling};
+use crate::session::Beat;
+use crate::status::Exposure;
+use crate::store::Digests;
+use crate::time::Instant;
+
+/// The most data that one request or one resync chunk carries.
+pub const PART_MAX: u64 = 256 << 10;
 
 /// The two ordered streams of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,7 +29,8 @@ pub enum Lane {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    Beat,
+    Beat(Beat),
+    Note(GroupId, Note),
 }
 
 impl Message {
@@ -20,6 +38,196 @@ impl Message {
     pub const LEN_MAX: usize = 48 << 20;
 
     pub fn lane(&self) -> Lane {
-        Lane::Beat
+        match self {
+            Message::Beat(_) => Lane::Beat,
+            Message::Note(..) => Lane::Data,
+        }
     }
+}
+
+/// A message about one group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Note {
+    // Between a gateway and a node.
+    /// Asks for a [`Note::Route`] now and whenever it changes.
+    Watch {
+        site: Site,
+    },
+    Route(Route),
+    Request(RequestId, Request),
+    Reply(RequestId, Reply),
+
+    // Between a node and a witness.
+    Report(Box<Report>),
+    Progress(Progress),
+    Ruling(Box<Ruling>),
+
+    // Between the copies of a shard.
+    Standing(Box<Standing>),
+    Open(Box<Opening>),
+    InView(View, ViewNote),
+    Resync(Attempt, Box<ResyncNote>),
+}
+
+/// Whether a copy takes a gateway's requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Route {
+    Open,
+    /// Not now, but it is worth waiting.
+    Soon,
+    Closed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Read(VolumeId, Extent),
+    Map(VolumeId, Extent),
+    /// It must be numbered before `expires` on the receiver's clock, or not at all.
+    Write {
+        write: Write,
+        expires: Instant,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Done(Outcome),
+    Failed(Failure),
+    /// Send it again. A write may or may not be in the log.
+    Retry,
+}
+
+/// How far a shard has got. It lets a witness vouch for a disk, and outlives a survivor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub config: ConfigId,
+    pub committed: Index,
+    pub at_risk: Exposure,
+}
+
+/// Where a copy stands, as told to the other copies of its shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub ticket: Ticket,
+    pub sworn: Option<Term>,
+    pub in_force: Option<Config>,
+    pub stance: Stance,
+}
+
+/// Good for entering one view. A newer ticket says that its holder has left that view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub boot: Boot,
+    pub serial: u32,
+}
+
+impl Ticket {
+    pub fn supersedes(self, other: Ticket) -> bool {
+        self.boot != other.boot || self.serial > other.serial
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stance {
+    /// It is not current, and knows of no reason why the members should not serve.
+    Out,
+    /// It has not heard from a witness since it started, or is being promoted.
+    Unconfirmed,
+    Member {
+        readiness: Readiness,
+        trusted: bool,
+        log_end: Position,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Readiness {
+    Ready,
+    /// It cannot reach some member.
+    Blocked,
+    /// A change of configuration is under way.
+    Busy,
+}
+
+/// The member with the newest log opens a view on it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Opening {
+    pub view: View,
+    pub tickets: Vec<(NodeId, Ticket)>,
+    pub tail: Tail,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ViewNote {
+    /// From the far lead to the sequencer, which answers each in turn with one of the next two.
+    Forward {
+        write: Write,
+        expires: Instant,
+    },
+    Numbered(Index),
+    Expired,
+    Append(Index, Entry),
+    /// From each member to all the others.
+    Durable(Index),
+    /// Asks for a good copy of what failed its checksum.
+    Fetch {
+        volume: VolumeId,
+        extents: Vec<Extent>,
+    },
+    Fetched(Vec<Piece>),
+    /// A member's answer to the [`Entry::Compare`] at this index.
+    Digests(Index, Digests),
+}
+
+newtype! {
+    /// One unbroken conversation between a source and a joiner.
+    Attempt(u32)
+}
+newtype! {
+    /// Names a staged layer. It outlives attempts and restarts.
+    StagingId(u64)
+}
+newtype! {
+    /// Counts the chunks of a staged layer.
+    ChunkId(u64)
+}
+
+/// What a dirty map is relative to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Basis {
+    /// The image as it was at this committed position.
+    Log(Era, Position),
+    /// Whatever the joiner's store holds, which is found out by comparing.
+    Store,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ResyncNote {
+    // From the source.
+    /// Go on with `staging` if it has reached `staged`; else start it afresh on `basis`, if given.
+    Begin {
+        config: ConfigId,
+        staging: StagingId,
+        staged: ChunkId,
+        basis: Option<Basis>,
+    },
+    Survey {
+        volume: VolumeId,
+        from: u64,
+    },
+    Chunk {
+        id: ChunkId,
+        volume: VolumeId,
+        pieces: Vec<Piece>,
+    },
+    /// The staged layer is complete, and this log goes with it.
+    Seal(Seal, Log),
+
+    // From the joiner, each once it is durable.
+    Begun(ChunkId),
+    /// The dirty map says nothing about my image.
+    Unrelated,
+    Surveyed(Digests),
+    Staged(ChunkId),
+    Sealed(Seal),
 }

@@ -1,11 +1,26 @@
 //! The gateway, which takes a host's requests to a copy that can serve them.
+//!
+//! It hides failures by sending a request again, to whichever lead then says that it is open. The
+//! log drops repeats. A write carries an expiry, and an error is given only once that has passed,
+//! so a write that failed cannot land on top of a later one.
+
+mod job;
+mod shard;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use self::job::Jobs;
+use self::shard::{Links, Shard};
+use crate::dice::Dice;
 use crate::extent::{Extent, Piece, Run};
-use crate::ids::{GatewayId, GroupId, ShardIndex, Site, VolumeId, newtype};
+use crate::ids::{Boot, GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId, newtype};
 use crate::layout::Seat;
-use crate::time::Instant;
+use crate::message::Note;
+use crate::session::{Change, Heard, Sessions};
+use crate::time::{Instant, REQUEST_LIFE, with_drift};
+use crate::turns::Turns;
 use crate::{Effect, Event, Machine};
 
 newtype! {
@@ -67,18 +82,100 @@ pub enum GatewayOutput {
     Done(Tag, Result<Outcome, Failure>),
 }
 
-pub struct Gateway {}
+type ShardId = (GroupId, ShardIndex);
+
+pub struct Gateway {
+    links: Links,
+    jobs: Jobs,
+    seats: BTreeMap<GroupId, Vec<Seat>>,
+    /// The shards that have been used. The rest cost no connection.
+    shards: BTreeMap<ShardId, Shard>,
+    /// Those with requests outstanding, and those that may have something to send.
+    busy: BTreeSet<ShardId>,
+    senders: Turns<ShardId>,
+}
 
 impl Gateway {
     /// `seed` is fresh at every start. A gateway keeps nothing on disk, so it sends no write
     /// until those of its last run have expired: see [`Gateway::ready_at`].
-    pub fn new(_id: GatewayId, _site: Site, _seed: u64, _now: Instant) -> Gateway {
-        Gateway {}
+    pub fn new(id: GatewayId, site: Site, seed: u64, now: Instant) -> Gateway {
+        let links = Links {
+            id,
+            boot: Boot(Dice::new(seed).narrow()),
+            site,
+            ready_at: now + with_drift(REQUEST_LIFE),
+            sessions: Sessions::new(now),
+            windows: BTreeMap::new(),
+        };
+        Gateway {
+            links,
+            jobs: Jobs::default(),
+            seats: BTreeMap::new(),
+            shards: BTreeMap::new(),
+            busy: BTreeSet::new(),
+            senders: Turns::default(),
+        }
     }
 
     /// When it starts to send writes.
     pub fn ready_at(&self) -> Instant {
-        Instant(0)
+        self.links.ready_at
+    }
+
+    fn handle_change(&mut self, now: Instant, change: Change) {
+        for (id, shard) in &mut self.shards {
+            match change {
+                Change::Up(Peer::Node(node)) => shard.watch(&mut self.links, node),
+                Change::Down(Peer::Node(node)) => shard.lose(now, &mut self.links, node),
+                Change::Up(_) | Change::Down(_) => return,
+            }
+            if shard.is_busy() {
+                self.senders.push(*id);
+            }
+        }
+    }
+
+    fn handle_note(&mut self, now: Instant, node: NodeId, group: GroupId, note: Note) {
+        let mut shards =
+            self.shards.range_mut((group, ShardIndex(0))..=(group, ShardIndex(u16::MAX)));
+        let Some((id, shard)) = shards.find(|(_, shard)| shard.has_copy_on(node)) else { return };
+        match note {
+            Note::Route(route) => shard.reroute(now, node, Some(route)),
+            Note::Reply(request, reply) => {
+                shard.handle_reply(now, &mut self.links, &mut self.jobs, node, request, reply);
+            }
+            _ => return,
+        }
+        self.senders.push(*id);
+    }
+
+    fn handle_input(&mut self, now: Instant, input: GatewayInput) {
+        match input {
+            GatewayInput::Seats(group, seats) => _ = self.seats.insert(group, seats),
+            GatewayInput::Request(tag, address, command) => {
+                let id = (address.group, address.shard);
+                let shard = self.shards.entry(id).or_insert_with(|| {
+                    let seats = self.seats.get(&address.group).into_iter().flatten().copied();
+                    let seats = seats.filter(|seat| seat.shard == address.shard);
+                    Shard::new(now, address.group, seats, &mut self.links)
+                });
+                for part in self.jobs.start(tag, command) {
+                    shard.enqueue(now, address.volume, part);
+                }
+                self.busy.insert(id);
+                self.senders.push(id);
+            }
+            GatewayInput::Abandon(tag) => self.jobs.abandon(tag),
+        }
+    }
+
+    fn handle_tick(&mut self, now: Instant) {
+        self.busy.retain(|id| {
+            let shard = self.shards.get_mut(id).expect("a busy shard is in use");
+            shard.give_up_overdue(now, &mut self.links, &mut self.jobs);
+            self.senders.push(*id);
+            shard.is_busy()
+        });
     }
 }
 
@@ -86,7 +183,34 @@ impl Machine for Gateway {
     type Input = GatewayInput;
     type Output = GatewayOutput;
 
-    fn handle(&mut self, _now: Instant, _event: Event<GatewayInput>) {}
+    fn handle(&mut self, now: Instant, event: Event<GatewayInput>) {
+        let heard = self.links.sessions.handle(now, event);
+        for change in self.links.sessions.take_changes() {
+            self.handle_change(now, change);
+        }
+        match heard {
+            Some(Heard::Note(Peer::Node(node), group, note)) => {
+                self.handle_note(now, node, group, note);
+            }
+            Some(Heard::Tick) => self.handle_tick(now),
+            Some(Heard::Local(input)) => self.handle_input(now, input),
+            Some(Heard::Note(..)) | None => {}
+        }
+    }
 
-    fn poll(&mut self, _now: Instant, _effects: &mut Vec<Effect<GatewayOutput>>) {}
+    fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<GatewayOutput>>) {
+        // Shards take turns, so that a busy one cannot keep a node's window to itself.
+        let mut crowded_out = Vec::new();
+        while let Some(id) = self.senders.pop() {
+            let shard = self.shards.get_mut(&id).expect("a sender is in use");
+            match shard.take_turn(now, &mut self.links, &mut self.jobs) {
+                shard::Turn::Done => {}
+                shard::Turn::More => self.senders.push(id),
+                shard::Turn::NoRoom => crowded_out.push(id),
+            }
+        }
+        crowded_out.into_iter().for_each(|id| self.senders.push(id));
+        self.links.sessions.flush(effects);
+        effects.extend(self.jobs.take_answers().map(Effect::Local));
+    }
 }

@@ -1,46 +1,34 @@
 //! A storage node.
+//!
+//! Its durable state is the [`Ledger`], which changes only by [`Record`]s. Beside each copy in the
+//! ledger stands a volatile `Replica`, and all replicas share the `Host`: connections, journal and
+//! windows. Events only take note; [`Machine::poll`] then advances each replica that they touched,
+//! so that a batch of events costs one round of acknowledgements.
 
-use serde::{Deserialize, Serialize};
+mod host;
+mod ledger;
+mod mates;
+mod petition;
+mod replica;
+mod resync;
+mod view;
 
-use crate::ids::{GroupId, Lsn, NodeId, WitnessId};
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::time::Duration;
+
+use self::host::{Cx, Host};
+pub use self::ledger::{Ledger, Record, Step};
+use self::replica::Replica;
+pub use self::resync::{MissedStep, StagingStep};
+use crate::ids::{GroupId, Lsn, NodeId, Peer, WitnessId};
 use crate::layout::Layout;
+use crate::message::{Note, Reply, Route};
+use crate::session::{Change, Heard};
 use crate::status::CopyStatus;
-use crate::store::{Answer, Change, QueryId, StoreOp};
+use crate::store::{Answer, QueryId, StoreOp};
 use crate::time::Instant;
 use crate::{Effect, Event, Machine};
-
-/// One step of a node's durable state.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Record {
-    /// Recovery found that records which had been durable are gone.
-    Damaged,
-}
-
-impl Record {
-    /// Whether nothing waits for it, so that it may stay queued until another record needs a sync.
-    pub fn is_lazy(&self) -> bool {
-        false
-    }
-}
-
-/// Everything that a node remembers apart from the volumes' contents: a fold over its journal.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Ledger {}
-
-impl Ledger {
-    /// Takes one step, and appends what it means for the store to `changes`.
-    pub fn apply(&mut self, _record: &Record, _changes: &mut Vec<Change>) {}
-
-    /// The writes that a copy's image has on top of the store: those of its unsettled log.
-    pub fn unsettled(&self, _group: GroupId) -> Vec<Change> {
-        Vec::new()
-    }
-
-    /// The ledger as a checkpoint holds it.
-    pub fn decode(state: &[u8]) -> Result<Ledger, postcard::Error> {
-        postcard::from_bytes(state)
-    }
-}
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -49,7 +37,7 @@ pub struct NodeOptions {
     /// Fresh at every start. All of the node's randomness comes from it.
     pub seed: u64,
     /// The pause between two steps of the background scrub.
-    pub scrub_pause: std::time::Duration,
+    pub scrub_pause: Duration,
 }
 
 #[derive(Debug)]
@@ -73,16 +61,151 @@ pub enum NodeOutput {
     Store(StoreOp),
 }
 
-pub struct Node {}
+pub struct Node {
+    ledger: Ledger,
+    replicas: BTreeMap<GroupId, Replica>,
+    host: Host,
+    scrub: Scrub,
+}
+
+/// Where the background scrub has got to. It visits one group at a time.
+struct Scrub {
+    group: GroupId,
+    next_step: Instant,
+    pause: Duration,
+}
 
 impl Node {
     /// Starts from a recovered ledger, all of which is durable, and the last record in it.
-    pub fn new(_options: NodeOptions, _ledger: Ledger, _last: Lsn, _now: Instant) -> Node {
-        Node {}
+    pub fn new(options: NodeOptions, ledger: Ledger, last: Lsn, now: Instant) -> Node {
+        let mut host = Host::new(&options, last, now);
+        let pause = options.scrub_pause;
+        let scrub = Scrub { group: GroupId(host.dice.wide()), next_step: now + pause, pause };
+        let mut node = Node { ledger, replicas: BTreeMap::new(), host, scrub };
+        for group in node.ledger.groups().collect::<Vec<_>>() {
+            node.wake(now, group);
+        }
+        node
     }
 
     pub fn status(&self, _now: Instant) -> Vec<CopyStatus> {
-        Vec::new()
+        let status = |(group, replica): (&GroupId, &Replica)| {
+            Some(replica.status(self.ledger.copy(*group)?, &self.host))
+        };
+        self.replicas.iter().filter_map(status).collect()
+    }
+
+    /// Gives a copy its replica if it has none, and has the replica look at everything afresh.
+    fn wake(&mut self, now: Instant, group: GroupId) {
+        let Some(copy) = self.ledger.copy(group) else { return };
+        self.replicas.entry(group).or_insert_with(|| Replica::new(now, copy, &mut self.host));
+        self.touch(now, group, |replica, _| replica.stir());
+    }
+
+    fn with<T>(
+        &mut self,
+        now: Instant,
+        group: GroupId,
+        act: impl FnOnce(&mut Replica, &mut Cx) -> T,
+    ) -> Option<T> {
+        let (replica, copy) = (self.replicas.get_mut(&group)?, self.ledger.copy_mut(group)?);
+        Some(act(replica, &mut Cx { now, group, copy, host: &mut self.host }))
+    }
+
+    /// Acts on a replica, and has it advanced at the next poll.
+    fn touch(&mut self, now: Instant, group: GroupId, act: impl FnOnce(&mut Replica, &mut Cx)) {
+        self.host.touched.push(group);
+        self.with(now, group, act);
+    }
+
+    fn record(&mut self, record: Record) {
+        let mut changes = Vec::new();
+        self.ledger.apply(&record, &mut changes);
+        self.host.journal.append(record, &mut changes);
+    }
+
+    fn handle_change(&mut self, now: Instant, change: Change) {
+        match change {
+            Change::Up(Peer::Gateway(_)) => {}
+            Change::Down(Peer::Gateway(gateway)) => self.host.clients.forget(gateway),
+            Change::Up(_) | Change::Down(_) => {
+                for (group, replica) in &mut self.replicas {
+                    let copy = self.ledger.copy_mut(*group).expect("a replica without a copy");
+                    let mut cx = Cx { now, group: *group, copy, host: &mut self.host };
+                    if replica.handle_change(&mut cx, change) {
+                        self.host.touched.push(*group);
+                    }
+                }
+            }
+        }
+    }
+
+    fn handle_note(&mut self, now: Instant, peer: Peer, group: GroupId, note: Note) {
+        let known = self.replicas.contains_key(&group);
+        match (peer, note) {
+            (Peer::Gateway(gateway), Note::Watch { site }) => {
+                self.host.clients.watch(group, gateway, site);
+                match known {
+                    true => self.wake(now, group),
+                    false => self.host.announce_routes(group, |_| Route::Closed),
+                }
+            }
+            (Peer::Gateway(_), Note::Request(id, _)) if !known => {
+                self.host.sessions.send(peer, group, Note::Reply(id, Reply::Retry));
+            }
+            (_, note) => self.touch(now, group, |replica, cx| replica.handle_note(cx, peer, note)),
+        }
+    }
+
+    fn handle_tick(&mut self, now: Instant) {
+        while let Some(group) = self.host.alarms.pop_due(now) {
+            self.wake(now, group);
+        }
+        if now >= self.scrub.next_step {
+            self.scrub.next_step = now + self.scrub.pause;
+            if self.with(now, self.scrub.group, Replica::scrub) != Some(true) {
+                let later =
+                    self.replicas.range((Bound::Excluded(self.scrub.group), Bound::Unbounded));
+                let next = later.chain(&self.replicas).next();
+                self.scrub.group = next.map(|(group, _)| *group).unwrap_or_default();
+            }
+        }
+    }
+
+    fn handle_input(&mut self, now: Instant, input: NodeInput) {
+        match input {
+            NodeInput::Layout(layout) => {
+                if self.ledger.is_news(self.host.id, &layout) {
+                    let group = layout.group;
+                    self.record(Record::Layout(self.host.id, Box::new(layout)));
+                    self.wake(now, group);
+                    self.with(now, group, Replica::handle_layout);
+                }
+            }
+            NodeInput::DeleteGroup(group) => {
+                if self.with(now, group, Replica::dissolve).is_some() {
+                    self.replicas.remove(&group);
+                    self.record(Record::DeleteGroup(group));
+                }
+            }
+            NodeInput::Synced(lsn) => self.host.handle_synced(lsn),
+            NodeInput::Answer(id, answer) => {
+                if let Some((group, purpose)) = self.host.queries.remove(&id) {
+                    self.touch(now, group, |replica, cx| {
+                        replica.handle_answer(cx, purpose, answer)
+                    });
+                }
+            }
+            NodeInput::CheckpointDue => self.host.journal.checkpoint(self.ledger.encode()),
+            // Silence is the one failure that the others already know how to deal with.
+            NodeInput::DiskStalled(stalled) => self.host.sessions.withdraw(now, stalled),
+        }
+    }
+
+    fn handle_changes(&mut self, now: Instant) {
+        for change in self.host.sessions.take_changes() {
+            self.handle_change(now, change);
+        }
     }
 }
 
@@ -90,7 +213,29 @@ impl Machine for Node {
     type Input = NodeInput;
     type Output = NodeOutput;
 
-    fn handle(&mut self, _now: Instant, _event: Event<NodeInput>) {}
+    fn handle(&mut self, now: Instant, event: Event<NodeInput>) {
+        let heard = self.host.sessions.handle(now, event);
+        self.handle_changes(now);
+        match heard {
+            Some(Heard::Note(peer, group, note)) => self.handle_note(now, peer, group, note),
+            Some(Heard::Tick) => self.handle_tick(now),
+            Some(Heard::Local(input)) => {
+                self.handle_input(now, input);
+                self.handle_changes(now);
+            }
+            None => {}
+        }
+    }
 
-    fn poll(&mut self, _now: Instant, _effects: &mut Vec<Effect<NodeOutput>>) {}
+    fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<NodeOutput>>) {
+        while let Some(group) = self.host.touched.pop().or_else(|| self.host.next_to_resync()) {
+            self.with(now, group, Replica::advance);
+        }
+        while let Some(group) = self.host.next_to_write() {
+            self.with(now, group, Replica::admit_writes);
+        }
+        // The link is the longer wait, so it goes first.
+        self.host.sessions.flush(effects);
+        self.host.journal.flush(effects);
+    }
 }

@@ -1,0 +1,102 @@
+//! Cutting a host's request into parts, and putting the answers together.
+
+use std::collections::BTreeMap;
+
+use super::{Command, Failure, GatewayOutput, Outcome, Tag};
+use crate::extent::{Content, Extent, Piece};
+use crate::message::PART_MAX;
+
+pub(super) struct Part {
+    pub(super) tag: Tag,
+    pub(super) command: Command,
+    pub(super) first: bool,
+}
+
+struct Job {
+    parts_left: usize,
+    result: Option<Result<Outcome, Failure>>,
+    abandoned: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Jobs {
+    open: BTreeMap<Tag, Job>,
+    answers: Vec<GatewayOutput>,
+}
+
+impl Jobs {
+    pub(super) fn start(
+        &mut self,
+        tag: Tag,
+        command: Command,
+    ) -> impl Iterator<Item = Part> + use<> {
+        let commands = split(command);
+        let job = Job { parts_left: commands.len(), result: None, abandoned: false };
+        assert!(self.open.insert(tag, job).is_none(), "a tag is in use twice");
+        let part = move |(n, command)| Part { tag, command, first: n == 0 };
+        commands.into_iter().enumerate().map(part)
+    }
+
+    pub(super) fn abandon(&mut self, tag: Tag) {
+        self.open.entry(tag).and_modify(|job| job.abandoned = true);
+    }
+
+    /// Whether there is any point in sending more of it.
+    pub(super) fn is_wanted(&self, tag: Tag) -> bool {
+        self.open.get(&tag).is_some_and(|job| !job.abandoned && !matches!(job.result, Some(Err(_))))
+    }
+
+    /// The host is answered only when no part is left that could still land.
+    pub(super) fn finish_part(&mut self, tag: Tag, result: Result<Outcome, Failure>) {
+        let job = self.open.get_mut(&tag).expect("a part without a job");
+        let mut result = match (job.result.take(), result) {
+            (Some(Err(failure)), _) => Err(failure),
+            (Some(Ok(Outcome::Read(mut pieces))), Ok(Outcome::Read(more))) => {
+                pieces.extend(more);
+                Ok(Outcome::Read(pieces))
+            }
+            (_, result) => result,
+        };
+        job.parts_left -= 1;
+        if job.parts_left > 0 {
+            job.result = Some(result);
+            return;
+        }
+        if let Ok(Outcome::Read(pieces)) = &mut result {
+            pieces.sort_by_key(|piece| piece.offset);
+        }
+        self.open.remove(&tag);
+        self.answers.push(GatewayOutput::Done(tag, result));
+    }
+
+    pub(super) fn take_answers(&mut self) -> impl Iterator<Item = GatewayOutput> {
+        self.answers.drain(..)
+    }
+}
+
+fn split(command: Command) -> Vec<Command> {
+    match command {
+        Command::Read(extent) if extent.len > PART_MAX => cut(extent).map(Command::Read).collect(),
+        Command::Write(Piece { offset, content: Content::Data(data) })
+            if data.len() as u64 > PART_MAX =>
+        {
+            let write = |part: Extent| {
+                let bytes = (part.offset - offset) as usize..(part.end() - offset) as usize;
+                Command::Write(Piece {
+                    offset: part.offset,
+                    content: Content::Data(data.slice(bytes)),
+                })
+            };
+            cut(Extent { offset, len: data.len() as u64 }).map(write).collect()
+        }
+        whole => vec![whole],
+    }
+}
+
+/// Cuts at multiples of the part size, so that no block is shared by two parts.
+fn cut(extent: Extent) -> impl Iterator<Item = Extent> {
+    (extent.offset / PART_MAX..extent.end().div_ceil(PART_MAX)).map(move |n| {
+        let offset = extent.offset.max(n * PART_MAX);
+        Extent { offset, len: extent.end().min((n + 1).saturating_mul(PART_MAX)) - offset }
+    })
+}

@@ -1,0 +1,257 @@
+//! A gateway's requests to one shard: where they go, when they go again, and when they fail.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::job::{Jobs, Part};
+use super::{Command, Failure};
+use crate::ids::{Boot, GatewayId, GroupId, NodeId, Peer, Site, VolumeId};
+use crate::layout::Seat;
+use crate::log::{Origin, RequestId, Write};
+use crate::message::{Note, PART_MAX, Reply, Request, Route};
+use crate::session::Sessions;
+use crate::time::{Instant, REQUEST_LIFE, with_drift};
+use crate::window::{Window, cost};
+
+/// A request is not sent later than this after it came, so that it can fail within ten seconds.
+const LAST_CALL: Duration = Duration::from_millis(7500);
+const DEADLINE: Duration = Duration::from_millis(9200);
+
+/// How long requests wait for a shard in which no copy is open.
+const NO_ROUTE: Duration = Duration::from_secs(6);
+
+/// How long a copy may be silent before the others' refusals are taken as final.
+const SILENCE: Duration = Duration::from_secs(1);
+
+/// What a gateway's shards share.
+pub(super) struct Links {
+    pub(super) id: GatewayId,
+    pub(super) boot: Boot,
+    pub(super) site: Site,
+    pub(super) ready_at: Instant,
+    pub(super) sessions: Sessions,
+    pub(super) windows: BTreeMap<NodeId, Window>,
+}
+
+impl Links {
+    fn window(&mut self, node: NodeId) -> &mut Window {
+        self.windows.entry(node).or_insert_with(Window::for_requests)
+    }
+}
+
+pub(super) enum Turn {
+    Done,
+    More,
+    NoRoom,
+}
+
+struct Pending {
+    part: Part,
+    volume: VolumeId,
+    arrived: Instant,
+    /// Where it has been sent and when, until that copy answers.
+    flight: Option<(NodeId, Instant)>,
+    /// Until then a write that was sent might still be numbered.
+    live_until: Instant,
+    /// The error to give once it is safe to.
+    failure: Option<Failure>,
+}
+
+impl Pending {
+    fn cost(&self) -> u64 {
+        cost(match &self.part.command {
+            Command::Read(extent) => extent.len,
+            Command::Write(piece) => piece.payload(),
+            Command::Map(_) => 0,
+        })
+    }
+}
+
+pub(super) struct Shard {
+    group: GroupId,
+    /// What each copy last said on its present connection. Those of our own site come first.
+    routes: Vec<(NodeId, Option<Route>)>,
+    routed_until: Instant,
+    last_id: RequestId,
+    pending: BTreeMap<RequestId, Pending>,
+    unsent: BTreeSet<RequestId>,
+}
+
+impl Shard {
+    pub(super) fn new(
+        now: Instant,
+        group: GroupId,
+        seats: impl Iterator<Item = Seat>,
+        links: &mut Links,
+    ) -> Shard {
+        let mut seats: Vec<_> = seats.collect();
+        seats.sort_by_key(|seat| seat.site != links.site);
+        let shard = Shard {
+            group,
+            routes: seats.iter().map(|seat| (seat.node, None)).collect(),
+            routed_until: now,
+            last_id: RequestId(0),
+            pending: BTreeMap::new(),
+            unsent: BTreeSet::new(),
+        };
+        for seat in seats {
+            links.sessions.dial(now, Peer::Node(seat.node));
+            shard.watch(links, seat.node);
+        }
+        shard
+    }
+
+    pub(super) fn has_copy_on(&self, node: NodeId) -> bool {
+        self.routes.iter().any(|(copy, _)| *copy == node)
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    pub(super) fn watch(&self, links: &mut Links, node: NodeId) {
+        if self.has_copy_on(node) {
+            links.sessions.send(Peer::Node(node), self.group, Note::Watch { site: links.site });
+        }
+    }
+
+    pub(super) fn reroute(&mut self, now: Instant, node: NodeId, route: Option<Route>) {
+        if self.target().is_some() {
+            self.routed_until = now;
+        }
+        self.routes.iter_mut().filter(|(copy, _)| *copy == node).for_each(|entry| entry.1 = route);
+    }
+
+    pub(super) fn lose(&mut self, now: Instant, links: &mut Links, node: NodeId) {
+        self.reroute(now, node, None);
+        for (id, pending) in &mut self.pending {
+            if pending.flight.take_if(|(to, _)| *to == node).is_some() {
+                links.window(node).cancel(pending.cost());
+                self.unsent.insert(*id);
+            }
+        }
+    }
+
+    pub(super) fn enqueue(&mut self, now: Instant, volume: VolumeId, part: Part) {
+        self.last_id.0 += 1;
+        let (flight, failure) = (None, None);
+        let pending = Pending { part, volume, arrived: now, flight, live_until: now, failure };
+        self.pending.insert(self.last_id, pending);
+        self.unsent.insert(self.last_id);
+    }
+
+    fn target(&self) -> Option<NodeId> {
+        self.routes.iter().find(|(_, route)| *route == Some(Route::Open)).map(|(node, _)| *node)
+    }
+
+    /// Whether waiting for a copy to open is pointless.
+    fn is_fenced(&self, now: Instant, sessions: &Sessions) -> bool {
+        let closed = |route: &Option<Route>| *route == Some(Route::Closed);
+        let gone = |peer| !sessions.is_up(peer) && now.since(sessions.silent_since(peer)) > SILENCE;
+        let refused = self.routes.iter().any(|(_, route)| closed(route))
+            && self.routes.iter().all(|(node, route)| closed(route) || gone(Peer::Node(*node)));
+        refused || now.since(self.routed_until.max(sessions.awake_since())) > NO_ROUTE
+    }
+
+    /// Sends up to a part's worth of requests, or fails them all.
+    pub(super) fn take_turn(&mut self, now: Instant, links: &mut Links, jobs: &mut Jobs) -> Turn {
+        let Some(target) = self.target() else {
+            if !self.unsent.is_empty() && self.is_fenced(now, &links.sessions) {
+                for id in std::mem::take(&mut self.unsent) {
+                    self.fail(now, jobs, id, Failure::Unavailable);
+                }
+            }
+            return Turn::Done;
+        };
+        let mut sent = 0;
+        while let Some(id) = self.next_to_send(now, links) {
+            let pending = &self.pending[&id];
+            if now.since(pending.arrived) > LAST_CALL || !jobs.is_wanted(pending.part.tag) {
+                self.fail(now, jobs, id, Failure::Unavailable);
+            } else if !links.window(target).has_room() {
+                return Turn::NoRoom;
+            } else if sent >= PART_MAX {
+                return Turn::More;
+            } else {
+                sent += self.send(now, links, id, target);
+            }
+        }
+        Turn::Done
+    }
+
+    fn next_to_send(&self, now: Instant, links: &Links) -> Option<RequestId> {
+        let is_write = |id| matches!(self.pending[id].part.command, Command::Write(_));
+        self.unsent.iter().find(|id| now >= links.ready_at || !is_write(id)).copied()
+    }
+
+    fn send(&mut self, now: Instant, links: &mut Links, id: RequestId, to: NodeId) -> u64 {
+        self.unsent.remove(&id);
+        let low_water = self.pending.first_key_value().map_or(id, |(oldest, _)| *oldest);
+        let pending = self.pending.get_mut(&id).expect("an unsent request is pending");
+        let volume = pending.volume;
+        let request = match pending.part.command.clone() {
+            Command::Read(extent) => Request::Read(volume, extent),
+            Command::Map(extent) => Request::Map(volume, extent),
+            Command::Write(piece) => {
+                pending.live_until = now + with_drift(REQUEST_LIFE);
+                let origin = Origin { gateway: links.id, boot: links.boot, id, low_water };
+                Request::Write {
+                    write: Write { origin, volume, piece, first: pending.part.first },
+                    expires: links.sessions.peer_clock(Peer::Node(to)) + REQUEST_LIFE,
+                }
+            }
+        };
+        links.sessions.send(Peer::Node(to), self.group, Note::Request(id, request));
+        pending.flight = Some((to, now));
+        links.window(to).take(pending.cost());
+        pending.cost()
+    }
+
+    pub(super) fn handle_reply(
+        &mut self,
+        now: Instant,
+        links: &mut Links,
+        jobs: &mut Jobs,
+        from: NodeId,
+        id: RequestId,
+        reply: Reply,
+    ) {
+        let Some(pending) = self.pending.get_mut(&id) else { return };
+        let Some((_, sent)) = pending.flight.take_if(|(to, _)| *to == from) else { return };
+        links.window(from).complete(pending.cost(), now.since(sent));
+        match reply {
+            Reply::Done(outcome) => {
+                jobs.finish_part(pending.part.tag, Ok(outcome));
+                self.pending.remove(&id);
+            }
+            Reply::Failed(failure) => self.fail(now, jobs, id, failure),
+            Reply::Retry => _ = self.unsent.insert(id),
+        }
+    }
+
+    /// Gives the error now if that is safe, and otherwise leaves it for a later tick.
+    fn fail(&mut self, now: Instant, jobs: &mut Jobs, id: RequestId, failure: Failure) {
+        self.unsent.remove(&id);
+        let pending = self.pending.get_mut(&id).expect("a request fails once");
+        pending.failure = Some(failure);
+        if now >= pending.live_until {
+            jobs.finish_part(pending.part.tag, Err(failure));
+            self.pending.remove(&id);
+        }
+    }
+
+    pub(super) fn give_up_overdue(&mut self, now: Instant, links: &mut Links, jobs: &mut Jobs) {
+        let verdict = |(id, pending): (&RequestId, &Pending)| {
+            let overdue = now.since(pending.arrived) > DEADLINE;
+            Some((*id, pending.failure.or(overdue.then_some(Failure::Unavailable))?))
+        };
+        for (id, failure) in self.pending.iter().filter_map(verdict).collect::<Vec<_>>() {
+            if let Some(pending) = self.pending.get_mut(&id)
+                && let Some((node, sent)) = pending.flight.take()
+            {
+                links.window(node).complete(pending.cost(), now.since(sent));
+            }
+            self.fail(now, jobs, id, failure);
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! A shard's numbered log: an unsettled tail, on top of the state that the rest has built.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use crate::extent::{Extent, Piece};
+use crate::ids::{Boot, GatewayId, VolumeId, newtype};
+use crate::sabotage::{self, Bug};
+
+newtype! {
+    /// An entry's number. The first is 1.
+    Index(u64)
+}
+newtype! {
+    /// Counts one gateway's requests to one shard.
+    RequestId(u64)
+}
+
+impl Index {
+    pub fn next(self) -> Index {
+        Index(self.0 + 1)
+    }
+}
+
+/// A spell in which a shard's members all work together. The nonce keeps a disk that was rolled
+/// back from giving two views one name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct View {
+    pub number: u32,
+    pub nonce: u32,
+}
+
+/// An index with a view. Two logs with an entry numbered alike are equal up to there, and of two
+/// logs the one that ends at the greater position is the newer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub view: View,
+    pub index: Index,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Entry {
+    Write(Write),
+    /// Creates a volume or grows it.
+    Resize {
+        volume: VolumeId,
+        size: u64,
+    },
+    Delete {
+        volume: VolumeId,
+    },
+    /// Every member fingerprints the volume from block `from`, as it is at this very entry.
+    Compare {
+        volume: VolumeId,
+        from: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    pub origin: Origin,
+    pub volume: VolumeId,
+    pub piece: Piece,
+    /// Whether it is the first part of what the host sent, so that the host's write counts once.
+    pub first: bool,
+}
+
+/// Tells a write that was sent again from a new one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Origin {
+    pub gateway: GatewayId,
+    pub boot: Boot,
+    pub id: RequestId,
+    /// The gateway has answered everything below this.
+    pub low_water: RequestId,
+}
+
+impl Entry {
+    /// Whether settling it could change what a read of `extent` returns.
+    pub fn affects(&self, target: VolumeId, extent: Extent) -> bool {
+        match self {
+            Entry::Write(write) => write.volume == target && write.piece.extent().overlaps(extent),
+            Entry::Resize { volume, .. } | Entry::Delete { volume } => *volume == target,
+            Entry::Compare { .. } => false,
+        }
+    }
+}
+
+/// What settling an entry comes to.
+pub(crate) enum Settled {
+    Write(View, Write),
+    Created(VolumeId),
+    Deleted(VolumeId),
+}
+
+/// The writes of one gateway that have been applied and might yet be sent again.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Applied {
+    boot: Boot,
+    low_water: RequestId,
+    ids: BTreeSet<RequestId>,
+}
+
+impl Applied {
+    /// Notes a write, and says whether it is new.
+    fn admit(&mut self, origin: Origin) -> bool {
+        // A gateway outwaits its last run's writes, so runs never interleave in a log.
+        if self.boot != origin.boot {
+            *self = Applied { boot: origin.boot, ..Applied::default() };
+        }
+        self.low_water = self.low_water.max(origin.low_water);
+        while self.ids.first().is_some_and(|id| *id < self.low_water) {
+            self.ids.pop_first();
+        }
+        origin.id >= self.low_water && self.ids.insert(origin.id)
+    }
+}
+
+/// The end of a log, which is all that a new view hands round.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tail {
+    /// The last committed entry.
+    pub base: Position,
+    /// The entries after it, each with the view that numbered it.
+    pub entries: VecDeque<(View, Entry)>,
+}
+
+impl Tail {
+    fn last(&self) -> Index {
+        Index(self.base.index.0 + self.entries.len() as u64)
+    }
+
+    /// Whether the log passes through `position`. Committed entries are the same everywhere.
+    fn contains(&self, position: Position) -> bool {
+        match position.index.0.checked_sub(self.base.index.0) {
+            None => true,
+            Some(0) => position == self.base,
+            Some(n) => self.entries.get(n as usize - 1).is_some_and(|e| e.0 == position.view),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Log {
+    /// The last view that this copy entered.
+    view: View,
+    tail: Tail,
+    volumes: BTreeMap<VolumeId, u64>,
+    /// Kept so that an old catalog cannot bring a volume back as zeros.
+    deleted: BTreeSet<VolumeId>,
+    applied: BTreeMap<GatewayId, Applied>,
+}
+
+impl Log {
+    pub(crate) fn end(&self) -> Position {
+        Position { view: self.view, index: self.tail.last() }
+    }
+
+    pub(crate) fn committed(&self) -> Position {
+        self.tail.base
+    }
+
+    pub(crate) fn tail(&self) -> &Tail {
+        &self.tail
+    }
+
+    pub(crate) fn contains(&self, position: Position) -> bool {
+        self.tail.contains(position)
+    }
+
+    /// Whether `tail` keeps everything that is committed here.
+    pub(crate) fn is_kept_by(&self, tail: &Tail) -> bool {
+        tail.contains(self.committed())
+    }
+
+    /// The committed volumes and their sizes.
+    pub(crate) fn volumes(&self) -> &BTreeMap<VolumeId, u64> {
+        &self.volumes
+    }
+
+    pub(crate) fn is_deleted(&self, volume: VolumeId) -> bool {
+        self.deleted.contains(&volume)
+    }
+
+    pub(crate) fn holds(&self, volume: VolumeId, extent: Extent) -> bool {
+        self.volumes.get(&volume).is_some_and(|size| extent.fits(*size))
+    }
+
+    /// Whether the volume will hold `extent` once the tail has settled, unless it is deleted.
+    pub(crate) fn will_hold(&self, target: VolumeId, extent: Extent) -> bool {
+        self.holds(target, extent)
+            || self.unsettled().any(|(_, entry)| {
+                matches!(entry, Entry::Resize { volume, size } if *volume == target && extent.fits(*size))
+            })
+    }
+
+    pub(crate) fn unsettled(&self) -> impl DoubleEndedIterator<Item = (Position, &Entry)> {
+        let first = self.tail.base.index.0 + 1;
+        self.tail.entries.iter().enumerate().map(move |(n, (view, entry))| {
+            (Position { view: *view, index: Index(first + n as u64) }, entry)
+        })
+    }
+
+    /// The entry that must commit before `extents` can be read.
+    pub(crate) fn barrier(&self, volume: VolumeId, extents: &[Extent]) -> Index {
+        let mut newest_first = self.unsettled().rev();
+        newest_first
+            .find(|(_, entry)| extents.iter().any(|extent| entry.affects(volume, *extent)))
+            .map_or(self.tail.base.index, |(position, _)| position.index)
+    }
+
+    pub(crate) fn append(&mut self, entry: Entry) {
+        self.tail.entries.push_back((self.view, entry));
+    }
+
+    /// Enters `view` with the log that ends in `tail`.
+    pub(crate) fn enter(&mut self, view: View, tail: &Tail) {
+        assert!(self.contains(tail.base) && self.is_kept_by(tail), "the logs do not meet");
+        let (ours, theirs) = (self.tail.base.index.0, tail.base.index.0);
+        self.tail.entries.truncate(theirs.saturating_sub(ours) as usize);
+        let unknown = tail.entries.iter().skip(ours.saturating_sub(theirs) as usize);
+        self.tail.entries.extend(unknown.cloned());
+        self.view = view;
+    }
+
+    /// Commits the next entry. Every member reaches the same verdict on it, so repeats and writes
+    /// to deleted volumes are dropped here and the sequencer need check nothing.
+    pub(crate) fn settle_next(&mut self) -> Option<Settled> {
+        let (view, entry) = self.tail.entries.pop_front().expect("committed beyond the log");
+        self.tail.base = Position { view, index: self.tail.base.index.next() };
+        match entry {
+            Entry::Write(write) => {
+                let new = self.applied.entry(write.origin.gateway).or_default().admit(write.origin)
+                    || sabotage::active(Bug::ApplyRetryTwice);
+                (new && self.holds(write.volume, write.piece.extent()))
+                    .then_some(Settled::Write(view, write))
+            }
+            Entry::Resize { volume, .. } if self.is_deleted(volume) => None,
+            Entry::Resize { volume, size } => {
+                let before = self.volumes.get(&volume).copied();
+                self.volumes.insert(volume, size.max(before.unwrap_or(0)));
+                before.is_none().then_some(Settled::Created(volume))
+            }
+            Entry::Delete { volume } => {
+                self.deleted.insert(volume);
+                self.volumes.remove(&volume).map(|_| Settled::Deleted(volume))
+            }
+            Entry::Compare { .. } => None,
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Which copies a new configuration should name. Any choice made here is safe, provided that each
+//! shard keeps a trusted member.
+
+use super::{Fitness, Report};
+use crate::config::{Config, Seal};
+use crate::ids::{NodeId, Site};
+use crate::layout::Seat;
+use crate::status::Rule;
+
+pub(super) struct Choice {
+    pub(super) members: Vec<Seat>,
+    pub(super) rule: Rule,
+}
+
+/// Keeps as many of the members that answered as can work together.
+pub(super) fn choose<'a>(
+    config: &Config,
+    answer: impl Fn(NodeId) -> Option<&'a Report>,
+) -> Option<Choice> {
+    let answered = config.members.iter().filter_map(|seat| Some((*seat, answer(seat.node)?)));
+    let able: Vec<_> = answered.filter(|(_, report)| !report.is_out()).collect();
+    let lesser_rule = match config.members.iter().filter(|s| answer(s.node).is_some()).count() {
+        count if count < config.members.len() => Rule::Silence,
+        count if count > able.len() => Rule::Unfit,
+        _ => Rule::Reissue,
+    };
+    [config.prefer, config.prefer.other()].into_iter().find_map(|winner| {
+        let (members, dispute) = settle_disputes(config, &able, winner)?;
+        // The other site wins a dispute only when the preferred one could not carry on alone.
+        let rule = match dispute {
+            Some(_) if winner != config.prefer && lesser_rule == Rule::Reissue => Rule::Unfit,
+            Some(rule) if winner == config.prefer => rule,
+            _ => lesser_rule,
+        };
+        Some(Choice { members, rule })
+    })
+}
+
+/// Drops one party to each complaint, sparing `winner`, and then any site that is no longer whole.
+fn settle_disputes(
+    config: &Config,
+    able: &[(Seat, &Report)],
+    winner: Site,
+) -> Option<(Vec<Seat>, Option<Rule>)> {
+    let trusted =
+        |seat: Seat| able.iter().any(|(s, r)| *s == seat && r.fitness == Fitness::Trusted);
+    let merit = |seat: &Seat| (seat.site == winner, trusted(*seat), std::cmp::Reverse(seat.node));
+    let mut kept: Vec<Seat> = able.iter().map(|(seat, _)| *seat).collect();
+    let mut dispute = None;
+    for (accuser, report) in able {
+        for suspect in &report.suspects {
+            let accused = kept.iter().copied().find(|seat| seat.node == *suspect);
+            let Some(accused) = accused.filter(|_| kept.contains(accuser)) else { continue };
+            let loser = std::cmp::min_by_key(*accuser, accused, merit);
+            kept.retain(|seat| *seat != loser);
+            if accuser.site != accused.site {
+                dispute = Some(Rule::Preference);
+            }
+            dispute.get_or_insert(Rule::LocalCut);
+        }
+    }
+    let whole = Site::BOTH.map(|site| config.is_covered_by(&kept, |seat| seat.site == site));
+    kept.retain(|seat| whole[seat.site.index()]);
+    config.is_covered_by(&kept, trusted).then_some((kept, dispute))
+}
+
+/// The joiners on offer that may be added: a site that is out returns whole or not at all.
+pub(super) fn admissible(
+    config: &Config,
+    offers: impl Iterator<Item = (NodeId, Option<Seal>)>,
+) -> Vec<(NodeId, Option<Seal>)> {
+    let seat_of = |node| config.absent.iter().copied().find(|seat| seat.node == node);
+    let offers: Vec<_> = offers.filter_map(|offer| Some((seat_of(offer.0)?, offer))).collect();
+    let seats: Vec<_> = offers.iter().map(|(seat, _)| *seat).collect();
+    let welcome = |site| config.has_site(site) || config.is_covered_by(&seats, |s| s.site == site);
+    offers.iter().filter(|(seat, _)| welcome(seat.site)).map(|(_, offer)| *offer).collect()
+}

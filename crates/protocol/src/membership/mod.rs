@@ -1,0 +1,93 @@
+//! Who is in a group: Vertical Paxos, with a witness that may forget everything.
+//!
+//! A witness **grants** a configuration. Each copy named in it **adopts** it, which stops the copy
+//! from serving under the old one. When all have, the witness records that it is **in force**, and
+//! only then is it used. Until that moment the witness may drop a grant for another.
+//!
+//! A witness works in a **term**, and decides nothing until every member has **sworn** to it and so
+//! stopped adopting the grants of older terms. Each new configuration keeps a member of the last,
+//! so those oaths reveal anything that an older term could have put in force. The witness's own
+//! disk is only a lower bound: a restart, an old disk, an empty disk and a standby are one case.
+//!
+//! [`Allegiance`] is a copy's side and [`Case`] is the witness's. Neither knows of time, logs or
+//! connections, so that `tests/membership_model.rs` can explore them exhaustively.
+
+mod allegiance;
+mod case;
+mod choice;
+mod promotion;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::allegiance::{Allegiance, Image, Pledge};
+pub use self::case::{Case, Circumstances, Patience};
+pub use self::promotion::PromotionRefused;
+use crate::config::{Config, ConfigId, Seal, Term};
+use crate::ids::{Boot, NodeId, newtype};
+use crate::log::Index;
+
+newtype! {
+    /// Counts a term's roll calls. A copy answers one after a write to its disk.
+    Poll(u32)
+}
+
+/// A copy's durable position, as told to a witness.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Report {
+    pub boot: Boot,
+    pub sworn: Option<Term>,
+    pub in_force: Option<Config>,
+    pub adopted: Option<Config>,
+    pub fitness: Fitness,
+    pub answered: Poll,
+    /// Members of its shard that it cannot work with.
+    pub suspects: Vec<NodeId>,
+    /// The run of each member that it last worked with.
+    pub met: Vec<(NodeId, Boot)>,
+    /// Copies that it has all but caught up, or has sealed.
+    pub joiners: Vec<(NodeId, Option<Seal>)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Fitness {
+    /// Its disk is empty.
+    Blank,
+    /// It has an image that is known to be old.
+    Stale,
+    /// A member that has restarted, and that nobody has vouched for yet.
+    Unvouched,
+    /// A member whose disk may be old, and that only an operator can vouch for.
+    Doubtful,
+    /// A member that holds every acknowledged write.
+    Trusted,
+}
+
+/// A witness's position, as told to one copy.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ruling {
+    pub term: Term,
+    pub hears_all: bool,
+    pub in_force: Option<Config>,
+    pub grant: Option<Config>,
+    /// Whether the term has all the oaths that it needs, this copy's included.
+    pub decides: bool,
+    pub poll: Poll,
+    /// Joiners whose sources should stand still and seal them.
+    pub sealing: Vec<NodeId>,
+    /// The shard's log is known to have reached this far.
+    pub voucher: Index,
+}
+
+impl Report {
+    fn in_force_id(&self) -> Option<ConfigId> {
+        self.in_force.as_ref().map(|config| config.id)
+    }
+
+    fn adopted_id(&self) -> Option<ConfigId> {
+        self.adopted.as_ref().map(|config| config.id)
+    }
+
+    fn is_out(&self) -> bool {
+        matches!(self.fitness, Fitness::Blank | Fitness::Stale)
+    }
+}

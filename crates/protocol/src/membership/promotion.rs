@@ -1,0 +1,61 @@
+//! The operator's way out when nobody can vouch for a group.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Case, Circumstances, Fitness};
+use crate::config::Era;
+use crate::ids::{NodeId, Site};
+use crate::layout::Seat;
+use crate::status::Rule;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum PromotionRefused {
+    #[error("the witness has not heard of this group")]
+    UnknownGroup,
+    #[error("a current copy is reachable, so there is no need to lose anything")]
+    CurrentCopyReachable(NodeId),
+    #[error("that site has no complete image of the group within the witness's reach")]
+    NoImage,
+}
+
+impl Case {
+    /// Grants the group to the images at `site`, in a new era that outranks every term.
+    pub fn promote(
+        &mut self,
+        site: Site,
+        circumstances: &Circumstances,
+    ) -> Result<(), PromotionRefused> {
+        let base = self.in_force.as_ref().ok_or(PromotionRefused::UnknownGroup)?;
+        let fitness = |seat: Seat| {
+            let testimony = self.testimonies.get(&seat.node).filter(|testimony| testimony.live);
+            testimony.map(|testimony| testimony.report.fitness)
+        };
+        let trusted = |seat| fitness(seat) == Some(Fitness::Trusted);
+        let current = |seat| trusted(seat) || fitness(seat) == Some(Fitness::Unvouched);
+
+        let needless = self.decides() && base.is_covered_by(&base.members, trusted);
+        let wrong_site = !base.has_site(site) && base.is_covered_by(&base.members, current);
+        if let Some(seat) = base.members.iter().find(|s| current(**s) && (needless || wrong_site)) {
+            return Err(PromotionRefused::CurrentCopyReachable(seat.node));
+        }
+
+        let eligible = |seat: &Seat| match base.has_site(site) {
+            true => base.has(seat.node),
+            false => base.fallback.contains(&seat.node),
+        };
+        let has_image = |seat: &Seat| fitness(*seat).is_some_and(|f| f != Fitness::Blank);
+        let at_site = base.seats().filter(|seat| seat.site == site);
+        let members: Vec<_> = at_site.filter(eligible).filter(has_image).collect();
+        if !base.is_covered_by(&members, |_| true) {
+            return Err(PromotionRefused::NoImage);
+        }
+
+        let mut promoted = base.keeping(members);
+        let promotions = base.id.era.promotions.saturating_add(1);
+        promoted.id.era = Era { promotions, nonce: circumstances.nonce };
+        promoted.exposed_since = None;
+        self.start_term(circumstances);
+        self.grant(promoted, Rule::Promotion, circumstances);
+        Ok(())
+    }
+}

@@ -1,0 +1,62 @@
+//! The gateways that are connected, and the groups that they watch.
+
+use std::collections::BTreeMap;
+
+use crate::ids::{GatewayId, GroupId, Site};
+use crate::log::RequestId;
+use crate::message::Route;
+
+/// Where a reply goes.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::node) struct Caller {
+    pub(super) gateway: GatewayId,
+    /// A gateway that restarts counts its requests afresh, so no reply crosses connections.
+    connection: u64,
+    pub(super) id: RequestId,
+    pub(in crate::node) site: Site,
+}
+
+#[derive(Default)]
+pub(in crate::node) struct Clients {
+    connected: BTreeMap<GatewayId, (u64, Site)>,
+    connections: u64,
+    /// The route that each watcher was last told.
+    watchers: BTreeMap<(GroupId, GatewayId), Option<Route>>,
+}
+
+impl Clients {
+    pub(in crate::node) fn watch(&mut self, group: GroupId, gateway: GatewayId, site: Site) {
+        self.connections += 1;
+        self.connected.entry(gateway).or_insert((self.connections, site));
+        self.watchers.insert((group, gateway), None);
+    }
+
+    pub(in crate::node) fn forget(&mut self, gateway: GatewayId) {
+        self.connected.remove(&gateway);
+        self.watchers.retain(|(_, watcher), _| *watcher != gateway);
+    }
+
+    pub(in crate::node) fn caller(&self, gateway: GatewayId, id: RequestId) -> Option<Caller> {
+        let (connection, site) = *self.connected.get(&gateway)?;
+        Some(Caller { gateway, connection, id, site })
+    }
+
+    pub(super) fn is_current(&self, caller: Caller) -> bool {
+        self.connected.get(&caller.gateway).is_some_and(|(now, _)| *now == caller.connection)
+    }
+
+    /// The watchers of `group` whose route is not the one that they were last told.
+    pub(super) fn reroute(
+        &mut self,
+        group: GroupId,
+        route: impl Fn(Site) -> Route,
+    ) -> impl Iterator<Item = (GatewayId, Route)> {
+        let watchers =
+            self.watchers.range_mut((group, GatewayId(0))..=(group, GatewayId(u32::MAX)));
+        let connected = &self.connected;
+        watchers.filter_map(move |((_, gateway), told)| {
+            let route = route(connected.get(gateway)?.1);
+            (told.replace(route) != Some(route)).then_some((*gateway, route))
+        })
+    }
+}

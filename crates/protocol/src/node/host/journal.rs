@@ -1,0 +1,72 @@
+//! The order in which records reach the journal and operations reach the store.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use crate::Effect;
+use crate::ids::Lsn;
+use crate::node::{NodeOutput, Record};
+use crate::store::{Change, Query, QueryId, StoreOp};
+
+pub(in crate::node) struct Journal {
+    last: Lsn,
+    synced: Lsn,
+    records: Vec<(Lsn, Record)>,
+    /// Each waits for a record to be durable, and for those ahead of it.
+    store_ops: VecDeque<(Lsn, StoreOp)>,
+}
+
+impl Journal {
+    pub(super) fn new(last: Lsn) -> Journal {
+        Journal { last, synced: last, records: Vec::new(), store_ops: VecDeque::new() }
+    }
+
+    /// Queues a record, and takes the changes that it makes to the store.
+    pub(in crate::node) fn append(&mut self, record: Record, changes: &mut Vec<Change>) -> Lsn {
+        let mut lazy = record.is_lazy();
+        let lsn = self.push(record);
+        for change in changes.drain(..) {
+            // A committed write is durable as an entry already, and a staged block counts for
+            // nothing yet. The other changes cannot be taken back, so their record goes first.
+            let early = matches!(change, Change::Write { .. } | Change::Stage { .. });
+            if !early && std::mem::take(&mut lazy) {
+                self.push(Record::Flush);
+            }
+            self.store_ops.push_back((if early { Lsn(0) } else { lsn }, StoreOp::Change(change)));
+        }
+        lsn
+    }
+
+    pub(super) fn query(&mut self, id: QueryId, query: Query) {
+        self.store_ops.push_back((Lsn(0), StoreOp::Query(id, query)));
+    }
+
+    pub(in crate::node) fn checkpoint(&mut self, state: Bytes) {
+        let lsn = self.push(Record::Flush);
+        self.store_ops.push_back((lsn, StoreOp::Checkpoint { lsn, state }));
+    }
+
+    pub(super) fn handle_synced(&mut self, lsn: Lsn) {
+        assert!(self.synced <= lsn && lsn <= self.last, "the journal synced out of order");
+        self.synced = lsn;
+    }
+
+    pub(in crate::node) fn is_synced(&self, lsn: Lsn) -> bool {
+        lsn <= self.synced
+    }
+
+    pub(in crate::node) fn flush(&mut self, effects: &mut Vec<Effect<NodeOutput>>) {
+        let records = self.records.drain(..).map(|(lsn, record)| NodeOutput::Journal(lsn, record));
+        effects.extend(records.map(Effect::Local));
+        while let Some((_, op)) = self.store_ops.pop_front_if(|(lsn, _)| *lsn <= self.synced) {
+            effects.push(Effect::Local(NodeOutput::Store(op)));
+        }
+    }
+
+    fn push(&mut self, record: Record) -> Lsn {
+        self.last.0 += 1;
+        self.records.push((self.last, record));
+        self.last
+    }
+}

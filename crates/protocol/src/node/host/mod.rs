@@ -1,0 +1,161 @@
+//! What a node's replicas share.
+
+mod clients;
+mod journal;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+pub(super) use self::clients::{Caller, Clients};
+use self::journal::Journal;
+use super::NodeOptions;
+use super::ledger::{Copy, Record, Step};
+use super::replica::Purpose;
+use crate::alarms::Alarms;
+use crate::config::Config;
+use crate::dice::Dice;
+use crate::ids::{Boot, GroupId, Lsn, NodeId, Peer, Site, WitnessId};
+use crate::message::{Note, Reply, Route};
+use crate::session::Sessions;
+use crate::store::{Change, Query, QueryId};
+use crate::time::Instant;
+use crate::turns::Turns;
+use crate::window::Window;
+
+pub(super) struct Host {
+    pub(super) id: NodeId,
+    pub(super) boot: Boot,
+    pub(super) witnesses: Vec<WitnessId>,
+    pub(super) dice: Dice,
+    pub(super) sessions: Sessions,
+    pub(super) journal: Journal,
+    pub(super) clients: Clients,
+    pub(super) alarms: Alarms,
+    /// Replicas to advance at the next poll.
+    pub(super) touched: Turns<GroupId>,
+    /// Uncommitted bytes that this node has admitted, and the replicas that want to add some.
+    pub(super) write_window: Window,
+    pub(super) writers: Turns<GroupId>,
+    /// The same for resync. The lowest group goes first, so that groups finish one by one.
+    pub(super) resync_window: Window,
+    pub(super) resyncers: BTreeSet<GroupId>,
+    pub(super) queries: BTreeMap<QueryId, (GroupId, Purpose)>,
+    last_query: QueryId,
+    after_sync: VecDeque<(Lsn, GroupId)>,
+    changes: Vec<Change>,
+}
+
+impl Host {
+    pub(super) fn new(options: &NodeOptions, last: Lsn, now: Instant) -> Host {
+        let mut dice = Dice::new(options.seed);
+        let mut sessions = Sessions::new(now);
+        let mut witnesses = options.witnesses.clone();
+        witnesses.sort();
+        for witness in &witnesses {
+            sessions.dial(now, Peer::Witness(*witness));
+        }
+        Host {
+            id: options.id,
+            boot: Boot(dice.narrow()),
+            witnesses,
+            dice,
+            sessions,
+            journal: Journal::new(last),
+            clients: Clients::default(),
+            alarms: Alarms::default(),
+            touched: Turns::default(),
+            write_window: Window::for_requests(),
+            writers: Turns::default(),
+            resync_window: Window::new(512 << 10..=8 << 20, Duration::from_millis(25)),
+            resyncers: BTreeSet::new(),
+            queries: BTreeMap::new(),
+            last_query: QueryId(0),
+            after_sync: VecDeque::new(),
+            changes: Vec::new(),
+        }
+    }
+
+    pub(super) fn handle_synced(&mut self, lsn: Lsn) {
+        self.journal.handle_synced(lsn);
+        while let Some((_, group)) = self.after_sync.pop_front_if(|(due, _)| *due <= lsn) {
+            self.touched.push(group);
+        }
+    }
+
+    pub(super) fn next_to_write(&mut self) -> Option<GroupId> {
+        self.write_window.has_room().then(|| self.writers.pop())?
+    }
+
+    pub(super) fn next_to_resync(&mut self) -> Option<GroupId> {
+        self.resync_window.has_room().then(|| self.resyncers.pop_first())?
+    }
+
+    /// Tells each gateway that watches `group` its route, if that has changed.
+    pub(super) fn announce_routes(&mut self, group: GroupId, route: impl Fn(Site) -> Route) {
+        for (gateway, route) in self.clients.reroute(group, route) {
+            self.sessions.send(Peer::Gateway(gateway), group, Note::Route(route));
+        }
+    }
+}
+
+/// One replica's handle on its durable copy and on the host.
+pub(super) struct Cx<'a> {
+    pub(super) now: Instant,
+    pub(super) group: GroupId,
+    pub(super) copy: &'a mut Copy,
+    pub(super) host: &'a mut Host,
+}
+
+impl Cx<'_> {
+    /// Applies a step now and queues it for the journal.
+    pub(super) fn record(&mut self, step: Step) -> Lsn {
+        self.copy.apply(&step, &mut self.host.changes);
+        self.host.journal.append(Record::Step(self.group, step), &mut self.host.changes)
+    }
+
+    /// Like [`Cx::record`], and advances the replica once the step is durable.
+    pub(super) fn record_and_wait(&mut self, step: Step) -> Lsn {
+        let lsn = self.record(step);
+        self.host.after_sync.push_back((lsn, self.group));
+        lsn
+    }
+
+    pub(super) fn is_synced(&self, lsn: Lsn) -> bool {
+        self.host.journal.is_synced(lsn)
+    }
+
+    /// Asks the store, which answers as of every step recorded so far.
+    pub(super) fn query(&mut self, query: Query, purpose: Purpose) {
+        self.host.last_query.0 += 1;
+        self.host.queries.insert(self.host.last_query, (self.group, purpose));
+        self.host.journal.query(self.host.last_query, query);
+    }
+
+    pub(super) fn send(&mut self, node: NodeId, note: Note) {
+        self.host.sessions.send(Peer::Node(node), self.group, note);
+    }
+
+    pub(super) fn reply(&mut self, caller: Caller, reply: Reply) {
+        if self.host.clients.is_current(caller) {
+            let note = Note::Reply(caller.id, reply);
+            self.host.sessions.send(Peer::Gateway(caller.gateway), self.group, note);
+        }
+    }
+
+    pub(super) fn wake_at(&mut self, at: Instant) {
+        self.host.alarms.set(self.group, at);
+    }
+
+    /// Whether `deadline` has passed. If not, the replica is woken when it does.
+    pub(super) fn has_passed(&mut self, deadline: Instant) -> bool {
+        if self.now < deadline {
+            self.wake_at(deadline);
+        }
+        self.now >= deadline
+    }
+
+    /// The configuration in force, if this copy is a member of it.
+    pub(super) fn membership(&self) -> Option<&Config> {
+        self.copy.allegiance.membership()
+    }
+}

@@ -1,0 +1,237 @@
+//! A node's durable state, apart from the volumes' contents: a fold over its journal.
+//!
+//! The running node and recovery both get here by [`Ledger::apply`], so they cannot disagree.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::resync::{Missed, MissedStep, Staging, StagingStep};
+use crate::config::{Config, Era};
+use crate::extent::Piece;
+use crate::ids::{GroupId, NodeId, VolumeId};
+use crate::layout::{Layout, Seat};
+use crate::log::{Entry, Index, Log, Settled, Tail, View};
+use crate::membership::{Allegiance, Image, Pledge};
+use crate::message::Basis;
+use crate::status::Exposure;
+use crate::store::Change;
+
+/// One record of the journal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Record {
+    /// Recovery found that records which had been durable are gone.
+    Damaged,
+    /// Nothing, so that the lazy records before it are written.
+    Flush,
+    Layout(NodeId, Box<Layout>),
+    DeleteGroup(GroupId),
+    Step(GroupId, Step),
+}
+
+/// A record about one copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Step {
+    Append(Entry),
+    Commit(Index),
+    Enter(View, Box<Tail>),
+    Pledge(Box<Pledge>),
+    /// Nothing: it shows a witness that the disk works.
+    Probe,
+    /// Another member has vouched for a log that was damaged.
+    Vouched,
+    /// Good sectors from another member, in place of ones that failed their checksum.
+    Mend(VolumeId, Vec<Piece>),
+    /// The copies were compared, as this [`Layout::verify`] asked.
+    Verified(u64),
+    Missed(NodeId, MissedStep),
+    Staging(StagingStep),
+}
+
+impl Record {
+    /// Whether nothing waits for it, so that it may stay queued until another record needs a sync.
+    pub fn is_lazy(&self) -> bool {
+        matches!(self, Record::Step(_, Step::Commit(_) | Step::Missed(_, MissedStep::Sent { .. })))
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    copies: BTreeMap<GroupId, Copy>,
+    /// Kept so that an old catalog cannot bring a group back.
+    deleted: BTreeSet<GroupId>,
+}
+
+impl Ledger {
+    /// Takes one step, and appends what it means for the store to `changes`.
+    pub fn apply(&mut self, record: &Record, changes: &mut Vec<Change>) {
+        match record {
+            Record::Damaged => self.copies.values_mut().for_each(|copy| copy.damaged = true),
+            Record::Flush => {}
+            Record::Layout(node, layout) => match self.copies.get_mut(&layout.group) {
+                Some(copy) => copy.layout.clone_from(layout),
+                None => self.copies.extend(Copy::new(*node, layout).map(|c| (layout.group, c))),
+            },
+            Record::DeleteGroup(group) => {
+                self.deleted.insert(*group);
+                let volumes = self.copies.remove(group).map(|copy| copy.log.volumes().clone());
+                changes.push(Change::DiscardStaged { group: *group });
+                let volumes = volumes.unwrap_or_default().into_keys();
+                changes.extend(volumes.map(|volume| Change::DropVolume { volume }));
+            }
+            Record::Step(group, step) => {
+                if let Some(copy) = self.copies.get_mut(group) {
+                    copy.apply(step, changes);
+                }
+            }
+        }
+    }
+
+    /// The writes that a copy's image has on top of the store: those of its unsettled log.
+    pub fn unsettled(&self, group: GroupId) -> Vec<Change> {
+        let mut changes = Vec::new();
+        if let Some(mut copy) = self.copies.get(&group).cloned() {
+            copy.commit(copy.log.end().index, &mut changes);
+        }
+        changes
+    }
+
+    /// The ledger as a checkpoint holds it.
+    pub fn decode(state: &[u8]) -> Result<Ledger, postcard::Error> {
+        postcard::from_bytes(state)
+    }
+
+    pub(super) fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("a ledger can be encoded").into()
+    }
+
+    pub(super) fn is_news(&self, node: NodeId, layout: &Layout) -> bool {
+        match self.copies.get(&layout.group) {
+            Some(copy) => layout.revision >= copy.layout.revision && *layout != copy.layout,
+            None => layout.seat_of(node).is_some() && !self.deleted.contains(&layout.group),
+        }
+    }
+
+    pub(super) fn groups(&self) -> impl Iterator<Item = GroupId> {
+        self.copies.keys().copied()
+    }
+
+    pub(super) fn copy(&self, group: GroupId) -> Option<&Copy> {
+        self.copies.get(&group)
+    }
+
+    pub(super) fn copy_mut(&mut self, group: GroupId) -> Option<&mut Copy> {
+        self.copies.get_mut(&group)
+    }
+}
+
+/// One copy of one shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Copy {
+    pub(super) seat: Seat,
+    pub(super) layout: Layout,
+    pub(super) allegiance: Allegiance,
+    pub(super) log: Log,
+    /// The era whose history the log belongs to.
+    pub(super) era: Era,
+    /// Whether durable records were lost, so that only another member can vouch for the log.
+    pub(super) damaged: bool,
+    pub(super) at_risk: Exposure,
+    /// While the members lie in one site: the last view in which they did not.
+    exposed_after: Option<View>,
+    /// What each absent copy has missed.
+    pub(super) missed: BTreeMap<NodeId, Missed>,
+    pub(super) staging: Option<Staging>,
+    pub(super) verified: u64,
+}
+
+impl Copy {
+    fn new(node: NodeId, layout: &Layout) -> Option<Copy> {
+        Some(Copy {
+            seat: layout.seat_of(node)?,
+            layout: layout.clone(),
+            allegiance: match layout.founded {
+                false => Allegiance::founder(node, Config::first(layout)),
+                true => Allegiance::blank(node),
+            },
+            log: Log::default(),
+            era: Era::default(),
+            damaged: false,
+            at_risk: Exposure::default(),
+            exposed_after: None,
+            missed: BTreeMap::new(),
+            staging: None,
+            verified: layout.verify,
+        })
+    }
+
+    pub(super) fn apply(&mut self, step: &Step, changes: &mut Vec<Change>) {
+        match step {
+            Step::Append(entry) => self.log.append(entry.clone()),
+            Step::Commit(index) => self.commit(*index, changes),
+            Step::Enter(view, tail) => self.log.enter(*view, tail),
+            Step::Pledge(pledge) => match &**pledge {
+                Pledge::InForce(config) => self.come_under(config, changes),
+                pledge => self.allegiance.apply(pledge),
+            },
+            Step::Probe => {}
+            Step::Vouched => self.damaged = false,
+            Step::Mend(volume, pieces) => {
+                let write = |piece| Change::Write { volume: *volume, piece };
+                changes.extend(pieces.iter().cloned().map(write));
+            }
+            Step::Verified(request) => self.verified = *request,
+            Step::Missed(node, step) => {
+                self.missed.entry(*node).or_default().apply(step, &self.log)
+            }
+            Step::Staging(step) => self.stage(step, changes),
+        }
+    }
+
+    pub(super) fn commit(&mut self, index: Index, changes: &mut Vec<Change>) {
+        while self.log.committed().index < index {
+            let Some(settled) = self.log.settle_next() else { continue };
+            self.missed.values_mut().for_each(|missed| missed.note(&settled));
+            match settled {
+                Settled::Write(view, write) => {
+                    if self.exposed_after.is_some_and(|safe| view > safe) {
+                        self.at_risk.writes += u64::from(write.first);
+                        self.at_risk.bytes += write.piece.extent().len;
+                    }
+                    changes.push(Change::Write { volume: write.volume, piece: write.piece });
+                }
+                Settled::Deleted(volume) => changes.push(Change::DropVolume { volume }),
+                Settled::Created(_) => {}
+            }
+        }
+    }
+
+    fn come_under(&mut self, config: &Config, changes: &mut Vec<Change>) {
+        let before = self.allegiance.membership().cloned();
+        if self.allegiance.is_admitted_by(config) {
+            self.admit_staged(changes);
+        }
+        self.allegiance.apply(&Pledge::InForce(config.clone()));
+        if self.allegiance.image != Image::Current {
+            return self.missed.clear();
+        }
+
+        if std::mem::replace(&mut self.era, config.id.era) != config.id.era {
+            self.discard_staged(changes);
+            self.damaged = false;
+        }
+        let before = before.filter(|before| before.id.era == config.id.era);
+        if !before.as_ref().is_some_and(|before| config.continues_exposure_of(before)) {
+            self.at_risk = Exposure::default();
+            self.exposed_after = config.sole_site().map(|_| self.log.end().view);
+        }
+        self.missed.retain(|node, _| before.is_some() && !config.has(*node));
+        // Whatever is committed here is durable at those who have just been removed.
+        let basis = Basis::Log(self.era, self.log.committed());
+        let former = before.iter().flat_map(|before| before.members_of(self.seat.shard));
+        for removed in former.filter(|seat| !config.has(seat.node)) {
+            self.missed.insert(removed.node, Missed::since(basis));
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! What a replica knows of the other copies of its shard, and what follows from it.
+
+use std::time::Duration;
+
+use super::host::Cx;
+use crate::config::Config;
+use crate::ids::{Boot, NodeId, Peer};
+use crate::layout::Seat;
+use crate::log::{Index, Position, View};
+use crate::message::{Readiness, Stance, Standing, Ticket};
+use crate::time::{Instant, LEASE, with_drift};
+
+/// How long a member may be silent, or unsure of itself, before it is complained of.
+const SUSPICION: Duration = Duration::from_secs(1);
+
+/// The same for a member that cannot reach a third. It is longer, so that those two speak first.
+const SUSPICION_OF_BLOCKED: Duration = Duration::from_secs(3);
+
+pub(super) struct Mate {
+    pub(super) seat: Seat,
+    /// What it has said on the present connection.
+    pub(super) standing: Option<Standing>,
+    pub(super) durable: Option<Position>,
+    /// Its ticket to the last view that we heard of.
+    pub(super) spent: Option<Ticket>,
+    /// The run of it that we last heard from as a member.
+    met: Option<Boot>,
+    /// When the leases that it held in our last view run out.
+    leased_until: Instant,
+    troubled_since: Option<Instant>,
+}
+
+impl Mate {
+    pub(super) fn peer(&self) -> Peer {
+        Peer::Node(self.seat.node)
+    }
+
+    /// Its stance, if it knows the same configuration as we do.
+    pub(super) fn stance(&self, config: &Config) -> Option<Stance> {
+        let standing = self.standing.as_ref()?;
+        standing.in_force.as_ref().filter(|theirs| theirs.id == config.id).map(|_| standing.stance)
+    }
+
+    /// Its ticket, unless a view has used it.
+    pub(super) fn fresh_ticket(&self) -> Option<Ticket> {
+        let ticket = self.standing.as_ref()?.ticket;
+        self.spent.is_none_or(|spent| ticket.supersedes(spent)).then_some(ticket)
+    }
+
+    pub(super) fn durable_in(&self, view: View) -> Option<Index> {
+        self.durable.filter(|durable| durable.view == view).map(|durable| durable.index)
+    }
+
+    pub(super) fn hear(&mut self, standing: Standing) {
+        if matches!(standing.stance, Stance::Member { .. }) {
+            self.met = Some(standing.ticket.boot);
+        }
+        self.standing = Some(standing);
+    }
+
+    pub(super) fn lose(&mut self) {
+        (self.standing, self.durable, self.spent) = (None, None, None);
+    }
+
+    fn is_suspect(&mut self, cx: &mut Cx, config: &Config, born: Instant) -> bool {
+        let grace = match self.stance(config) {
+            Some(Stance::Out) => return true,
+            Some(Stance::Member { readiness: Readiness::Blocked, .. }) => SUSPICION_OF_BLOCKED,
+            Some(Stance::Member { .. }) => {
+                self.troubled_since = None;
+                return false;
+            }
+            Some(Stance::Unconfirmed) | None => SUSPICION,
+        };
+        let sessions = &cx.host.sessions;
+        let onset = match sessions.is_up(self.peer()) {
+            true => cx.now,
+            false => sessions.silent_since(self.peer()),
+        };
+        let since = *self.troubled_since.get_or_insert(onset.max(born));
+        cx.has_passed(since.max(sessions.awake_since()) + grace)
+    }
+}
+
+/// What the other members' logs say about the log of a node that has restarted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Evidence {
+    /// It is as new as one that cannot have been rolled back with it.
+    Vouched,
+    /// It is the newest, but the others prove nothing. `alone` if all of them are out.
+    Unrivalled {
+        alone: bool,
+    },
+    Lacking,
+}
+
+pub(super) struct Mates {
+    born: Instant,
+    all: Vec<Mate>,
+}
+
+impl Mates {
+    pub(super) fn new(now: Instant, seats: impl Iterator<Item = Seat>) -> Mates {
+        let mate = |seat| Mate {
+            seat,
+            standing: None,
+            durable: None,
+            spent: None,
+            met: None,
+            // For all we know, our last run gave a lease just before it ended.
+            leased_until: now + with_drift(LEASE),
+            troubled_since: None,
+        };
+        Mates { born: now, all: seats.map(mate).collect() }
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Mate> {
+        self.all.iter()
+    }
+
+    pub(super) fn get(&self, node: NodeId) -> Option<&Mate> {
+        self.all.iter().find(|mate| mate.seat.node == node)
+    }
+
+    pub(super) fn get_mut(&mut self, node: NodeId) -> Option<&mut Mate> {
+        self.all.iter_mut().find(|mate| mate.seat.node == node)
+    }
+
+    pub(super) fn members<'a>(&'a self, config: &'a Config) -> impl Iterator<Item = &'a Mate> {
+        self.all.iter().filter(|mate| config.has(mate.seat.node))
+    }
+
+    /// Notes the leases outstanding as a view ends. Later ones do not cover that view.
+    pub(super) fn close_leases(&mut self, cx: &Cx) {
+        for mate in &mut self.all {
+            mate.leased_until = mate.leased_until.max(cx.host.sessions.granted_until(mate.peer()));
+        }
+    }
+
+    /// When the members that `grant` removes from `config` can no longer serve.
+    pub(super) fn fenced_at(&self, config: &Config, grant: &Config) -> Instant {
+        let removed = self.members(config).filter(|mate| !grant.has(mate.seat.node));
+        removed.map(|mate| mate.leased_until).max().unwrap_or_default()
+    }
+
+    pub(super) fn met(&self, config: &Config) -> Vec<(NodeId, Boot)> {
+        self.members(config).filter_map(|mate| Some((mate.seat.node, mate.met?))).collect()
+    }
+
+    pub(super) fn suspects(&mut self, cx: &mut Cx, config: &Config) -> Vec<NodeId> {
+        let (mut suspects, mut unreachable) = (Vec::new(), Vec::new());
+        for mate in &mut self.all {
+            if !config.has(mate.seat.node) {
+                mate.troubled_since = None;
+            } else if mate.is_suspect(cx, config, self.born) {
+                suspects.push(mate.seat.node);
+            } else if !cx.host.sessions.is_up(mate.peer()) {
+                unreachable.push(mate.seat.node);
+            }
+        }
+        // Those lost in the same cut are a moment behind. One change is enough for them all.
+        if !suspects.is_empty() {
+            suspects.append(&mut unreachable);
+        }
+        suspects
+    }
+
+    /// Every member holds every committed entry, so a log is complete if it is as new as that of
+    /// a member that has not restarted, or that lies in the other site.
+    pub(super) fn evidence(&self, cx: &Cx, config: &Config) -> Evidence {
+        let (mut unrivalled, mut alone) = (true, true);
+        for mate in self.members(config) {
+            match mate.stance(config) {
+                Some(Stance::Out) => {}
+                Some(Stance::Member { trusted, log_end, .. }) if log_end <= cx.copy.log.end() => {
+                    if trusted || mate.seat.site != cx.copy.seat.site {
+                        return Evidence::Vouched;
+                    }
+                    alone = false;
+                }
+                _ => unrivalled = false,
+            }
+        }
+        if unrivalled { Evidence::Unrivalled { alone } } else { Evidence::Lacking }
+    }
+}

@@ -1,0 +1,151 @@
+//! A replica's dealings with the witnesses.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::host::Cx;
+use super::ledger::Step;
+use crate::config::Config;
+use crate::ids::{Lsn, Peer, WitnessId};
+use crate::membership::{Pledge, Poll, Report, Ruling};
+use crate::message::{Note, Progress};
+use crate::time::Instant;
+
+/// How long our witness may be silent before we also turn to the others.
+const SILENCE: Duration = Duration::from_secs(1);
+
+/// The same for one that is connected but cannot decide.
+const INDECISION: Duration = Duration::from_secs(3);
+
+/// A rollback of a lone site that is shorter than this may go unnoticed.
+const PROGRESS_PERIOD_EXPOSED: Duration = Duration::from_millis(100);
+const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
+
+pub(super) struct Petition {
+    /// The latest ruling of the term that we are sworn to, on the present connection.
+    ruling: Option<Ruling>,
+    /// Whether a witness that can decide has told this run what is in force.
+    confirmed: bool,
+    undecided_since: Option<Instant>,
+    answered: Poll,
+    /// A report speaks only of what is durable, so none goes out before this is.
+    pledged: Lsn,
+    reported: BTreeMap<WitnessId, Report>,
+    progress: Option<Progress>,
+    next_progress: Instant,
+}
+
+impl Petition {
+    pub(super) fn new() -> Petition {
+        Petition {
+            ruling: None,
+            confirmed: false,
+            undecided_since: None,
+            answered: Poll(0),
+            pledged: Lsn(0),
+            reported: BTreeMap::new(),
+            progress: None,
+            next_progress: Instant(0),
+        }
+    }
+
+    pub(super) fn ruling(&self) -> Option<&Ruling> {
+        self.ruling.as_ref()
+    }
+
+    /// The ruling, if it comes from a witness that can decide and has `config` in force.
+    pub(super) fn ruling_on(&self, config: &Config) -> Option<&Ruling> {
+        let agrees = |ruling: &Ruling| ruling.in_force.as_ref().is_some_and(|c| c.id == config.id);
+        self.ruling().filter(|ruling| ruling.decides && agrees(ruling))
+    }
+
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.confirmed
+    }
+
+    pub(super) fn answered(&self) -> Poll {
+        self.answered
+    }
+
+    pub(super) fn pledged(&self) -> Lsn {
+        self.pledged
+    }
+
+    /// Holds reports back until everything recorded so far is durable.
+    pub(super) fn probe(&mut self, cx: &mut Cx) {
+        self.pledged = cx.record_and_wait(Step::Probe);
+    }
+
+    pub(super) fn pledge(&mut self, cx: &mut Cx, pledge: Pledge) {
+        if matches!(pledge, Pledge::Swear(_)) {
+            (self.ruling, self.undecided_since, self.answered) = (None, None, Poll(0));
+        }
+        self.pledged = cx.record_and_wait(Step::Pledge(Box::new(pledge)));
+    }
+
+    /// Takes in a ruling, and returns what it says is in force if we are bound to listen.
+    pub(super) fn hear(&mut self, cx: &mut Cx, from: WitnessId, ruling: Ruling) -> Option<Config> {
+        if let Some(oath) = cx.copy.allegiance.swear(&ruling) {
+            self.pledge(cx, oath);
+        }
+        let sworn = cx.copy.allegiance.sworn.filter(|sworn| sworn.witness == from)?;
+        self.ruling = Some(ruling).filter(|ruling| ruling.term == sworn);
+        self.progress = None;
+        let Ruling { decides, poll, in_force, .. } = self.ruling.clone()?;
+        self.confirmed |= decides;
+        if poll > self.answered {
+            self.answered = poll;
+            self.probe(cx);
+        }
+        in_force
+    }
+
+    pub(super) fn lose(&mut self, witness: WitnessId) {
+        self.reported.remove(&witness);
+        self.ruling.take_if(|ruling| ruling.term.witness == witness);
+    }
+
+    /// Sends `report` wherever it is news.
+    pub(super) fn report(&mut self, cx: &mut Cx, report: &Report) {
+        let own = report.sworn.map(|sworn| sworn.witness).or(cx.host.witnesses.first().copied());
+        let turning = cx.host.witnesses.len() > 1 && self.has_lost_faith(cx, own)
+            || own.is_some_and(|own| !cx.host.witnesses.contains(&own));
+        for witness in &cx.host.witnesses {
+            let peer = Peer::Witness(*witness);
+            let addressed = (turning || own == Some(*witness)) && cx.host.sessions.is_up(peer);
+            if addressed && self.reported.get(witness) != Some(report) {
+                cx.host.sessions.send(peer, cx.group, Note::Report(Box::new(report.clone())));
+                self.reported.insert(*witness, report.clone());
+            }
+        }
+    }
+
+    fn has_lost_faith(&mut self, cx: &mut Cx, own: Option<WitnessId>) -> bool {
+        let Some(own) = own.map(Peer::Witness) else { return false };
+        if self.ruling().is_some_and(|ruling| ruling.decides) {
+            self.undecided_since = None;
+            return false;
+        }
+        let since = *self.undecided_since.get_or_insert(cx.now);
+        let silent_since = cx.host.sessions.silent_since(own);
+        (!cx.host.sessions.is_up(own) && cx.has_passed(silent_since + SILENCE))
+            || cx.has_passed(since + INDECISION)
+    }
+
+    pub(super) fn report_progress(&mut self, cx: &mut Cx) {
+        let Some(config) = cx.membership() else { return };
+        let Some(witness) = self.ruling_on(config).map(|ruling| ruling.term.witness) else {
+            return;
+        };
+        let period = config.sole_site().map_or(PROGRESS_PERIOD, |_| PROGRESS_PERIOD_EXPOSED);
+        let committed = cx.copy.log.committed().index;
+        let progress = Progress { config: config.id, committed, at_risk: cx.copy.at_risk };
+        let urgent = self.progress.is_none_or(|last| last.config != progress.config);
+        if self.progress != Some(progress) && (urgent || cx.has_passed(self.next_progress)) {
+            // The first write after a change is worth telling of at once.
+            self.next_progress = if urgent { cx.now } else { cx.now + period };
+            self.progress = Some(progress);
+            cx.host.sessions.send(Peer::Witness(witness), cx.group, Note::Progress(progress));
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Whether a replica may serve, and what it tells gateways and the manager about that.
+
+use std::time::Duration;
+
+use super::Replica;
+use crate::config::Config;
+use crate::ids::{Peer, Site};
+use crate::layout::{Resume, WhenStale};
+use crate::membership::Fitness;
+use crate::message::{Route, Stance};
+use crate::node::host::{Cx, Host};
+use crate::node::ledger::Copy;
+use crate::node::view::OpenView;
+use crate::sabotage::{self, Bug};
+use crate::status::{CopyState, CopyStatus, Wait};
+
+/// How long hosts are kept waiting by a copy that has nobody to turn to.
+const ISOLATION: Duration = Duration::from_secs(1);
+
+impl Replica {
+    /// Checked after a request has arrived, and before it is numbered or read.
+    pub(super) fn may_serve(&self, cx: &Cx) -> bool {
+        let sessions = &cx.host.sessions;
+        let ignore = sabotage::active(Bug::IgnoreLeases);
+        let leased = |peer| sessions.holds_lease(cx.now, peer) || ignore;
+        cx.membership().is_some_and(|config| self.is_backed(config, leased))
+    }
+
+    /// Whether the view is in order, and everyone whose lease it takes is `behind` us.
+    fn is_backed(&self, config: &Config, behind: impl Fn(Peer) -> bool) -> bool {
+        self.trust == Fitness::Trusted
+            && self.view.as_ref().is_some_and(OpenView::is_established)
+            && self.mates.members(config).all(|mate| behind(mate.peer()))
+            && self.is_seen_from_outside(config, behind)
+    }
+
+    /// Members that all lie in one site also need a lease from the witness or the other site.
+    fn is_seen_from_outside(&self, config: &Config, behind: impl Fn(Peer) -> bool) -> bool {
+        let Some(site) = config.sole_site() else { return true };
+        let ruling = self.petition.ruling_on(config);
+        let mut outsiders = self.mates.iter().filter(|mate| mate.seat.site != site);
+        ruling.is_some_and(|ruling| behind(Peer::Witness(ruling.term.witness)))
+            || outsiders.any(|mate| mate.stance(config) == Some(Stance::Out) && behind(mate.peer()))
+            || sabotage::active(Bug::ServeIsolated)
+    }
+
+    pub(super) fn update_routes(&mut self, cx: &mut Cx) {
+        let route = self.route(cx);
+        self.routes = Site::BOTH.map(|site| match is_barred(cx.copy, site) {
+            true => Route::Closed,
+            false => route,
+        });
+        cx.host.announce_routes(cx.group, |site| self.routes[site.index()]);
+    }
+
+    fn route(&mut self, cx: &mut Cx) -> Route {
+        let Some(config) = cx.membership().filter(|_| self.trust != Fitness::Doubtful) else {
+            return Route::Closed;
+        };
+        let up = |peer| cx.host.sessions.is_up(peer);
+        let backed = self.is_backed(config, up);
+        let leads = config.lead(cx.copy.seat.shard, cx.copy.seat.site) == Some(cx.host.id);
+        let hopeful = cx.host.witnesses.iter().any(|witness| up(Peer::Witness(*witness)))
+            || (self.petition.is_confirmed()
+                && self.mates.members(config).all(|mate| up(mate.peer()))
+                && self.is_seen_from_outside(config, up));
+        if backed || hopeful {
+            self.isolated_since = None;
+            return if backed && leads { Route::Open } else { Route::Soon };
+        }
+        let since = *self.isolated_since.get_or_insert(cx.now);
+        match cx.has_passed(since.max(cx.host.sessions.awake_since()) + ISOLATION) {
+            true => Route::Closed,
+            false => Route::Soon,
+        }
+    }
+
+    pub(in crate::node) fn status(&self, copy: &Copy, host: &Host) -> CopyStatus {
+        let durable = host.journal.is_synced(self.petition.pledged());
+        CopyStatus {
+            group: copy.layout.group,
+            seat: copy.seat,
+            layout_revision: copy.layout.revision,
+            config: copy.allegiance.in_force.clone().filter(|_| durable || copy.layout.founded),
+            state: self.state(copy, host),
+            volumes: copy.log.volumes().iter().map(|(volume, size)| (*volume, *size)).collect(),
+            at_risk: copy.at_risk,
+            resyncs: self.sources.status(copy),
+            verify: self.verifier.status(),
+            repaired_bytes: self.repaired_bytes,
+        }
+    }
+
+    fn state(&self, copy: &Copy, host: &Host) -> CopyState {
+        let Some(config) = copy.allegiance.membership() else { return CopyState::Out };
+        if self.is_backed(config, |peer| host.sessions.is_up(peer)) {
+            return CopyState::Serving;
+        }
+        let absent = self.mates.members(config);
+        let absent = absent.filter(|m| !matches!(m.stance(config), Some(Stance::Member { .. })));
+        let absent: Vec<_> = absent.map(|mate| mate.seat.node).collect();
+        CopyState::Waiting(match self.trust {
+            _ if host.sessions.is_withdrawn() => Wait::Disk,
+            Fitness::Doubtful => Wait::Promotion,
+            _ if absent.is_empty() || !self.petition.is_confirmed() => Wait::Witness,
+            _ => Wait::Members(absent),
+        })
+    }
+}
+
+/// Whether the group's settings keep the hosts at `site` from using this copy.
+fn is_barred(copy: &Copy, site: Site) -> bool {
+    let losses = copy.allegiance.in_force.as_ref().map_or(0, |config| config.losses[site.index()]);
+    let held = match copy.layout.resume {
+        Resume::Auto => false,
+        Resume::Manual { acknowledged } => losses > acknowledged[site.index()],
+    };
+    held || (site != copy.seat.site && copy.layout.when_stale == WhenStale::Refuse)
+}

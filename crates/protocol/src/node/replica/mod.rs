@@ -1,0 +1,254 @@
+//! The volatile side of one copy. It ties membership, views and resync together.
+
+mod access;
+mod opening;
+mod standing;
+
+use super::host::{Caller, Cx, Host};
+use super::ledger::Copy;
+use super::mates::Mates;
+use super::petition::Petition;
+use super::resync::{Joiner, SourceQuery, Sources};
+use super::view::{OpenView, Verifier, ViewQuery};
+use crate::config::ConfigId;
+use crate::ids::{Lsn, NodeId, Peer, VolumeId};
+use crate::log::{Position, View};
+use crate::membership::Fitness;
+use crate::message::{Attempt, Note, Reply, ResyncNote, Route, Standing, Ticket, ViewNote};
+use crate::session::Change;
+use crate::store::Answer;
+use crate::time::Instant;
+
+/// Why the store was asked something.
+pub(super) enum Purpose {
+    Client(Caller, VolumeId),
+    View(View, ViewQuery),
+    Source(NodeId, Attempt, SourceQuery),
+    Survey(NodeId, Attempt),
+}
+
+pub(super) struct Replica {
+    /// Whether something has happened that is not part of the steady flow of requests.
+    stirred: bool,
+    /// A report waits for this record to be durable.
+    report_due: Option<Lsn>,
+    mates: Mates,
+    petition: Petition,
+    /// As a member: [`Fitness::Unvouched`], [`Fitness::Doubtful`] or [`Fitness::Trusted`].
+    trust: Fitness,
+    ticket: Ticket,
+    /// What the mates were last told.
+    standing: Option<Standing>,
+    view: Option<OpenView>,
+    /// A promotion that we have been granted, and when we heard of it.
+    promotion: Option<(ConfigId, Instant)>,
+    /// Since when it has had neither its mates nor a witness.
+    isolated_since: Option<Instant>,
+    /// For the gateways of each site.
+    routes: [Route; 2],
+    sources: Sources,
+    joiner: Joiner,
+    verifier: Verifier,
+    repaired_bytes: u64,
+}
+
+impl Replica {
+    pub(super) fn new(now: Instant, copy: &Copy, host: &mut Host) -> Replica {
+        let seats = || copy.layout.seats_in(copy.seat.shard).filter(|seat| *seat != copy.seat);
+        for seat in seats().filter(|seat| seat.node > host.id) {
+            host.sessions.dial(now, Peer::Node(seat.node));
+        }
+        Replica {
+            stirred: true,
+            report_due: None,
+            mates: Mates::new(now, seats()),
+            petition: Petition::new(),
+            trust: Fitness::Unvouched,
+            ticket: Ticket { boot: host.boot, serial: 0 },
+            standing: None,
+            view: None,
+            promotion: None,
+            isolated_since: None,
+            routes: [Route::Soon; 2],
+            sources: Sources::default(),
+            joiner: Joiner::default(),
+            verifier: Verifier::default(),
+            repaired_bytes: 0,
+        }
+    }
+
+    pub(super) fn stir(&mut self) {
+        self.stirred = true;
+    }
+
+    pub(super) fn advance(&mut self, cx: &mut Cx) {
+        self.stirred |= self.report_due.take_if(|lsn| cx.is_synced(*lsn)).is_some();
+        loop {
+            if std::mem::take(&mut self.stirred) {
+                self.reconsider(cx);
+            }
+            self.advance_view(cx);
+            self.stirred |= self.sources.advance(cx);
+            if !self.stirred {
+                break;
+            }
+        }
+        self.joiner.advance(cx);
+        self.petition.report_progress(cx);
+    }
+
+    /// Works out afresh where the copy stands, and tells whoever needs to know.
+    fn reconsider(&mut self, cx: &mut Cx) {
+        self.seek_trust(cx);
+        self.sources.plan(cx, &self.mates, &self.petition, self.trust == Fitness::Trusted);
+        self.leave_view_if_over(cx);
+        self.follow_grant(cx);
+        self.publish_standing(cx);
+        self.open_view_if_newest(cx);
+        self.report(cx);
+        self.update_routes(cx);
+    }
+
+    fn advance_view(&mut self, cx: &mut Cx) {
+        let may_serve = self.may_serve(cx);
+        let Some(view) = &mut self.view else { return };
+        let was_established = view.is_established();
+        view.commit(cx, &self.mates);
+        self.stirred |= view.is_established() != was_established;
+        view.serve(cx, may_serve);
+        if may_serve {
+            view.follow_layout(cx);
+        }
+        self.verifier.advance(cx, view, may_serve);
+    }
+
+    /// Takes this shard's turn at the node's write window.
+    pub(super) fn admit_writes(&mut self, cx: &mut Cx) {
+        let allowed = self.may_serve(cx) && !self.sources.holds_writes_back(cx);
+        if let Some(view) = self.view.as_mut().filter(|_| allowed) {
+            view.admit_writes(cx);
+        }
+    }
+
+    /// Takes a step of the background scrub, and says whether there are more.
+    pub(super) fn scrub(&mut self, cx: &mut Cx) -> bool {
+        let may_serve = self.may_serve(cx);
+        let view = self.view.as_mut().filter(|_| may_serve);
+        view.is_some_and(|view| self.verifier.scrub(cx, view))
+    }
+
+    pub(super) fn handle_layout(&mut self, cx: &mut Cx) {
+        // The manager is told of a founder only once it is durable.
+        self.petition.probe(cx);
+        if let Some(view) = &mut self.view {
+            view.layout_changed();
+        }
+    }
+
+    /// The group has been deleted.
+    pub(super) fn dissolve(&mut self, cx: &mut Cx) {
+        self.leave_view(cx);
+        self.sources.stop(cx);
+        cx.host.announce_routes(cx.group, |_| Route::Closed);
+    }
+
+    /// Returns whether the change concerns this replica.
+    pub(super) fn handle_change(&mut self, cx: &mut Cx, change: Change) -> bool {
+        match change {
+            Change::Up(Peer::Witness(_)) => {}
+            Change::Down(Peer::Witness(witness)) => self.petition.lose(witness),
+            Change::Up(Peer::Node(node)) if self.mates.get(node).is_some() => {
+                self.repeat_standing(cx, node);
+            }
+            Change::Down(Peer::Node(node)) => {
+                let Some(mate) = self.mates.get_mut(node) else { return false };
+                mate.lose();
+                self.sources.lose(cx, node);
+                if cx.membership().is_some_and(|config| config.has(node)) {
+                    self.leave_view(cx);
+                }
+            }
+            Change::Up(_) | Change::Down(_) => return false,
+        }
+        self.stir();
+        true
+    }
+
+    pub(super) fn handle_note(&mut self, cx: &mut Cx, from: Peer, note: Note) {
+        match (from, note) {
+            (Peer::Gateway(gateway), Note::Request(id, request)) => {
+                let Some(caller) = cx.host.clients.caller(gateway, id) else { return };
+                let open = self.routes[caller.site.index()] == Route::Open;
+                match self.view.as_mut().filter(|view| open && view.is_established()) {
+                    Some(view) => view.accept(cx, caller, request),
+                    None => cx.reply(caller, Reply::Retry),
+                }
+            }
+            (Peer::Witness(witness), Note::Ruling(ruling)) => {
+                if let Some(in_force) = self.petition.hear(cx, witness, *ruling) {
+                    self.learn(cx, &in_force);
+                }
+                self.stir();
+            }
+            (Peer::Node(node), note) if self.mates.get(node).is_some() => {
+                self.handle_mate(cx, node, note);
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_mate(&mut self, cx: &mut Cx, from: NodeId, note: Note) {
+        match note {
+            Note::Standing(standing) => self.handle_standing(cx, from, *standing),
+            Note::Open(opening) => self.handle_opening(cx, *opening),
+            // This may overtake the opening of its view, which comes from a third member.
+            Note::InView(view, ViewNote::Durable(index)) => {
+                if let Some(mate) = self.mates.get_mut(from) {
+                    mate.durable = Some(Position { view, index });
+                }
+            }
+            Note::InView(view, note) => {
+                let Some(open) = self.view.as_mut().filter(|open| open.id() == view) else {
+                    return;
+                };
+                match note {
+                    ViewNote::Digests(index, digests) => self.verifier.hear(from, index, digests),
+                    ViewNote::Fetched(pieces) => self.repaired_bytes += open.mend(cx, from, pieces),
+                    note => {
+                        if open.handle_note(cx, from, note).is_err() {
+                            self.leave_view(cx);
+                        }
+                    }
+                }
+            }
+            Note::Resync(attempt, note) => match *note {
+                note @ (ResyncNote::Begin { .. }
+                | ResyncNote::Survey { .. }
+                | ResyncNote::Chunk { .. }
+                | ResyncNote::Seal(..)) => self.joiner.handle_note(cx, from, attempt, note),
+                note => self.sources.handle_note(cx, from, attempt, note),
+            },
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle_answer(&mut self, cx: &mut Cx, purpose: Purpose, answer: Answer) {
+        match purpose {
+            Purpose::Client(caller, volume) => {
+                super::view::answer_caller(cx, self.view.as_mut(), caller, volume, answer);
+            }
+            Purpose::View(view, query) => {
+                let Some(open) = self.view.as_mut().filter(|open| open.id() == view) else {
+                    return;
+                };
+                if let Some((index, digests)) = open.handle_answer(cx, query, answer) {
+                    self.verifier.hear(cx.host.id, index, digests);
+                }
+            }
+            Purpose::Source(joiner, attempt, query) => {
+                self.sources.handle_answer(cx, joiner, attempt, query, answer);
+            }
+            Purpose::Survey(source, attempt) => Joiner::handle_survey(cx, source, attempt, answer),
+        }
+    }
+}

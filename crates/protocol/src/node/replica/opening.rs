@@ -1,0 +1,94 @@
+//! Opening and leaving views.
+//!
+//! A member that is ready hands its mates a ticket. When all are ready, the one with the newest log
+//! opens a view with those tickets and sends its tail round. Each member journals that as one
+//! record, so it has either its old log or the whole new one. Whoever leaves a view, or cannot
+//! enter it, hands out a new ticket, which ends the view for the others.
+
+use super::Replica;
+use crate::log::{Position, View};
+use crate::membership::Pledge;
+use crate::message::{Note, Opening, Readiness, Stance};
+use crate::node::host::Cx;
+use crate::node::view::OpenView;
+
+fn ready_log(stance: Stance) -> Option<Position> {
+    match stance {
+        Stance::Member { readiness: Readiness::Ready, log_end, .. } => Some(log_end),
+        _ => None,
+    }
+}
+
+impl Replica {
+    /// Also gives up a ticket that has not been used.
+    pub(super) fn leave_view(&mut self, cx: &mut Cx) {
+        if let Some(view) = self.view.take() {
+            self.mates.close_leases(cx);
+            self.verifier.interrupt();
+            view.close(cx);
+        }
+        self.ticket.serial += 1;
+        self.stir();
+    }
+
+    fn has_offered_ticket(&self) -> bool {
+        let offer = self.standing.as_ref().filter(|standing| standing.ticket == self.ticket);
+        offer.is_some_and(|standing| ready_log(standing.stance).is_some())
+    }
+
+    pub(super) fn leave_view_if_over(&mut self, cx: &mut Cx) {
+        let unready = self.has_offered_ticket() && ready_log(self.stance(cx)).is_none();
+        let deserted = cx.membership().filter(|_| self.view.is_some()).is_some_and(|config| {
+            self.mates.members(config).any(|mate| mate.fresh_ticket().is_some())
+        });
+        if unready || deserted {
+            self.leave_view(cx);
+        }
+    }
+
+    pub(super) fn open_view_if_newest(&mut self, cx: &mut Cx) -> Option<()> {
+        let config =
+            cx.membership().filter(|_| self.view.is_none() && self.has_offered_ticket())?;
+        let ours = cx.copy.log.end();
+        let mut tickets = vec![(cx.host.id, self.ticket)];
+        for mate in self.mates.members(config) {
+            let theirs = ready_log(mate.stance(config)?)?;
+            if (theirs, cx.host.id) > (ours, mate.seat.node) {
+                return None;
+            }
+            tickets.push((mate.seat.node, mate.fresh_ticket()?));
+        }
+        let view = View { number: ours.view.number + 1, nonce: cx.host.dice.narrow() };
+        let opening = Opening { view, tickets, tail: cx.copy.log.tail().clone() };
+        for (node, _) in &opening.tickets[1..] {
+            cx.send(*node, Note::Open(Box::new(opening.clone())));
+        }
+        self.handle_opening(cx, opening);
+        Some(())
+    }
+
+    pub(super) fn handle_opening(&mut self, cx: &mut Cx, opening: Opening) {
+        if !self.has_offered_ticket() || !opening.tickets.contains(&(cx.host.id, self.ticket)) {
+            return;
+        }
+        if self.view.is_some() || opening.view <= cx.copy.log.end().view {
+            return self.leave_view(cx);
+        }
+        if !cx.copy.log.contains(opening.tail.base) {
+            self.leave_view(cx);
+            self.sources.stop(cx);
+            return self.petition.pledge(cx, Pledge::Resign);
+        }
+        // This takes two old disks. Neither log can be believed, so the shard stays shut.
+        if !cx.copy.log.is_kept_by(&opening.tail) {
+            return;
+        }
+        for (node, ticket) in &opening.tickets {
+            if let Some(mate) = self.mates.get_mut(*node) {
+                mate.spent = Some(*ticket);
+            }
+        }
+        self.view = OpenView::enter(cx, opening.view, opening.tail);
+        self.stir();
+    }
+}

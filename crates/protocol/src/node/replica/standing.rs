@@ -1,0 +1,184 @@
+//! A replica's part in membership: being vouched for, adopting grants, and saying where it stands.
+
+use super::Replica;
+use crate::config::Config;
+use crate::ids::{NodeId, Peer};
+use crate::membership::{Fitness, Image, Pledge, Report};
+use crate::message::{Note, Readiness, Stance, Standing};
+use crate::node::Step;
+use crate::node::host::Cx;
+use crate::node::mates::Evidence;
+use crate::sabotage::{self, Bug};
+use crate::time::{LEASE, with_drift};
+
+impl Replica {
+    /// Takes in that `config` has come into force.
+    pub(super) fn learn(&mut self, cx: &mut Cx, config: &Config) {
+        let Some(pledge) = cx.copy.allegiance.learn(config) else { return };
+        self.leave_view(cx);
+        self.sources.stop(cx);
+        let allegiance = &cx.copy.allegiance;
+        if allegiance.image != Image::Current {
+            // A joiner's log is its source's, unless its disk has had a chance to be swapped.
+            let complete = allegiance.is_admitted_by(config)
+                && !allegiance.is_promotion(config)
+                && allegiance.seal == self.joiner.sealed_in_this_run();
+            self.trust = if complete { Fitness::Trusted } else { Fitness::Unvouched };
+        }
+        self.joiner.stop();
+        self.petition.pledge(cx, pledge);
+    }
+
+    pub(super) fn handle_standing(&mut self, cx: &mut Cx, from: NodeId, standing: Standing) {
+        if let Some(config) = &standing.in_force {
+            self.learn(cx, config);
+        }
+        // A disk that was rolled back may have forgotten an oath that its mates still keep.
+        let unvouched = cx.membership().is_some() && self.trust != Fitness::Trusted;
+        if let Some(term) = standing.sworn.filter(|term| Some(*term) > cx.copy.allegiance.sworn)
+            && unvouched
+        {
+            self.petition.pledge(cx, Pledge::Swear(term));
+        }
+        let Some(mate) = self.mates.get_mut(from) else { return };
+        let first = mate.standing.is_none();
+        mate.hear(standing);
+        // It may not have known the group yet when we spoke.
+        if first {
+            self.repeat_standing(cx, from);
+        }
+        self.stir();
+    }
+
+    /// A restarted node is not trusted on its own word.
+    pub(super) fn seek_trust(&mut self, cx: &mut Cx) {
+        let wanting = self.trust != Fitness::Trusted && self.petition.is_confirmed();
+        let Some(config) = cx.membership().filter(|_| wanting) else { return };
+        let evidence = self.mates.evidence(cx, config);
+        let voucher = self.petition.ruling_on(config).map(|ruling| ruling.voucher);
+        self.trust = match (evidence, voucher) {
+            _ if sabotage::active(Bug::TrustOwnDisk) => Fitness::Trusted,
+            (Evidence::Vouched, _) => Fitness::Trusted,
+            (Evidence::Unrivalled { alone }, Some(voucher)) => {
+                match cx.copy.log.end().index >= voucher && !cx.copy.damaged {
+                    true => Fitness::Trusted,
+                    false if alone => Fitness::Doubtful,
+                    false => Fitness::Unvouched,
+                }
+            }
+            _ => Fitness::Unvouched,
+        };
+        if self.trust == Fitness::Trusted && cx.copy.damaged {
+            cx.record(Step::Vouched);
+        }
+    }
+
+    /// The grant that we mean to adopt. A source admits a joiner only if its log has stood still.
+    fn grant<'a>(&'a self, cx: &Cx) -> Option<&'a Config> {
+        let allegiance = &cx.copy.allegiance;
+        let grant = allegiance.grant_to_adopt(self.petition.ruling()?)?;
+        let sealed = |joiner| self.sources.seal_of(joiner) == grant.admission_of(joiner);
+        let base = allegiance.in_force.as_ref()?;
+        let promotion = allegiance.is_promotion(grant);
+        (promotion || grant.joiners_of(cx.host.id, base).all(sealed)).then_some(grant)
+    }
+
+    /// Adopts the grant once whoever it removes can no longer be serving.
+    pub(super) fn follow_grant(&mut self, cx: &mut Cx) {
+        let Some(grant) = self.grant(cx).cloned() else { return };
+        assert!(self.view.is_none(), "a grant ends the view");
+        let mut fenced_at = cx.membership().map(|config| self.mates.fenced_at(config, &grant));
+        if cx.copy.allegiance.is_promotion(&grant) {
+            self.promotion.take_if(|(id, _)| *id != grant.id);
+            let (_, heard) = *self.promotion.get_or_insert((grant.id, cx.now));
+            fenced_at = fenced_at.max(Some(heard + with_drift(LEASE)));
+        }
+        if cx.has_passed(fenced_at.unwrap_or_default()) || sabotage::active(Bug::SkipLeaseWait) {
+            self.petition.pledge(cx, Pledge::Adopt(grant));
+            self.sources.stop(cx);
+        }
+    }
+
+    fn is_being_promoted(&self, cx: &Cx) -> bool {
+        let allegiance = &cx.copy.allegiance;
+        let ruling = self.petition.ruling();
+        let granted = ruling.and_then(|ruling| ruling.grant.as_ref());
+        let dropped = ruling.is_some_and(|ruling| ruling.decides);
+        let adopted = allegiance.adopted.as_ref().filter(|_| !dropped);
+        granted.into_iter().chain(adopted).any(|config| allegiance.is_promotion(config))
+    }
+
+    pub(super) fn stance(&self, cx: &Cx) -> Stance {
+        let promoting = self.is_being_promoted(cx);
+        let Some(config) = cx.membership() else {
+            return if promoting { Stance::Unconfirmed } else { Stance::Out };
+        };
+        if !self.petition.is_confirmed() {
+            return Stance::Unconfirmed;
+        }
+        let changing =
+            promoting || cx.copy.allegiance.adopted.is_some() || self.grant(cx).is_some();
+        let readiness = if changing || self.sources.is_frozen() {
+            Readiness::Busy
+        } else if self.mates.members(config).all(|mate| cx.host.sessions.is_up(mate.peer())) {
+            Readiness::Ready
+        } else {
+            Readiness::Blocked
+        };
+        // Inside a view the mates have no use for the log's end, and it never stops moving.
+        let log_end = match self.standing.as_ref().filter(|_| self.view.is_some()) {
+            Some(Standing { stance: Stance::Member { log_end, .. }, .. }) => *log_end,
+            _ => cx.copy.log.end(),
+        };
+        Stance::Member { readiness, trusted: self.trust == Fitness::Trusted, log_end }
+    }
+
+    pub(super) fn publish_standing(&mut self, cx: &mut Cx) {
+        let standing = Standing {
+            ticket: self.ticket,
+            sworn: cx.copy.allegiance.sworn,
+            in_force: cx.copy.allegiance.in_force.clone(),
+            stance: self.stance(cx),
+        };
+        if self.standing.as_ref() != Some(&standing) {
+            self.standing = Some(standing);
+            for mate in self.mates.iter() {
+                self.repeat_standing(cx, mate.seat.node);
+            }
+        }
+    }
+
+    pub(super) fn repeat_standing(&self, cx: &mut Cx, to: NodeId) {
+        if let Some(standing) = self.standing.clone().filter(|last| last.ticket == self.ticket) {
+            cx.host.sessions.revoke(Peer::Node(to), cx.group, Note::Standing(Box::new(standing)));
+        }
+    }
+
+    pub(super) fn report(&mut self, cx: &mut Cx) {
+        if !cx.is_synced(self.petition.pledged()) {
+            self.report_due = Some(self.petition.pledged());
+            return;
+        }
+        let (suspects, met) = match cx.membership().cloned() {
+            Some(config) => (self.mates.suspects(cx, &config), self.mates.met(&config)),
+            None => Default::default(),
+        };
+        let allegiance = &cx.copy.allegiance;
+        let report = Report {
+            boot: cx.host.boot,
+            sworn: allegiance.sworn,
+            in_force: allegiance.in_force.clone(),
+            adopted: allegiance.adopted.clone(),
+            fitness: match allegiance.image {
+                Image::Blank => Fitness::Blank,
+                Image::Stale => Fitness::Stale,
+                Image::Current => self.trust,
+            },
+            answered: self.petition.answered(),
+            suspects,
+            met,
+            joiners: self.sources.offers(),
+        };
+        self.petition.report(cx, &report);
+    }
+}

@@ -1,0 +1,82 @@
+//! A sparse set of block addresses.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::extent::{BLOCK, Extent};
+use crate::ids::VolumeId;
+
+/// A volume and a block in it.
+pub(super) type Address = (VolumeId, u64);
+
+/// One bitmap covers this many blocks.
+const SPAN: u64 = 1 << 31;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct DirtyMap {
+    spans: BTreeMap<(VolumeId, u64), RoaringBitmap>,
+    blocks: u64,
+}
+
+/// Cuts a range of blocks where it crosses from one bitmap to the next.
+fn by_span(blocks: Range<u64>) -> impl Iterator<Item = (u64, Range<u32>)> {
+    (blocks.start / SPAN..blocks.end.div_ceil(SPAN)).map(move |span| {
+        let within = |block: u64| block.saturating_sub(span * SPAN).min(SPAN) as u32;
+        (span, within(blocks.start)..within(blocks.end))
+    })
+}
+
+impl DirtyMap {
+    pub(super) fn bytes(&self) -> u64 {
+        self.blocks * BLOCK
+    }
+
+    pub(super) fn insert(&mut self, volume: VolumeId, extent: Extent) {
+        for (span, blocks) in by_span(extent.blocks()) {
+            let bitmap = self.spans.entry((volume, span)).or_default();
+            self.blocks += match blocks.len() {
+                1 => u64::from(bitmap.insert(blocks.start)),
+                _ => bitmap.insert_range(blocks),
+            };
+        }
+    }
+
+    pub(super) fn remove(&mut self, volume: VolumeId, extent: Extent) {
+        for (span, blocks) in by_span(extent.blocks()) {
+            let Some(bitmap) = self.spans.get_mut(&(volume, span)) else { continue };
+            self.blocks -= match blocks.len() {
+                1 => u64::from(bitmap.remove(blocks.start)),
+                _ => bitmap.remove_range(blocks),
+            };
+            if bitmap.is_empty() {
+                self.spans.remove(&(volume, span));
+            }
+        }
+    }
+
+    pub(super) fn remove_volume(&mut self, volume: VolumeId) {
+        let spans = self.spans.extract_if((volume, 0)..=(volume, u64::MAX), |_, _| true);
+        self.blocks -= spans.map(|(_, bitmap)| bitmap.len()).sum::<u64>();
+    }
+
+    /// Up to `limit` blocks at or after `from`, all in one volume.
+    pub(super) fn next(&self, from: Address, limit: u64) -> Option<(VolumeId, Vec<Extent>)> {
+        let first = (from.0, from.1 / SPAN);
+        self.spans.range(first..).find_map(|(key @ (volume, span), bitmap)| {
+            let mut blocks = bitmap.range(if *key == first { (from.1 % SPAN) as u32 } else { 0 }..);
+            let (mut extents, mut left) = (Vec::new(), limit);
+            while left > 0
+                && let Some(run) = blocks.next_range()
+            {
+                let start = span * SPAN + u64::from(*run.start());
+                let len = left.min(u64::from(run.end() - run.start()) + 1);
+                extents.push(Extent::of_blocks(start..start + len));
+                left -= len;
+            }
+            (!extents.is_empty()).then_some((*volume, extents))
+        })
+    }
+}

@@ -1,0 +1,143 @@
+//! What a member durably knows of what an absent copy lacks.
+//!
+//! It is derived from entries as they settle and saved with each checkpoint, so a write pays
+//! nothing for it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::dirty::DirtyMap;
+use crate::extent::Extent;
+use crate::ids::VolumeId;
+use crate::log::{Log, Settled};
+use crate::message::{Basis, ChunkId, StagingId};
+use crate::sabotage::{self, Bug};
+use crate::store::Digests;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MissedStep {
+    /// Names the staged layer that the map is about to be copied into.
+    Name(StagingId),
+    /// Forgets the map. It is built anew by comparing every volume.
+    Compare(StagingId),
+    Compared {
+        volume: VolumeId,
+        differing: Vec<Extent>,
+        next: u64,
+    },
+    Sent {
+        id: ChunkId,
+        volume: VolumeId,
+        extents: Vec<Extent>,
+    },
+    /// These did not fit in their chunk after all.
+    Unsent {
+        id: ChunkId,
+        volume: VolumeId,
+        extents: Vec<Extent>,
+    },
+    /// The chunks up to this one are durable at the joiner.
+    Staged(ChunkId),
+    /// The chunks in flight may have been lost.
+    Recall,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(in crate::node) struct Missed {
+    /// What the map is relative to, if an empty staged layer would do.
+    pub(super) basis: Option<Basis>,
+    /// Otherwise it is relative to this layer, from the time that it held `staged`.
+    pub(super) staging: Option<StagingId>,
+    pub(super) staged: ChunkId,
+    pub(super) dirty: DirtyMap,
+    in_flight: BTreeMap<ChunkId, InFlight>,
+    /// Whether the map comes from comparing, and the block that each volume has got to.
+    pub(super) uncompared: Option<BTreeMap<VolumeId, u64>>,
+    pub(super) copied_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct InFlight {
+    volume: VolumeId,
+    extents: Vec<Extent>,
+    bytes: u64,
+}
+
+fn total(extents: &[Extent]) -> u64 {
+    extents.iter().map(|extent| extent.len).sum()
+}
+
+impl Missed {
+    pub(in crate::node) fn since(basis: Basis) -> Missed {
+        Missed { basis: Some(basis), ..Missed::default() }
+    }
+
+    pub(super) fn remaining_bytes(&self) -> u64 {
+        self.dirty.bytes() + self.in_flight.values().map(|chunk| chunk.bytes).sum::<u64>()
+    }
+
+    pub(super) fn next_to_compare(&self) -> Option<(VolumeId, u64)> {
+        self.uncompared.as_ref()?.first_key_value().map(|(volume, from)| (*volume, *from))
+    }
+
+    pub(in crate::node) fn note(&mut self, settled: &Settled) {
+        match settled {
+            Settled::Write(_, write) => self.dirty.insert(write.volume, write.piece.extent()),
+            // A copy from another history may know this volume already, with other contents.
+            Settled::Created(volume) => {
+                _ = self.uncompared.as_mut().map(|it| it.insert(*volume, 0))
+            }
+            Settled::Deleted(volume) => {
+                self.dirty.remove_volume(*volume);
+                self.uncompared.as_mut().map(|it| it.remove(volume));
+            }
+        }
+    }
+
+    pub(in crate::node) fn apply(&mut self, step: &MissedStep, log: &Log) {
+        match step {
+            MissedStep::Name(staging) => self.staging = Some(*staging),
+            MissedStep::Compare(staging) => {
+                *self = Missed::since(Basis::Store);
+                self.staging = Some(*staging);
+                self.uncompared = Some(log.volumes().keys().map(|volume| (*volume, 0)).collect());
+            }
+            MissedStep::Compared { volume, differing, next } => {
+                self.basis = None;
+                self.mark(*volume, differing);
+                let uncompared = self.uncompared.get_or_insert_default();
+                if uncompared.remove(volume).is_some() && *next != Digests::END {
+                    uncompared.insert(*volume, *next);
+                }
+            }
+            MissedStep::Sent { id, volume, extents } => {
+                extents.iter().for_each(|extent| self.dirty.remove(*volume, *extent));
+                let (volume, bytes) = (*volume, total(extents));
+                self.in_flight.insert(*id, InFlight { volume, extents: extents.clone(), bytes });
+            }
+            MissedStep::Unsent { id, volume, extents } => {
+                self.mark(*volume, extents);
+                self.in_flight.entry(*id).and_modify(|chunk| chunk.bytes -= total(extents));
+            }
+            MissedStep::Staged(id) => {
+                (self.basis, self.staged) = (None, *id);
+                for (_, chunk) in self.in_flight.extract_if(..=*id, |_, _| true) {
+                    self.copied_bytes += chunk.bytes;
+                    if sabotage::active(Bug::ForgetRedirtied) {
+                        chunk.extents.iter().for_each(|it| self.dirty.remove(chunk.volume, *it));
+                    }
+                }
+            }
+            MissedStep::Recall => {
+                for chunk in std::mem::take(&mut self.in_flight).into_values() {
+                    self.mark(chunk.volume, &chunk.extents);
+                }
+            }
+        }
+    }
+
+    fn mark(&mut self, volume: VolumeId, extents: &[Extent]) {
+        extents.iter().for_each(|extent| self.dirty.insert(volume, *extent));
+    }
+}

@@ -1,0 +1,34 @@
+//! Catching an absent copy up.
+//!
+//! Every member keeps a map of the blocks that the copy has [`Missed`]. One of them, the source,
+//! copies those blocks in passes while the shard carries on. The joiner puts them in a [`Staging`]
+//! layer beside its old image, which stays whole. When little remains, and the witness finds the
+//! same in every shard, the source **freezes** the shard, sends the rest and **seals** the layer
+//! with a copy of its log. The witness then grants the admission, and its coming into force is the
+//! one commit point for the whole group. If that takes too long, the source thaws and tries later.
+//!
+//! A chunk is read in order with the writes that settle, and a later write marks its block again.
+//! So chunks never race with live writes, and the joiner needs no part in commits.
+
+mod dirty;
+mod joiner;
+mod missed;
+mod pace;
+mod source;
+mod sources;
+mod staging;
+
+pub(super) use self::joiner::Joiner;
+pub(super) use self::missed::Missed;
+pub use self::missed::MissedStep;
+pub(super) use self::source::SourceQuery;
+pub(super) use self::sources::Sources;
+pub(super) use self::staging::Staging;
+pub use self::staging::StagingStep;
+use crate::ids::VolumeId;
+use crate::store::Query;
+
+/// Source and joiner both ask this when they have no map in common.
+fn survey_query(volume: VolumeId, from: u64) -> Query {
+    Query::Digest { volume, from, limit: 1024 }
+}

@@ -1,0 +1,166 @@
+//! The resyncs that a member feeds, and the freeze that ends them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::source::{Source, SourceQuery};
+use crate::config::Seal;
+use crate::ids::NodeId;
+use crate::message::{Attempt, ResyncNote, Stance};
+use crate::node::host::Cx;
+use crate::node::ledger::Copy;
+use crate::node::mates::Mates;
+use crate::node::petition::Petition;
+use crate::status::ResyncStatus;
+use crate::store::Answer;
+use crate::time::Instant;
+
+/// How long the shard stands still for an admission. It doubles after a failure, twice at most,
+/// so that a slow disk gets there in the end.
+const FREEZE: Duration = Duration::from_millis(800);
+
+#[derive(Default)]
+pub(in crate::node) struct Sources {
+    running: BTreeMap<NodeId, Source>,
+    frozen_until: Option<Instant>,
+    /// After a freeze that came to nothing, hosts get as long again before the next.
+    resting_until: Option<Instant>,
+    failures: u32,
+    offers: Vec<(NodeId, Option<Seal>)>,
+}
+
+impl Sources {
+    pub(in crate::node) fn is_frozen(&self) -> bool {
+        self.frozen_until.is_some()
+    }
+
+    /// The seal that a joiner has, with the shard frozen ever since.
+    pub(in crate::node) fn seal_of(&self, joiner: NodeId) -> Option<Seal> {
+        self.running.get(&joiner)?.seal()
+    }
+
+    /// The joiners that the witness may have admitted.
+    pub(in crate::node) fn offers(&self) -> Vec<(NodeId, Option<Seal>)> {
+        let near = self.running.iter().filter(|(_, source)| source.pace.is_near());
+        let offered = near.filter(|_| self.resting_until.is_none());
+        offered.map(|(joiner, source)| (*joiner, source.seal())).collect()
+    }
+
+    pub(in crate::node) fn stop(&mut self, cx: &mut Cx) {
+        std::mem::take(self).running.into_values().for_each(|source| source.stop(cx));
+    }
+
+    pub(in crate::node) fn lose(&mut self, cx: &mut Cx, joiner: NodeId) {
+        if let Some(source) = self.running.remove(&joiner) {
+            source.stop(cx);
+        }
+    }
+
+    /// Starts and stops attempts, and freezes or thaws the shard.
+    pub(in crate::node) fn plan(
+        &mut self,
+        cx: &mut Cx,
+        mates: &Mates,
+        petition: &Petition,
+        fit: bool,
+    ) {
+        let fit = fit && petition.is_confirmed() && cx.copy.allegiance.adopted.is_none();
+        let Some(config) = cx.membership().filter(|it| fit && !it.absent.is_empty()).cloned()
+        else {
+            return self.stop(cx);
+        };
+        let sealing = petition.ruling_on(&config).map_or(&[][..], |ruling| &ruling.sealing);
+        self.freeze_or_thaw(cx, sealing);
+
+        for mate in mates.iter().filter(|mate| !config.has(mate.seat.node)) {
+            let ours = config.source_of(mate.seat) == Some(cx.host.id);
+            let willing = ours && mate.stance(&config) == Some(Stance::Out);
+            let ticket = mate.standing.as_ref().filter(|_| willing).map(|standing| standing.ticket);
+            let joiner = mate.seat.node;
+            if self.running.get(&joiner).map(|source| source.ticket) != ticket {
+                self.lose(cx, joiner);
+                self.running.extend(ticket.map(|it| (joiner, Source::start(cx, joiner, it))));
+            }
+        }
+    }
+
+    fn freeze_or_thaw(&mut self, cx: &mut Cx, sealing: &[NodeId]) {
+        self.resting_until.take_if(|until| cx.has_passed(*until));
+        let wanted = self.offers().iter().any(|(joiner, _)| sealing.contains(joiner));
+        let span = FREEZE * (1 << self.failures.min(2));
+        if wanted {
+            let until = *self.frozen_until.get_or_insert(cx.now + span);
+            if !cx.has_passed(until) {
+                return;
+            }
+            self.failures += 1;
+        }
+        if self.frozen_until.take().is_some() {
+            self.resting_until = Some(cx.now + span).filter(|until| !cx.has_passed(*until));
+            for (_, source) in self.running.extract_if(.., |_, source| source.is_sealing()) {
+                source.stop(cx);
+            }
+        }
+    }
+
+    /// Copies what it can, and says whether the witness has to hear of it.
+    pub(in crate::node) fn advance(&mut self, cx: &mut Cx) -> bool {
+        let frozen = self.is_frozen();
+        self.running.values_mut().for_each(|source| source.advance(cx, frozen));
+        let offers = self.offers();
+        std::mem::replace(&mut self.offers, offers) != self.offers
+    }
+
+    pub(in crate::node) fn holds_writes_back(&self, cx: &mut Cx) -> bool {
+        self.running.values().any(|source| {
+            let until = source.pace.holds_writes_until(source.missed(cx).remaining_bytes());
+            until.is_some_and(|until| !cx.has_passed(until))
+        })
+    }
+
+    fn attempt(&mut self, joiner: NodeId, attempt: Attempt) -> Option<&mut Source> {
+        self.running.get_mut(&joiner).filter(|source| source.attempt == attempt)
+    }
+
+    pub(in crate::node) fn handle_note(
+        &mut self,
+        cx: &mut Cx,
+        joiner: NodeId,
+        attempt: Attempt,
+        note: ResyncNote,
+    ) {
+        if let Some(source) = self.attempt(joiner, attempt) {
+            source.handle_note(cx, note);
+        }
+    }
+
+    pub(in crate::node) fn handle_answer(
+        &mut self,
+        cx: &mut Cx,
+        joiner: NodeId,
+        attempt: Attempt,
+        query: SourceQuery,
+        answer: Answer,
+    ) {
+        if let Some(source) = self.attempt(joiner, attempt) {
+            source.handle_answer(cx, query, answer);
+        }
+    }
+
+    pub(in crate::node) fn status(&self, copy: &Copy) -> Vec<ResyncStatus> {
+        let Some(config) = copy.allegiance.membership() else { return Vec::new() };
+        let absent = config.absent.iter();
+        let fed = absent.filter(|seat| config.source_of(**seat) == Some(copy.seat.node));
+        let status = |joiner| {
+            let missed = copy.missed.get(&joiner);
+            ResyncStatus {
+                joiner,
+                running: self.running.contains_key(&joiner),
+                comparing: missed.is_none_or(|missed| missed.next_to_compare().is_some()),
+                remaining_bytes: missed.map_or(0, |missed| missed.remaining_bytes()),
+                copied_bytes: missed.map_or(0, |missed| missed.copied_bytes),
+            }
+        };
+        fed.map(|seat| status(seat.node)).collect()
+    }
+}

@@ -1,0 +1,114 @@
+//! Replacing sectors that failed their checksum with another member's.
+//!
+//! The other member treats the fetch as a read, so its answer reflects every entry that had settled
+//! here when we asked. It is used unless an entry for the same sectors has settled here since.
+
+use std::collections::VecDeque;
+
+use super::OpenView;
+use crate::extent::{BLOCK, Extent, Piece};
+use crate::gateway::Failure;
+use crate::ids::{NodeId, VolumeId};
+use crate::log::Entry;
+use crate::message::{PART_MAX, Reply, ViewNote};
+use crate::node::Step;
+use crate::node::host::{Caller, Cx};
+use crate::store::Digests;
+
+const JOBS_MAX: usize = 1024;
+
+struct Job {
+    /// A read that waits for it.
+    caller: Option<Caller>,
+    volume: VolumeId,
+    extents: Vec<Extent>,
+    /// How many members have had nothing better.
+    tried: usize,
+    overwritten: bool,
+}
+
+/// Only the first job is under way.
+#[derive(Default)]
+pub(super) struct Mender {
+    jobs: VecDeque<Job>,
+}
+
+impl Mender {
+    /// Sees an entry that is about to settle.
+    pub(super) fn watch(&mut self, entry: &Entry) {
+        if let Some(job) = self.jobs.front_mut() {
+            job.overwritten |= job.extents.iter().any(|extent| entry.affects(job.volume, *extent));
+        }
+    }
+
+    pub(super) fn close(self, cx: &mut Cx) {
+        for caller in self.jobs.into_iter().filter_map(|job| job.caller) {
+            cx.reply(caller, Reply::Retry);
+        }
+    }
+}
+
+impl OpenView {
+    pub(super) fn mend_for(
+        &mut self,
+        cx: &mut Cx,
+        caller: Option<Caller>,
+        volume: VolumeId,
+        extents: Vec<Extent>,
+    ) {
+        if !self.established || self.mender.jobs.len() >= JOBS_MAX {
+            return caller.into_iter().for_each(|caller| cx.reply(caller, Reply::Retry));
+        }
+        self.mender.jobs.push_back(Job { caller, volume, extents, tried: 0, overwritten: false });
+        if self.mender.jobs.len() == 1 {
+            self.fetch_next(cx);
+        }
+    }
+
+    pub(super) fn mend_blocks(&mut self, cx: &mut Cx, volume: VolumeId, digests: &Digests) {
+        let lost = digests.blocks.iter().filter(|(_, fingerprint)| fingerprint.is_none());
+        let lost: Vec<_> = lost.map(|(block, _)| Extent::of_blocks(*block..block + 1)).collect();
+        for extents in lost.chunks((PART_MAX / BLOCK) as usize) {
+            self.mend_for(cx, None, volume, extents.to_vec());
+        }
+    }
+
+    fn fetch_next(&mut self, cx: &mut Cx) {
+        while let Some(job) = self.mender.jobs.front_mut() {
+            if let Some(member) = self.others.get(job.tried) {
+                job.overwritten = false;
+                let fetch = ViewNote::Fetch { volume: job.volume, extents: job.extents.clone() };
+                return self.send(cx, *member, fetch);
+            }
+            self.finish_job(cx, Reply::Failed(Failure::Lost));
+        }
+    }
+
+    fn finish_job(&mut self, cx: &mut Cx, reply: Reply) {
+        if let Some(caller) = self.mender.jobs.pop_front().and_then(|job| job.caller) {
+            cx.reply(caller, reply);
+        }
+    }
+
+    /// Takes a member's answer to the fetch, and returns how many bytes it mended.
+    pub(in crate::node) fn mend(&mut self, cx: &mut Cx, from: NodeId, mut good: Vec<Piece>) -> u64 {
+        let job = self.mender.jobs.front_mut();
+        let Some(job) = job.filter(|job| self.others.get(job.tried) == Some(&from)) else {
+            return 0;
+        };
+        let usable = !job.overwritten && cx.copy.log.volumes().contains_key(&job.volume);
+        good.retain(|piece| usable && !piece.is_lost());
+        let mended = good.iter().map(|piece| piece.extent().len).sum();
+        if usable && mended == 0 {
+            job.tried += 1;
+        } else {
+            if mended > 0 {
+                cx.record(Step::Mend(job.volume, good));
+            }
+            // Something has changed, so the read is worth another try.
+            self.finish_job(cx, Reply::Retry);
+        }
+        self.fetch_next(cx);
+        mended
+    }
+}

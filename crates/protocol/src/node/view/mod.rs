@@ -1,0 +1,256 @@
+//! Ordering: how a write gets its number and commits, inside one view.
+//!
+//! The sequencer numbers its own site's writes, and journals and sends each at the same time. The
+//! far lead sends a write to the sequencer, keeps the payload, and gets back only the number. Each
+//! lead passes entries on to the other copies in its site, so a payload crosses the link once.
+//! Every member tells every other what it has durably, and an entry commits when all have it. From
+//! either site that is one round trip, with the two sites' syncs side by side.
+
+mod mend;
+mod service;
+mod verify;
+
+use std::collections::VecDeque;
+
+use self::mend::Mender;
+pub(super) use self::service::answer_caller;
+use self::service::{Admitted, Service};
+pub(super) use self::verify::Verifier;
+use super::host::Cx;
+use super::ledger::Step;
+use super::mates::Mates;
+use super::replica::Purpose;
+use crate::ids::{Lsn, NodeId, Peer, VolumeId};
+use crate::log::{Entry, Index, Tail, View, Write};
+use crate::message::{Note, ViewNote};
+use crate::sabotage::{self, Bug};
+use crate::store::{Answer, Digests};
+use crate::time::Instant;
+
+/// Why the store was asked something on a view's behalf.
+pub(super) enum ViewQuery {
+    Fetch(NodeId),
+    Compare(Index, VolumeId),
+}
+
+/// A member said something that makes no sense in this view, which ends it.
+pub(super) struct OutOfStep;
+
+pub(super) struct OpenView {
+    id: View,
+    sequencer: NodeId,
+    /// The other members, those of this site first.
+    others: Vec<NodeId>,
+    /// Those that get their entries from us.
+    downstream: Vec<NodeId>,
+    /// Whether every member is known to have entered it durably.
+    established: bool,
+    durable: Option<Index>,
+    unsynced: VecDeque<(Lsn, Index)>,
+    /// Writes on their way to the sequencer, in the order sent.
+    forwarded: VecDeque<(Admitted, Write)>,
+    follows_layout: bool,
+    service: Service,
+    mender: Mender,
+}
+
+impl OpenView {
+    pub(super) fn enter(cx: &mut Cx, id: View, tail: Tail) -> Option<OpenView> {
+        let (config, me) = (cx.membership()?, cx.copy.seat);
+        let sequencer = config.sequencer(me.shard)?;
+        let mut others: Vec<_> = config.members_of(me.shard).filter(|seat| *seat != me).collect();
+        others.sort_by_key(|seat| seat.site != me.site);
+        let feeder = |site, node| match config.lead(me.shard, site) {
+            Some(lead) if lead != node => lead,
+            _ => sequencer,
+        };
+        let fed =
+            others.iter().filter(|s| s.node != sequencer && feeder(s.site, s.node) == me.node);
+        let downstream = fed.map(|seat| seat.node).collect();
+
+        let lsn = cx.record_and_wait(Step::Enter(id, Box::new(tail)));
+        Some(OpenView {
+            id,
+            sequencer,
+            others: others.iter().map(|seat| seat.node).collect(),
+            downstream,
+            established: false,
+            durable: None,
+            unsynced: VecDeque::from([(lsn, cx.copy.log.end().index)]),
+            forwarded: VecDeque::new(),
+            follows_layout: false,
+            service: Service::default(),
+            mender: Mender::default(),
+        })
+    }
+
+    /// Sends every caller back to its gateway, which tries again in a later view.
+    pub(super) fn close(self, cx: &mut Cx) {
+        for (admitted, _) in self.forwarded {
+            admitted.give_up(cx);
+        }
+        self.service.close(cx);
+        self.mender.close(cx);
+    }
+
+    pub(super) fn id(&self) -> View {
+        self.id
+    }
+
+    pub(super) fn is_established(&self) -> bool {
+        self.established
+    }
+
+    fn send(&self, cx: &mut Cx, to: NodeId, note: ViewNote) {
+        cx.send(to, Note::InView(self.id, note));
+    }
+
+    /// Starts a write of this lead's on its way. `expires` is on our clock.
+    fn propose(&mut self, cx: &mut Cx, admitted: Admitted, write: Write, expires: Instant) {
+        if self.sequencer == cx.host.id {
+            let index = self.append(cx, Entry::Write(write), None);
+            return self.service.await_commit(index, admitted);
+        }
+        let expires =
+            cx.host.sessions.peer_clock(Peer::Node(self.sequencer)) + expires.since(cx.now);
+        self.send(cx, self.sequencer, ViewNote::Forward { write: write.clone(), expires });
+        self.forwarded.push_back((admitted, write));
+    }
+
+    /// Passes an entry on and journals it. Its `author` has the payload and needs only the number.
+    fn append(&mut self, cx: &mut Cx, entry: Entry, author: Option<NodeId>) -> Index {
+        let index = cx.copy.log.end().index.next();
+        for node in &self.downstream {
+            let note = match author == Some(*node) {
+                true => ViewNote::Numbered(index),
+                false => ViewNote::Append(index, entry.clone()),
+            };
+            self.send(cx, *node, note);
+        }
+        self.unsynced.push_back((cx.record_and_wait(Step::Append(entry)), index));
+        index
+    }
+
+    pub(super) fn handle_note(
+        &mut self,
+        cx: &mut Cx,
+        from: NodeId,
+        note: ViewNote,
+    ) -> Result<(), OutOfStep> {
+        let next = cx.copy.log.end().index.next();
+        let sequencing = self.sequencer == cx.host.id;
+        match note {
+            ViewNote::Forward { write, expires } if sequencing => match has_expired(cx, expires) {
+                true => self.send(cx, from, ViewNote::Expired),
+                false => _ = self.append(cx, Entry::Write(write), Some(from)),
+            },
+            ViewNote::Numbered(index) if index == next => {
+                let (admitted, write) = self.forwarded.pop_front().ok_or(OutOfStep)?;
+                self.append(cx, Entry::Write(write), None);
+                self.service.await_commit(index, admitted);
+            }
+            ViewNote::Expired => {
+                let (admitted, _) = self.forwarded.pop_front().ok_or(OutOfStep)?;
+                self.service.turn_back(cx, admitted);
+            }
+            ViewNote::Append(index, entry) if index == next && !sequencing => {
+                self.append(cx, entry, None);
+            }
+            ViewNote::Fetch { volume, extents } => self.service.fetch(cx, from, volume, extents),
+            _ => return Err(OutOfStep),
+        }
+        Ok(())
+    }
+
+    /// Tells the others what has become durable here, and settles what is durable everywhere.
+    pub(super) fn commit(&mut self, cx: &mut Cx, mates: &Mates) {
+        let synced = |lsn| cx.is_synced(lsn) || sabotage::active(Bug::AckBeforeSync);
+        let durable = std::iter::from_fn(|| self.unsynced.pop_front_if(|(lsn, _)| synced(*lsn)));
+        if let Some((_, index)) = durable.last() {
+            self.durable = Some(index);
+            for node in &self.others {
+                self.send(cx, *node, ViewNote::Durable(index));
+            }
+        }
+
+        let theirs = self.others.iter().map(|node| mates.get(*node)?.durable_in(self.id));
+        let Some(mut everywhere) = theirs.fold(self.durable, Option::min) else { return };
+        if sabotage::active(Bug::CommitAlone) {
+            everywhere = self.durable.unwrap_or_default();
+        }
+        self.established = true;
+        while cx.copy.log.committed().index < everywhere {
+            self.settle(cx, everywhere);
+        }
+    }
+
+    /// Settles up to `limit`, stopping after a comparison so that the store is read just there.
+    fn settle(&mut self, cx: &mut Cx, limit: Index) {
+        let mut comparison = None;
+        for (position, entry) in cx.copy.log.unsettled().take_while(|(at, _)| at.index <= limit) {
+            self.mender.watch(entry);
+            if let Entry::Compare { volume, from } = *entry
+                && position.view == self.id
+            {
+                comparison = Some((position.index, volume, from));
+                break;
+            }
+        }
+        cx.record(Step::Commit(comparison.map_or(limit, |(index, ..)| index)));
+        if let Some((index, volume, from)) = comparison {
+            let purpose = Purpose::View(self.id, ViewQuery::Compare(index, volume));
+            cx.query(verify::digest_query(volume, from), purpose);
+        }
+    }
+
+    pub(super) fn layout_changed(&mut self) {
+        self.follows_layout = false;
+    }
+
+    /// As the sequencer, puts the volume changes that the manager wants into the log.
+    pub(super) fn follow_layout(&mut self, cx: &mut Cx) {
+        if self.sequencer != cx.host.id || std::mem::replace(&mut self.follows_layout, true) {
+            return;
+        }
+        let (layout, log) = (&cx.copy.layout, &cx.copy.log);
+        let ours = layout.volumes.iter().filter(|spec| spec.shard == cx.copy.seat.shard);
+        let resizes = ours
+            .filter(|spec| {
+                !log.is_deleted(spec.id) && log.volumes().get(&spec.id) < Some(&spec.size)
+            })
+            .map(|spec| Entry::Resize { volume: spec.id, size: spec.size });
+        let doomed = layout.deleted_volumes.iter().filter(|volume| !log.is_deleted(**volume));
+        let deletions = doomed.map(|volume| Entry::Delete { volume: *volume });
+        for entry in resizes.chain(deletions).collect::<Vec<_>>() {
+            self.append(cx, entry, None);
+        }
+    }
+
+    /// Returns our own digests if we are the sequencer, whose verifier collects them.
+    pub(super) fn handle_answer(
+        &mut self,
+        cx: &mut Cx,
+        query: ViewQuery,
+        answer: Answer,
+    ) -> Option<(Index, Digests)> {
+        match (query, answer) {
+            (ViewQuery::Fetch(node), Answer::Read(pieces)) => {
+                self.send(cx, node, ViewNote::Fetched(pieces));
+            }
+            (ViewQuery::Compare(index, volume), Answer::Digest(digests)) => {
+                self.mend_blocks(cx, volume, &digests);
+                if self.sequencer == cx.host.id {
+                    return Some((index, digests));
+                }
+                self.send(cx, self.sequencer, ViewNote::Digests(index, digests));
+            }
+            _ => unreachable!("the store answered another question"),
+        }
+        None
+    }
+}
+
+/// A write that its gateway may have given up on must not land on top of a later one.
+fn has_expired(cx: &Cx, expires: Instant) -> bool {
+    cx.now >= expires && !sabotage::active(Bug::IgnoreExpiry)
+}

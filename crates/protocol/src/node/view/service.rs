@@ -1,0 +1,220 @@
+//! A lead's queues: requests waiting for a lease, for room, or for entries to commit.
+
+use std::collections::VecDeque;
+
+use super::{OpenView, ViewQuery, has_expired};
+use crate::extent::{Content, Extent, Piece};
+use crate::gateway::{Failure, Outcome};
+use crate::ids::{NodeId, VolumeId};
+use crate::log::{Index, Write};
+use crate::message::{PART_MAX, Reply, Request};
+use crate::node::host::{Caller, Cx};
+use crate::node::replica::Purpose;
+use crate::sabotage::{self, Bug};
+use crate::store::{Answer, Query};
+use crate::time::{Instant, TICK};
+
+/// The most that one lead leaves uncommitted in a shard. It bounds the tail that a view carries.
+const SHARD_WINDOW: u64 = 8 << 20;
+
+/// The gateways' windows keep the queues far shorter than this.
+const QUEUE_MAX: usize = 1 << 16;
+
+/// A write that counts against the windows.
+pub(super) struct Admitted {
+    caller: Caller,
+    volume: VolumeId,
+    cost: u64,
+    at: Instant,
+}
+
+impl Admitted {
+    pub(super) fn give_up(self, cx: &mut Cx) {
+        cx.host.write_window.cancel(self.cost);
+        cx.reply(self.caller, Reply::Retry);
+    }
+}
+
+enum Read {
+    Data(Caller, VolumeId, Extent),
+    Map(Caller, VolumeId, Extent),
+    Fetch(NodeId, VolumeId, Vec<Extent>),
+}
+
+#[derive(Default)]
+pub(super) struct Service {
+    new_writes: VecDeque<(Caller, Write, Instant)>,
+    new_reads: Vec<Read>,
+    uncommitted: u64,
+    numbered: VecDeque<(Index, Admitted)>,
+    /// Each waits for the last entry that overlapped it when it came, and for no later one.
+    parked: Vec<(Index, Read)>,
+}
+
+impl Service {
+    pub(super) fn await_commit(&mut self, index: Index, admitted: Admitted) {
+        self.numbered.push_back((index, admitted));
+    }
+
+    pub(super) fn turn_back(&mut self, cx: &mut Cx, admitted: Admitted) {
+        self.uncommitted -= admitted.cost;
+        admitted.give_up(cx);
+    }
+
+    pub(super) fn fetch(&mut self, cx: &Cx, from: NodeId, volume: VolumeId, extents: Vec<Extent>) {
+        let barrier = cx.copy.log.barrier(volume, &extents);
+        self.parked.push((barrier, Read::Fetch(from, volume, extents)));
+    }
+
+    pub(super) fn close(self, cx: &mut Cx) {
+        self.numbered.into_iter().for_each(|(_, admitted)| admitted.give_up(cx));
+        for (caller, ..) in self.new_writes {
+            cx.reply(caller, Reply::Retry);
+        }
+        for read in self.new_reads.into_iter().chain(self.parked.into_iter().map(|(_, read)| read))
+        {
+            if let Read::Data(caller, ..) | Read::Map(caller, ..) = read {
+                cx.reply(caller, Reply::Retry);
+            }
+        }
+    }
+
+    fn acknowledge(&mut self, cx: &mut Cx) {
+        let committed = cx.copy.log.committed().index;
+        while let Some((_, done)) = self.numbered.pop_front_if(|(index, _)| *index <= committed) {
+            self.uncommitted -= done.cost;
+            cx.host.write_window.complete(done.cost, cx.now.since(done.at));
+            let reply = match cx.copy.log.is_deleted(done.volume) {
+                true => Reply::Failed(Failure::OutOfRange),
+                false => Reply::Done(Outcome::Written),
+            };
+            cx.reply(done.caller, reply);
+        }
+    }
+
+    fn fix_barriers(&mut self, cx: &Cx) {
+        for read in self.new_reads.drain(..) {
+            let barrier = match read {
+                _ if sabotage::active(Bug::ReadPastTail) => Index(0),
+                Read::Data(_, volume, extent) | Read::Map(_, volume, extent) => {
+                    cx.copy.log.barrier(volume, &[extent])
+                }
+                Read::Fetch(..) => unreachable!("a fetch is parked when it arrives"),
+            };
+            self.parked.push((barrier, read));
+        }
+    }
+}
+
+impl OpenView {
+    pub(in crate::node) fn accept(&mut self, cx: &mut Cx, caller: Caller, request: Request) {
+        let Service { new_writes, new_reads, parked, .. } = &mut self.service;
+        if new_writes.len() + new_reads.len() + parked.len() >= QUEUE_MAX {
+            return cx.reply(caller, Reply::Retry);
+        }
+        match request {
+            Request::Write { write, expires } if is_writable(&write.piece) => {
+                new_writes.push_back((caller, write, expires));
+            }
+            Request::Read(volume, extent) if extent.len <= PART_MAX => {
+                new_reads.push(Read::Data(caller, volume, extent));
+            }
+            Request::Map(volume, extent) => new_reads.push(Read::Map(caller, volume, extent)),
+            _ => cx.reply(caller, Reply::Failed(Failure::OutOfRange)),
+        }
+    }
+
+    /// Answers what has committed, and moves new requests on if the leases allow.
+    pub(in crate::node) fn serve(&mut self, cx: &mut Cx, may_serve: bool) {
+        let service = &mut self.service;
+        service.acknowledge(cx);
+        if may_serve {
+            service.fix_barriers(cx);
+            if !service.new_writes.is_empty() {
+                cx.host.writers.push(cx.group);
+            }
+        }
+        // Leases are renewed for all groups at once, so nobody wakes this one to say so.
+        let wanted = !service.new_writes.is_empty() || !service.new_reads.is_empty();
+        if !may_serve
+            && self.established
+            && (wanted || !self.follows_layout && self.sequencer == cx.host.id)
+        {
+            cx.wake_at(cx.now + TICK);
+        }
+
+        let committed = cx.copy.log.committed().index;
+        for (_, read) in service.parked.extract_if(.., |(barrier, _)| *barrier <= committed) {
+            match read {
+                Read::Data(caller, volume, extent) | Read::Map(caller, volume, extent)
+                    if !cx.copy.log.holds(volume, extent) =>
+                {
+                    cx.reply(caller, Reply::Failed(Failure::OutOfRange));
+                }
+                Read::Data(caller, volume, extent) => {
+                    cx.query(read_query(volume, vec![extent]), Purpose::Client(caller, volume));
+                }
+                Read::Map(caller, volume, extent) => {
+                    cx.query(Query::Map { volume, extent }, Purpose::Client(caller, volume));
+                }
+                Read::Fetch(node, volume, extents) => {
+                    let purpose = Purpose::View(self.id, ViewQuery::Fetch(node));
+                    cx.query(read_query(volume, extents), purpose);
+                }
+            }
+        }
+    }
+
+    /// Admits a part's worth of writes, and then lets other shards have a turn.
+    pub(in crate::node) fn admit_writes(&mut self, cx: &mut Cx) {
+        let mut admitted_bytes = 0;
+        while self.service.uncommitted < SHARD_WINDOW && !self.service.new_writes.is_empty() {
+            if admitted_bytes >= PART_MAX || !cx.host.write_window.has_room() {
+                return cx.host.writers.push(cx.group);
+            }
+            let Some((caller, write, expires)) = self.service.new_writes.pop_front() else { break };
+            if has_expired(cx, expires) {
+                cx.reply(caller, Reply::Retry);
+            } else if !cx.copy.log.will_hold(write.volume, write.piece.extent()) {
+                cx.reply(caller, Reply::Failed(Failure::OutOfRange));
+            } else {
+                let cost = crate::window::cost(write.piece.payload());
+                admitted_bytes += cost;
+                self.service.uncommitted += cost;
+                cx.host.write_window.take(cost);
+                let admitted = Admitted { caller, volume: write.volume, cost, at: cx.now };
+                self.propose(cx, admitted, write, expires);
+            }
+        }
+    }
+}
+
+fn is_writable(piece: &Piece) -> bool {
+    !matches!(piece.content, Content::Lost(_)) && piece.payload() <= PART_MAX
+}
+
+fn read_query(volume: VolumeId, extents: Vec<Extent>) -> Query {
+    Query::Read { volume, extents, budget: 2 * PART_MAX }
+}
+
+/// Passes the store's answer on. It stays right even if the view has ended since.
+pub(in crate::node) fn answer_caller(
+    cx: &mut Cx,
+    view: Option<&mut OpenView>,
+    caller: Caller,
+    volume: VolumeId,
+    answer: Answer,
+) {
+    match answer {
+        Answer::Read(pieces) if pieces.iter().any(Piece::is_lost) => {
+            let lost = pieces.iter().filter(|piece| piece.is_lost()).map(Piece::extent);
+            match view {
+                Some(view) => view.mend_for(cx, Some(caller), volume, lost.collect()),
+                None => cx.reply(caller, Reply::Retry),
+            }
+        }
+        Answer::Read(pieces) => cx.reply(caller, Reply::Done(Outcome::Read(pieces))),
+        Answer::Map(runs) => cx.reply(caller, Reply::Done(Outcome::Map(runs))),
+        Answer::Digest(_) => unreachable!("the store answered another question"),
+    }
+}

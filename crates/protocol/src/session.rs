@@ -1,0 +1,319 @@
+//! Heartbeats and leases between a pair of processes.
+//!
+//! Each end of a connection sends a [`Beat`] ten times a second, with a reading of its own clock
+//! and an echo of the other's. An echo of my reading `t` is a lease until `t + LEASE`: until then
+//! the peer will act on nothing that contradicts what it has told me. One lease covers every group
+//! that the pair shares. To take something back the peer says so with [`Sessions::revoke`], and its
+//! later beats are void until I have received that message.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{GroupId, Peer};
+use crate::message::{Message, Note};
+use crate::time::{Instant, LEASE, with_drift};
+use crate::{Effect, Event};
+
+const BEAT_PERIOD: Duration = Duration::from_millis(100);
+
+/// A gap between ticks this long means that we were paused, so others' silence proves nothing.
+const NAP: Duration = Duration::from_millis(400);
+
+/// How long the data lane may deliver nothing of what the peer has sent on it.
+const DATA_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Beat {
+    clock: Instant,
+    echo: Option<Instant>,
+    /// How many notes the sender has sent on this connection.
+    sent: u64,
+    /// How many of them must have arrived for the echo to count as a lease.
+    barrier: u64,
+}
+
+/// What a machine hears once the heartbeats are taken out.
+pub(crate) enum Heard<Input> {
+    Note(Peer, GroupId, Note),
+    Tick,
+    Local(Input),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Change {
+    /// The connection has carried traffic both ways.
+    Up(Peer),
+    Down(Peer),
+}
+
+#[derive(Default)]
+struct Session {
+    up: bool,
+    /// The peer's latest reading of its clock, and when it reached us.
+    peer_clock: Option<(Instant, Instant)>,
+    /// Our latest reading that came back; at first, when the connection opened.
+    echoed: Instant,
+    lease_until: Instant,
+    /// A lease that starts to count once this many notes have arrived.
+    lease_deferred: Option<(u64, Instant)>,
+    next_beat: Instant,
+    sent: u64,
+    barrier: u64,
+    received: u64,
+    /// Since when notes are known to be on their way while none arrives.
+    starved_since: Option<Instant>,
+}
+
+impl Session {
+    fn hear_beat(&mut self, now: Instant, beat: Beat) {
+        self.peer_clock = Some((beat.clock, now));
+        if beat.sent > self.received {
+            self.starved_since.get_or_insert(now);
+        }
+        let Some(echo) = beat.echo.filter(|echo| *echo <= now) else { return };
+        self.echoed = self.echoed.max(echo);
+        if beat.barrier <= self.received {
+            self.lease_until = self.lease_until.max(echo + LEASE);
+        } else {
+            self.lease_deferred.get_or_insert((beat.barrier, echo + LEASE));
+        }
+    }
+
+    fn hear_note(&mut self) {
+        self.received += 1;
+        self.starved_since = None;
+        if let Some((_, until)) = self.lease_deferred.take_if(|(due, _)| *due <= self.received) {
+            self.lease_until = self.lease_until.max(until);
+        }
+    }
+
+    fn has_failed(&self, now: Instant) -> bool {
+        now.since(self.echoed) > LEASE
+            || self.starved_since.is_some_and(|since| now.since(since) > DATA_PATIENCE)
+    }
+}
+
+/// What is remembered of a peer across connections.
+#[derive(Default)]
+struct Contact {
+    session: Option<Session>,
+    dialled: bool,
+    heard: Instant,
+    granted_until: Instant,
+}
+
+enum Outgoing {
+    Dial(Peer),
+    Close(Peer),
+    Send(Peer, Message),
+}
+
+pub(crate) struct Sessions {
+    contacts: BTreeMap<Peer, Contact>,
+    last_tick: Instant,
+    awake_since: Instant,
+    withdrawn: bool,
+    changes: Vec<Change>,
+    outgoing: Vec<Outgoing>,
+}
+
+impl Sessions {
+    pub(crate) fn new(now: Instant) -> Sessions {
+        Sessions {
+            contacts: BTreeMap::new(),
+            last_tick: now,
+            awake_since: now,
+            withdrawn: false,
+            changes: Vec::new(),
+            outgoing: Vec::new(),
+        }
+    }
+
+    /// The caller deals with [`Sessions::take_changes`] first, and then with what is returned.
+    pub(crate) fn handle<I>(&mut self, now: Instant, event: Event<I>) -> Option<Heard<I>> {
+        if now.since(self.last_tick) > NAP {
+            self.awake_since = now;
+            self.last_tick = now;
+        }
+        match event {
+            Event::Connected(peer) => self.open(now, peer),
+            Event::Disconnected(peer) => self.forget(peer),
+            Event::Message(peer, Message::Beat(beat)) => self.hear_beat(now, peer, beat),
+            Event::Message(peer, Message::Note(group, note)) => {
+                self.contacts.get_mut(&peer)?.session.as_mut()?.hear_note();
+                // The peer sends notes only once it has heard us.
+                self.come_up(peer);
+                return Some(Heard::Note(peer, group, note));
+            }
+            Event::Tick => {
+                self.tick(now);
+                return Some(Heard::Tick);
+            }
+            Event::Local(input) => return Some(Heard::Local(input)),
+        }
+        None
+    }
+
+    pub(crate) fn take_changes(&mut self) -> Vec<Change> {
+        std::mem::take(&mut self.changes)
+    }
+
+    pub(crate) fn flush<O>(&mut self, effects: &mut Vec<Effect<O>>) {
+        effects.extend(self.outgoing.drain(..).map(|outgoing| match outgoing {
+            Outgoing::Dial(peer) => Effect::Dial(peer),
+            Outgoing::Close(peer) => Effect::Close(peer),
+            Outgoing::Send(peer, message) => Effect::Send(peer, message),
+        }));
+    }
+
+    pub(crate) fn dial(&mut self, now: Instant, peer: Peer) {
+        let contact = self.contacts.entry(peer).or_default();
+        if !std::mem::replace(&mut contact.dialled, true) {
+            contact.heard = now;
+            self.outgoing.push(Outgoing::Dial(peer));
+        }
+    }
+
+    /// Falls silent towards everybody, or comes back.
+    pub(crate) fn withdraw(&mut self, now: Instant, withdrawn: bool) {
+        self.withdrawn = withdrawn;
+        self.awake_since = now;
+        if withdrawn {
+            self.close_where(|_| true);
+        }
+    }
+
+    pub(crate) fn is_withdrawn(&self) -> bool {
+        self.withdrawn
+    }
+
+    /// Sends a note if the peer is up. Whoever cares sends it again after [`Change::Up`].
+    pub(crate) fn send(&mut self, peer: Peer, group: GroupId, note: Note) {
+        if let Some(session) = self.session_mut(peer).filter(|session| session.up) {
+            session.sent += 1;
+            self.outgoing.push(Outgoing::Send(peer, Message::Note(group, note)));
+        }
+    }
+
+    /// Sends a note that the peer must have read before any later lease counts.
+    pub(crate) fn revoke(&mut self, peer: Peer, group: GroupId, note: Note) {
+        self.send(peer, group, note);
+        if let Some(session) = self.session_mut(peer) {
+            session.barrier = session.sent;
+        }
+    }
+
+    pub(crate) fn is_up(&self, peer: Peer) -> bool {
+        self.session(peer).is_some_and(|session| session.up)
+    }
+
+    pub(crate) fn holds_lease(&self, now: Instant, peer: Peer) -> bool {
+        self.session(peer).is_some_and(|session| now < session.lease_until)
+    }
+
+    /// When every lease given to `peer` so far will have run out.
+    pub(crate) fn granted_until(&self, peer: Peer) -> Instant {
+        self.contacts.get(&peer).map(|contact| contact.granted_until).unwrap_or_default()
+    }
+
+    /// The start of the peer's silence, counting only time in which we were listening.
+    pub(crate) fn silent_since(&self, peer: Peer) -> Instant {
+        let heard = self.contacts.get(&peer).map(|contact| contact.heard).unwrap_or_default();
+        heard.max(self.awake_since)
+    }
+
+    pub(crate) fn awake_since(&self) -> Instant {
+        self.awake_since
+    }
+
+    /// A reading that the peer's clock has already passed.
+    pub(crate) fn peer_clock(&self, peer: Peer) -> Instant {
+        let reading = self.session(peer).and_then(|session| session.peer_clock);
+        reading.map(|(clock, _)| clock).unwrap_or_default()
+    }
+
+    fn session(&self, peer: Peer) -> Option<&Session> {
+        self.contacts.get(&peer)?.session.as_ref()
+    }
+
+    fn session_mut(&mut self, peer: Peer) -> Option<&mut Session> {
+        self.contacts.get_mut(&peer)?.session.as_mut()
+    }
+
+    fn open(&mut self, now: Instant, peer: Peer) {
+        self.forget(peer);
+        if self.withdrawn {
+            return self.outgoing.push(Outgoing::Close(peer));
+        }
+        let contact = self.contacts.entry(peer).or_default();
+        contact.session = Some(Session { echoed: now, ..Session::default() });
+        self.outgoing.extend(contact.beat(now, peer));
+    }
+
+    fn forget(&mut self, peer: Peer) {
+        // What was meant for this connection must not reach the next.
+        self.outgoing
+            .retain(|it| !matches!(it, Outgoing::Send(to, _) | Outgoing::Close(to) if *to == peer));
+        let session = self.contacts.get_mut(&peer).and_then(|contact| contact.session.take());
+        if session.is_some_and(|session| session.up) {
+            self.changes.push(Change::Down(peer));
+        }
+    }
+
+    fn come_up(&mut self, peer: Peer) {
+        if self.session_mut(peer).is_some_and(|session| !std::mem::replace(&mut session.up, true)) {
+            self.changes.push(Change::Up(peer));
+        }
+    }
+
+    fn hear_beat(&mut self, now: Instant, peer: Peer, beat: Beat) {
+        let Some(contact) = self.contacts.get_mut(&peer) else { return };
+        let Some(session) = &mut contact.session else { return };
+        let first = session.peer_clock.is_none();
+        // Only a round trip counts as hearing: a peer behind a one-way cut still beats.
+        if beat.echo > Some(session.echoed) || (beat.echo.is_some() && !session.up) {
+            contact.heard = now;
+        }
+        session.hear_beat(now, beat);
+        if first {
+            self.outgoing.extend(contact.beat(now, peer));
+        }
+        if beat.echo.is_some() {
+            self.come_up(peer);
+        }
+    }
+
+    fn tick(&mut self, now: Instant) {
+        self.last_tick = now;
+        self.close_where(|session| session.has_failed(now));
+        for (peer, contact) in &mut self.contacts {
+            if contact.session.as_ref().is_some_and(|session| session.next_beat <= now) {
+                self.outgoing.extend(contact.beat(now, *peer));
+            }
+        }
+    }
+
+    fn close_where(&mut self, doomed: impl Fn(&Session) -> bool) {
+        let contacts = self.contacts.iter();
+        let failed = contacts.filter(|(_, contact)| contact.session.as_ref().is_some_and(&doomed));
+        for peer in failed.map(|(peer, _)| *peer).collect::<Vec<_>>() {
+            self.forget(peer);
+            self.outgoing.push(Outgoing::Close(peer));
+        }
+    }
+}
+
+impl Contact {
+    fn beat(&mut self, now: Instant, peer: Peer) -> Option<Outgoing> {
+        let session = self.session.as_mut()?;
+        session.next_beat = now + BEAT_PERIOD;
+        if let Some((_, arrived)) = session.peer_clock {
+            self.granted_until = self.granted_until.max(arrived + with_drift(LEASE));
+        }
+        let echo = session.peer_clock.map(|(clock, _)| clock);
+        let beat = Beat { clock: now, echo, sent: session.sent, barrier: session.barrier };
+        Some(Outgoing::Send(peer, Message::Beat(beat)))
+    }
+}

@@ -1,0 +1,71 @@
+//! What a witness keeps on disk about one group. All of it is a lower bound.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::config::Config;
+use crate::ids::{NodeId, ShardIndex};
+use crate::log::Index;
+use crate::message::Progress;
+use crate::status::Exposure;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Docket {
+    in_force: Config,
+    shards: BTreeMap<ShardIndex, Reached>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Reached {
+    committed: Index,
+    at_risk: Exposure,
+}
+
+impl Docket {
+    pub(super) fn new(in_force: Config) -> Docket {
+        Docket { in_force, shards: BTreeMap::new() }
+    }
+
+    pub fn in_force(&self) -> &Config {
+        &self.in_force
+    }
+
+    pub(super) fn enact(&mut self, config: Config) {
+        if config.id.era != self.in_force.id.era {
+            self.shards.clear();
+        }
+        if !config.continues_exposure_of(&self.in_force) {
+            self.shards.values_mut().for_each(|shard| shard.at_risk = Exposure::default());
+        }
+        self.in_force = config;
+    }
+
+    /// Takes a member's word on its shard's progress, and says whether it counted.
+    pub(super) fn note(&mut self, node: NodeId, progress: Progress) -> bool {
+        let current = progress.config == self.in_force.id && self.in_force.has(node);
+        let Some(shard) = self.shard_of(node).filter(|_| current) else { return false };
+        let reached = self.shards.entry(shard).or_default();
+        reached.committed = reached.committed.max(progress.committed);
+        reached.at_risk.writes = reached.at_risk.writes.max(progress.at_risk.writes);
+        reached.at_risk.bytes = reached.at_risk.bytes.max(progress.at_risk.bytes);
+        true
+    }
+
+    /// How far the log of `node` must reach if its disk has not been rolled back.
+    pub(super) fn voucher(&self, node: NodeId) -> Index {
+        let reached = self.shard_of(node).and_then(|shard| self.shards.get(&shard));
+        reached.map(|reached| reached.committed).unwrap_or_default()
+    }
+
+    pub(super) fn at_risk(&self) -> Exposure {
+        self.shards.values().fold(Exposure::default(), |sum, shard| Exposure {
+            writes: sum.writes.saturating_add(shard.at_risk.writes),
+            bytes: sum.bytes.saturating_add(shard.at_risk.bytes),
+        })
+    }
+
+    fn shard_of(&self, node: NodeId) -> Option<ShardIndex> {
+        self.in_force.seats().find(|seat| seat.node == node).map(|seat| seat.shard)
+    }
+}
