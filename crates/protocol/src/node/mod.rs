@@ -88,9 +88,9 @@ impl Node {
         node
     }
 
-    pub fn status(&self, _now: Instant) -> Vec<CopyStatus> {
+    pub fn status(&self, now: Instant) -> Vec<CopyStatus> {
         let status = |(group, replica): (&GroupId, &Replica)| {
-            Some(replica.status(self.ledger.copy(*group)?, &self.host))
+            Some(replica.status(now, self.ledger.copy(*group)?, &self.host))
         };
         self.replicas.iter().filter_map(status).collect()
     }

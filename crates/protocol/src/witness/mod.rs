@@ -68,7 +68,7 @@ struct File {
     /// No ruling goes out before this is durable.
     save: SaveId,
     /// What status shows until then.
-    replaced: Option<Config>,
+    replaced: Option<Docket>,
     /// The poll or grant that is being timed, and when it began.
     timed: Option<((Term, Poll, u32), Instant)>,
     /// The last ruling sent on each open connection.
@@ -119,16 +119,15 @@ impl Witness {
 
     pub fn status(&self, _now: Instant) -> Vec<GroupStatus> {
         let status = |(group, file): (&GroupId, &File)| {
-            let shown =
-                if file.save <= self.saved { file.case.in_force() } else { file.replaced.as_ref() };
-            let config = shown?.clone();
+            let docket = if file.save <= self.saved { &file.docket } else { &file.replaced };
+            let hearsay = file.case.in_force().filter(|_| file.docket.is_none());
+            let config = docket.as_ref().map(Docket::in_force).or(hearsay)?.clone();
             let members = config.members.iter().map(|seat| seat.node);
-            let docket = file.docket.as_ref().filter(|docket| docket.in_force().id == config.id);
             Some(GroupStatus {
                 group: *group,
                 waiting_for: file.case.waiting_for(),
                 heard: members.filter(|node| self.sessions.is_up(Peer::Node(*node))).collect(),
-                at_risk: docket.map(Docket::at_risk).unwrap_or_default(),
+                at_risk: docket.as_ref().map(Docket::at_risk).unwrap_or_default(),
                 config,
             })
         };
@@ -151,7 +150,12 @@ impl Witness {
     fn handle_note(&mut self, node: NodeId, group: GroupId, note: Note) {
         match note {
             Note::Report(report) => {
-                self.files.entry(group).or_default().case.hear(node, *report);
+                let file = self.files.entry(group).or_default();
+                // It may not have known the group yet when it was last told.
+                if report.sworn.is_none() {
+                    file.told.remove(&node);
+                }
+                file.case.hear(node, *report);
                 self.stirred.insert(group);
             }
             Note::Progress(progress) => {
@@ -274,7 +278,7 @@ impl File {
             Some(docket) if docket.in_force().id == config.id => return None,
             Some(docket) => {
                 if self.save <= saved {
-                    self.replaced = Some(docket.in_force().clone());
+                    self.replaced = Some(docket.clone());
                 }
                 docket.enact(config.clone());
             }

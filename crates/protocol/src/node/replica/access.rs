@@ -13,6 +13,7 @@ use crate::node::ledger::Copy;
 use crate::node::view::OpenView;
 use crate::sabotage::{self, Bug};
 use crate::status::{CopyState, CopyStatus, Wait};
+use crate::time::Instant;
 
 /// How long hosts are kept waiting by a copy that has nobody to turn to.
 const ISOLATION: Duration = Duration::from_secs(1);
@@ -75,14 +76,14 @@ impl Replica {
         }
     }
 
-    pub(in crate::node) fn status(&self, copy: &Copy, host: &Host) -> CopyStatus {
+    pub(in crate::node) fn status(&self, now: Instant, copy: &Copy, host: &Host) -> CopyStatus {
         let durable = host.journal.is_synced(self.petition.pledged());
         CopyStatus {
             group: copy.layout.group,
             seat: copy.seat,
             layout_revision: copy.layout.revision,
             config: copy.allegiance.in_force.clone().filter(|_| durable || copy.layout.founded),
-            state: self.state(copy, host),
+            state: self.state(now, copy, host),
             volumes: copy.log.volumes().iter().map(|(volume, size)| (*volume, *size)).collect(),
             at_risk: copy.at_risk,
             resyncs: self.sources.status(copy),
@@ -91,9 +92,9 @@ impl Replica {
         }
     }
 
-    fn state(&self, copy: &Copy, host: &Host) -> CopyState {
+    fn state(&self, now: Instant, copy: &Copy, host: &Host) -> CopyState {
         let Some(config) = copy.allegiance.membership() else { return CopyState::Out };
-        if self.is_backed(config, |peer| host.sessions.is_up(peer)) {
+        if self.is_backed(config, |peer| host.sessions.holds_lease(now, peer)) {
             return CopyState::Serving;
         }
         let absent = self.mates.members(config);
