@@ -1,0 +1,118 @@
+//! An NBD client that sends whatever it is told to. It shares no code with the server.
+
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+
+use super::PATIENCE;
+
+pub(crate) const READ: u16 = 0;
+pub(crate) const WRITE: u16 = 1;
+pub(crate) const TRIM: u16 = 4;
+
+pub(crate) const EIO: u32 = 5;
+pub(crate) const EINVAL: u32 = 22;
+pub(crate) const ENOSPC: u32 = 28;
+
+const OPT_GO: u32 = 7;
+const REP_ACK: u32 = 1;
+const REP_INFO: u32 = 3;
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Failure {
+    /// The server answered with this error.
+    Refused(u32),
+    Disconnected,
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Failure {
+        assert_ne!(error.kind(), io::ErrorKind::WouldBlock, "the server never answered");
+        Failure::Disconnected
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Connection {
+    pub(crate) socket: TcpStream,
+    pub(crate) size: u64,
+    cookie: u64,
+}
+
+impl Connection {
+    /// Stops just after the server's greeting.
+    pub(crate) fn greeted(address: &str) -> Result<Connection, Failure> {
+        let socket = TcpStream::connect(address)?;
+        socket.set_nodelay(true)?;
+        socket.set_read_timeout(Some(PATIENCE))?;
+        socket.set_write_timeout(Some(PATIENCE))?;
+        let mut connection = Connection { socket, size: 0, cookie: 0 };
+        assert!(connection.take(18)?.starts_with(b"NBDMAGICIHAVEOPT"));
+        Ok(connection)
+    }
+
+    pub(crate) fn open(address: &str, export: &str) -> Result<Connection, Failure> {
+        let mut connection = Connection::greeted(address)?;
+        let len = export.len() as u32;
+        let (flags, option) = (3u32.to_be_bytes(), [OPT_GO, len + 6, len].map(u32::to_be_bytes));
+        let go = [&flags, &b"IHAVEOPT"[..], option.as_flattened(), export.as_bytes(), &[0, 0]];
+        connection.socket.write_all(&go.concat())?;
+        loop {
+            let header = connection.take(20)?;
+            let body = connection.take(number(&header[16..]))?;
+            match number(&header[12..16]) as u32 {
+                REP_ACK => return Ok(connection),
+                REP_INFO if number(&body[..2]) == 0 => connection.size = number(&body[2..10]),
+                REP_INFO => {}
+                error => return Err(Failure::Refused(error)),
+            }
+        }
+    }
+
+    pub(crate) fn read(&mut self, offset: u64, len: u64) -> Result<Vec<u8>, Failure> {
+        self.call(READ, offset, len, &[])?;
+        self.take(len)
+    }
+
+    pub(crate) fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), Failure> {
+        self.call(WRITE, offset, data.len() as u64, data)
+    }
+
+    pub(crate) fn call(
+        &mut self,
+        kind: u16,
+        at: u64,
+        len: u64,
+        data: &[u8],
+    ) -> Result<(), Failure> {
+        self.send(kind, at, len, data)?;
+        let reply = self.take(16)?;
+        assert_eq!((number(&reply[..4]), number(&reply[8..])), (0x6744_6698, self.cookie));
+        match number(&reply[4..8]) {
+            0 => Ok(()),
+            error => Err(Failure::Refused(error as u32)),
+        }
+    }
+
+    pub(crate) fn send(&mut self, kind: u16, at: u64, len: u64, data: &[u8]) -> io::Result<()> {
+        self.cookie += 1;
+        let start = [0x2560_9513, u32::from(kind)].map(u32::to_be_bytes);
+        let middle = [self.cookie, at].map(u64::to_be_bytes);
+        let len = (len as u32).to_be_bytes();
+        self.socket.write_all(&[start.as_flattened(), middle.as_flattened(), &len, data].concat())
+    }
+
+    /// Waits until the server hangs up.
+    pub(crate) fn expect_hang_up(mut self) {
+        while self.take(1).is_ok() {}
+    }
+
+    fn take(&mut self, len: u64) -> Result<Vec<u8>, Failure> {
+        let mut bytes = vec![0; len as usize];
+        self.socket.read_exact(&mut bytes)?;
+        Ok(bytes)
+    }
+}
+
+fn number(big_endian: &[u8]) -> u64 {
+    big_endian.iter().fold(0, |number, byte| number << 8 | u64::from(*byte))
+}

@@ -1,0 +1,9 @@
+//! The whole system, as real processes in a lab, driven through its public interface only.
+
+mod bad_input;
+mod clients;
+mod harness;
+mod lab_commands;
+mod splits;
+mod try_script;
+mod volumes;

@@ -1,0 +1,126 @@
+//! A cut link and a lost site, under verified load at both sites.
+
+use crate::harness::{Expect, Lab, Load, SITES, eventually};
+
+/// For each site a group that prefers it, with a host at each site.
+struct Scene {
+    groups: [Group; 2],
+    lab: Lab,
+}
+
+struct Group {
+    name: String,
+    prefers: &'static str,
+    near: Load,
+    far: Load,
+}
+
+impl Scene {
+    fn start() -> Scene {
+        let lab = Lab::up("");
+        let groups = [("a", "b"), ("b", "a")].map(|(prefers, other)| {
+            let (name, volume) = (format!("prefers-{prefers}"), format!("v{prefers}"));
+            lab.add_volume(&volume, &name, prefers, "64MiB");
+            let [near, far] = [prefers, other].map(|site| Load::start(&lab, site, &volume));
+            Group { name, prefers, near, far }
+        });
+        let scene = Scene { groups, lab };
+        scene.wait_until_whole();
+        assert_eq!(scene.hosts().map(Load::errors).sum::<u64>(), 0, "errors with no fault");
+        scene
+    }
+
+    fn hosts(&self) -> impl Iterator<Item = &Load> {
+        self.groups.iter().flat_map(|group| [&group.near, &group.far])
+    }
+
+    fn wait_until_whole(&self) {
+        self.lab.wait_in_sync();
+        self.hosts().for_each(Load::wait_for_writes);
+    }
+
+    fn expect_identical_copies(self) {
+        for Group { name, near, far, .. } in self.groups {
+            near.finish(&self.lab);
+            far.finish(&self.lab);
+            let found = self.lab.report(&format!("group verify {name}"));
+            let counts = ["copies_compared", "blocks_different", "blocks_damaged", "blocks_lost"];
+            assert_eq!(counts.map(|count| &found[count]), [2, 0, 0, 0], "{found}");
+            let status = self.lab.group(&name);
+            assert_eq!(status["state"], "in-sync");
+            assert!(status["at_risk"].is_null() && status["resync"].is_null(), "{status}");
+        }
+    }
+}
+
+#[test]
+fn after_a_cut_each_group_carries_on_at_its_preferred_site() {
+    let scene = Scene::start();
+    for _ in 0..2 {
+        scene.lab.control("cut a b").succeeds();
+        for Group { name, prefers, near, far } in &scene.groups {
+            near.wait_for_writes();
+            far.wait_for_errors();
+            let served_at_the_loser = far.served();
+            scene.lab.wait_alone_at(name, prefers);
+            eventually("the exposure is reported", || {
+                scene.lab.group(name)["at_risk"]["writes"].as_u64() > Some(0)
+            });
+            near.wait_for_writes();
+            far.wait_for_errors();
+            assert_eq!(far.served(), served_at_the_loser);
+        }
+        scene.lab.control("heal").succeeds();
+        scene.wait_until_whole();
+    }
+    assert_eq!(scene.hosts().map(Load::disconnections).sum::<u64>(), 0);
+    scene.expect_identical_copies();
+}
+
+#[test]
+fn when_a_site_is_killed_every_group_carries_on_at_the_other() {
+    let scene = Scene::start();
+    for (lost, survivor) in SITES.into_iter().zip(SITES.into_iter().rev()) {
+        scene.lab.control(&format!("kill {lost}")).succeeds();
+        for Group { name, prefers, near, far } in &scene.groups {
+            if *prefers == survivor { near } else { far }.wait_for_writes();
+            scene.lab.wait_alone_at(name, survivor);
+        }
+        scene.lab.control(&format!("start {lost}")).succeeds();
+        scene.wait_until_whole();
+    }
+    scene.expect_identical_copies();
+}
+
+#[test]
+fn a_power_loss_of_everything_loses_no_acknowledged_write() {
+    let scene = Scene::start();
+    for site in ["witness", "a", "b"] {
+        scene.lab.control(&format!("power-loss {site}")).succeeds();
+    }
+    scene.lab.control("up --detach").succeeds();
+    scene.wait_until_whole();
+    scene.expect_identical_copies();
+}
+
+#[test]
+fn a_wiped_node_is_rebuilt_while_its_gateway_forwards() {
+    let scene = Scene::start();
+    scene.lab.control("kill a-node-0").succeeds();
+    scene.lab.control("wipe a-node-0").succeeds();
+    scene.hosts().for_each(Load::wait_for_writes);
+    scene.lab.control("start a-node-0").succeeds();
+    scene.wait_until_whole();
+    scene.expect_identical_copies();
+}
+
+#[test]
+fn a_node_whose_disk_hangs_is_left_behind_and_comes_back() {
+    let scene = Scene::start();
+    scene.lab.control("disk-fault b-node-0 hang").succeeds();
+    scene.groups.iter().for_each(|group| scene.lab.wait_alone_at(&group.name, "a"));
+    scene.hosts().for_each(Load::wait_for_writes);
+    scene.lab.control("disk-fault b-node-0 none").succeeds();
+    scene.wait_until_whole();
+    scene.expect_identical_copies();
+}
