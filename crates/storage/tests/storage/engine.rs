@@ -1,0 +1,186 @@
+//! The engine, on real files.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
+
+use twinsite_protocol::extent::{Extent, SECTOR};
+use twinsite_protocol::ids::{Lsn, NodeId, VolumeId};
+use twinsite_protocol::node::{Ledger, NodeInput, NodeOutput, Record};
+use twinsite_protocol::store::{Answer, Query, QueryId, StoreOp};
+use twinsite_settings::DiskFaults;
+use twinsite_storage::{DiskError, Engine, EngineOptions};
+
+use crate::model::{Model, Op, Sector, sectors_of};
+use crate::rig::dice;
+
+const PATIENCE: Duration = Duration::from_secs(120);
+const VOLUME_SECTORS: u64 = 8192;
+
+/// Its changes are in no record, so they survive a restart only through a checkpoint.
+struct Node {
+    engine: Engine,
+    inputs: Receiver<Result<NodeInput, DiskError>>,
+    last: Lsn,
+}
+
+impl Node {
+    fn open(dir: &Path) -> Node {
+        let options = EngineOptions {
+            dir: dir.join("node"),
+            node: NodeId(1),
+            journal_bytes: Some(64 << 10),
+            disk_faults_file: Some(dir.join("faults")),
+        };
+        let (sender, inputs) = channel();
+        let (engine, _, last) =
+            Engine::open(options, move |input| drop(sender.send(input))).unwrap();
+        Node { engine, inputs, last }
+    }
+
+    fn next(&self) -> Result<NodeInput, DiskError> {
+        self.inputs.recv_timeout(PATIENCE).expect("the engine has gone quiet")
+    }
+
+    fn append(&mut self) {
+        self.last.0 += 1;
+        self.engine.submit([NodeOutput::Journal(self.last, Record::Damaged)]);
+    }
+
+    /// Appends one record after another, and skips everything but an error or what is `wanted`.
+    fn append_until(&mut self, wanted: impl Fn(&NodeInput) -> bool) -> Result<(), DiskError> {
+        self.append();
+        loop {
+            match self.next()? {
+                input if wanted(&input) => return Ok(()),
+                NodeInput::Synced(lsn) if lsn == self.last => self.append(),
+                _ => {}
+            }
+        }
+    }
+
+    fn await_synced(&self) {
+        while !matches!(self.next().unwrap(), NodeInput::Synced(lsn) if lsn == self.last) {}
+    }
+
+    /// Returns once a checkpoint has been saved, which the next being due proves.
+    fn checkpoint(&mut self) {
+        let is_due = |input: &NodeInput| matches!(input, NodeInput::CheckpointDue);
+        self.append_until(is_due).unwrap();
+        self.append();
+        self.await_synced();
+        let state = postcard::to_stdvec(&Ledger::default()).unwrap().into();
+        self.engine.submit([NodeOutput::Store(StoreOp::Checkpoint { lsn: self.last, state })]);
+        self.append_until(is_due).unwrap();
+    }
+
+    fn change(&self, op: &Op) {
+        self.engine.submit([NodeOutput::Store(StoreOp::Change(op.change().unwrap()))]);
+    }
+
+    fn check(&self, ops: &[Op]) {
+        let extents = vec![Extent { offset: 0, len: VOLUME_SECTORS * SECTOR }];
+        let query = Query::Read { volume: VolumeId(0), extents, budget: u64::MAX };
+        self.engine.submit([NodeOutput::Store(StoreOp::Query(QueryId(1), query))]);
+        let mut found = loop {
+            if let NodeInput::Answer(_, Answer::Read(pieces)) = self.next().unwrap() {
+                break sectors_of(&pieces);
+            }
+        };
+        found.retain(|(_, value)| *value != Sector::Zero);
+        let expected = Model::of(ops).image.into_iter().map(|((_, sector), value)| (sector, value));
+        assert!(found.into_iter().eq(expected));
+    }
+}
+
+fn inject(dir: &Path, faults: DiskFaults) {
+    std::fs::write(dir.join("faults"), serde_json::to_vec(&faults).unwrap()).unwrap();
+}
+
+fn random_writes(seed: u64) -> Vec<Op> {
+    let mut random = dice(seed);
+    let write = |_| {
+        let start = random(VOLUME_SECTORS - 100);
+        let value = if random(4) == 0 { Sector::Zero } else { Sector::Data(1 + random(255) as u8) };
+        Op::Write { volume: 0, sectors: start..start + 1 + random(100), value }
+    };
+    (0..300).map(write).collect()
+}
+
+#[test]
+fn writes_are_read_back_from_the_cache_and_after_restarts() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut ops, mut synced) = (Vec::new(), Lsn(0));
+    for seed in 0..4 {
+        let mut node = Node::open(dir.path());
+        assert!(node.last >= synced);
+        node.check(&ops);
+        ops.extend(random_writes(seed).into_iter().inspect(|op| node.change(op)));
+        node.check(&ops);
+        node.checkpoint();
+        node.check(&ops);
+        node.append();
+        node.await_synced();
+        synced = node.last;
+    }
+}
+
+#[test]
+fn dropping_a_volume_frees_its_space_and_asks_for_a_checkpoint() {
+    let dir = tempfile::tempdir().unwrap();
+    let used = || std::fs::metadata(dir.path().join("node/data.0")).unwrap().blocks() * 512;
+    let mut node = Node::open(dir.path());
+    node.change(&Op::Write { volume: 0, sectors: 0..VOLUME_SECTORS, value: Sector::Data(1) });
+    node.checkpoint();
+    assert!(used() >= VOLUME_SECTORS * SECTOR);
+    drop(node);
+
+    let node = Node::open(dir.path());
+    node.change(&Op::Drop { volume: 0 });
+    while !matches!(node.next().unwrap(), NodeInput::CheckpointDue) {}
+    let began = std::time::Instant::now();
+    while used() > 64 << 10 {
+        assert!(began.elapsed() < PATIENCE, "the space was never freed");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn a_full_or_hung_disk_stalls_until_it_works_again() {
+    let healthy = DiskFaults::default();
+    for faults in [DiskFaults { full: true, ..healthy }, DiskFaults { hang: true, ..healthy }] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut node = Node::open(dir.path());
+        inject(dir.path(), faults);
+        node.append_until(|input| matches!(input, NodeInput::DiskStalled(true))).unwrap();
+        inject(dir.path(), healthy);
+        node.append_until(|input| matches!(input, NodeInput::DiskStalled(false))).unwrap();
+        node.append();
+        node.await_synced();
+    }
+}
+
+#[test]
+fn a_failed_sync_is_final() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut node = Node::open(dir.path());
+    inject(dir.path(), DiskFaults { fail_sync: true, ..DiskFaults::default() });
+    assert!(matches!(node.append_until(|_| false), Err(DiskError::Failed { .. })));
+    inject(dir.path(), DiskFaults::default());
+    node.append();
+    let Node { engine, inputs, .. } = node;
+    drop(engine);
+    assert!(inputs.iter().next().is_none());
+}
+
+#[test]
+fn an_engine_can_be_dropped_while_its_disk_is_full() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut node = Node::open(dir.path());
+    inject(dir.path(), DiskFaults { full: true, ..DiskFaults::default() });
+    node.append_until(|input| matches!(input, NodeInput::DiskStalled(true))).unwrap();
+    drop(node);
+    inject(dir.path(), DiskFaults::default());
+    Node::open(dir.path());
+}

@@ -1,0 +1,36 @@
+//! Claiming a folder.
+
+use twinsite_protocol::ids::WitnessId;
+use twinsite_storage::{Folder, OpenError, Owner};
+
+const WITNESS: Owner = Owner::Witness(WitnessId(0));
+
+#[test]
+fn a_folder_has_one_holder_at_a_time_and_one_owner_for_good() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("not/yet/there");
+    let held = Folder::claim(&path, WITNESS).unwrap();
+    assert!(matches!(Folder::claim(&path, WITNESS).unwrap_err().reason, OpenError::InUse));
+    std::fs::write(path.join("state"), "its own file").unwrap();
+    drop(held);
+    let error = Folder::claim(&path, Owner::Manager).unwrap_err().to_string();
+    assert!(error.ends_with("it belongs to witness 0, not to the manager"), "{error}");
+    Folder::claim(&path, WITNESS).unwrap();
+}
+
+#[test]
+fn a_foreign_folder_is_left_alone() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("thesis.tex"), "").unwrap();
+    let error = Folder::claim(dir.path(), WITNESS).unwrap_err();
+    assert!(matches!(error.reason, OpenError::Foreign { name } if name == "thesis.tex"));
+    assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn a_later_format_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("FORMAT"), "twinsite format 2 witness 0\n").unwrap();
+    let error = Folder::claim(dir.path(), WITNESS).unwrap_err();
+    assert!(matches!(error.reason, OpenError::UnknownFormat { .. }));
+}

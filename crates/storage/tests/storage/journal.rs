@@ -1,0 +1,153 @@
+//! The journal and the checkpoint, when the disk has been tampered with.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use twinsite_storage::{Disk, FileId, FileKind, Geometry, OpenError, SimDisk};
+
+use crate::model::Op;
+use crate::rig::{GEOMETRY, Rig, dice};
+
+fn filler(byte: u8, len: usize) -> Op {
+    Op::Filler(vec![byte; len])
+}
+
+/// Record `n` is in a batch of its own, in sector `2 * n`, and is followed by a seal.
+fn five_batches() -> Rig {
+    let mut rig = Rig::new(Geometry::TINY);
+    (0..5).for_each(|byte| rig.run([filler(byte, 100)]));
+    rig
+}
+
+fn overwrite(disk: &mut SimDisk, file: FileId, offset: u64, bytes: &[u8]) {
+    disk.write_at(file, offset, bytes).unwrap();
+    disk.sync(file).unwrap();
+}
+
+#[test]
+fn a_lazy_record_waits_for_an_urgent_one() {
+    let mut rig = Rig::new(Geometry::TINY);
+    rig.append(filler(1, 10), true);
+    assert!(!rig.journal.has_batch());
+    rig.append(filler(2, 10), false);
+    rig.write_batch().unwrap();
+    assert_eq!(rig.durable, 2);
+}
+
+#[test]
+fn a_batch_costs_one_write_and_one_sync() {
+    let mut rig = Rig::new(Geometry::TINY);
+    (0..20).for_each(|byte| rig.append(filler(byte, 100), false));
+    let before = rig.disk.operations();
+    rig.write_batch().unwrap();
+    assert_eq!((rig.durable, rig.disk.operations() - before), (20, 2));
+}
+
+#[test]
+fn a_queue_far_longer_than_the_ring_does_not_deadlock() {
+    let mut rig = Rig::new(GEOMETRY);
+    rig.run((0..200).map(|byte| filler(byte, 100 * usize::from(byte))));
+    rig.checkpoint();
+    assert!(rig.disk.bytes_used(FileKind::Journal) <= 2 * GEOMETRY.journal_bytes);
+    assert_eq!(Rig::recover(&mut rig.disk, GEOMETRY).unwrap().ops, rig.ops);
+}
+
+#[test]
+fn the_ring_can_change_size_at_a_restart() {
+    let mut rig = five_batches();
+    for geometry in [GEOMETRY, Geometry::TINY.with_journal_bytes(1 << 20)] {
+        let ops = rig.ops;
+        rig = Rig::recover(&mut rig.disk, geometry).unwrap();
+        assert_eq!(rig.ops, ops);
+        rig.run([filler(9, 700)]);
+    }
+}
+
+#[test]
+fn damage_is_recorded_exactly_once_wherever_recovery_crashes() {
+    for batch in 0..5 {
+        let mut rig = five_batches();
+        overwrite(&mut rig.disk, FileId::Ring, batch as u64 * 1024 + 80, b"rot");
+        let expected = [&rig.ops[..batch], &[Op::Damaged]].concat();
+        for operations in 0.. {
+            let mut disk = rig.disk.clone();
+            disk.fail_after(operations);
+            let finished = Rig::recover(&mut disk, Geometry::TINY).is_ok();
+            disk.power_loss(dice(operations));
+            assert_eq!(Rig::recover(&mut disk, Geometry::TINY).unwrap().ops, expected);
+            if finished {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_missing_journal_is_damage() {
+    let mut rig = five_batches();
+    rig.disk.remove(FileId::Ring).unwrap();
+    assert_eq!(Rig::recover(&mut rig.disk, Geometry::TINY).unwrap().ops, [Op::Damaged]);
+}
+
+#[test]
+fn a_torn_batch_of_an_earlier_run_never_comes_back() {
+    let mut rig = Rig::new(Geometry::TINY);
+    rig.run([filler(1, 100)]);
+    let mut batch = [0; 512];
+    rig.disk.read_at(FileId::Ring, 0, &mut batch).unwrap();
+    overwrite(&mut rig.disk, FileId::Ring, 0, &[0; 1024]);
+    let mut rig = Rig::recover(&mut rig.disk, Geometry::TINY).unwrap();
+    overwrite(&mut rig.disk, FileId::Ring, 0, &batch);
+    assert_eq!(Rig::recover(&mut rig.disk, Geometry::TINY).unwrap().ops, []);
+}
+
+#[test]
+fn two_bad_checkpoints_are_an_error() {
+    let mut rig = five_batches();
+    (0..2).for_each(|copy| overwrite(&mut rig.disk, FileId::Checkpoint(copy), 3, b"rot"));
+    assert!(matches!(Rig::recover(&mut rig.disk, GEOMETRY), Err(OpenError::NoCheckpoint)));
+}
+
+proptest! {
+    /// The last batch is a seal, so records can never go missing in silence.
+    #[test]
+    fn rot_in_the_journal_gives_everything_or_a_prefix_and_damage(
+        lens in vec(0..3000usize, 1..30),
+        unreadable: bool,
+        seed: u64,
+    ) {
+        let mut rig = Rig::new(GEOMETRY);
+        lens.iter().for_each(|len| rig.run([filler(1, *len)]));
+        match unreadable {
+            true => rig.disk.ruin(FileKind::Journal, dice(seed)),
+            false => rig.disk.rot(FileKind::Journal, dice(seed)),
+        };
+        let found = Rig::recover(&mut rig.disk, GEOMETRY).unwrap().ops;
+        match found.strip_suffix(&[Op::Damaged]) {
+            Some(prefix) => prop_assert!(rig.ops.starts_with(prefix)),
+            None => prop_assert_eq!(found, rig.ops),
+        }
+    }
+
+    #[test]
+    fn garbage_in_any_file_is_never_taken_for_a_record(
+        scribbles in vec((0..5usize, 0..6000u64, 0..200u64, vec(any::<u8>(), 1..700)), 1..4),
+    ) {
+        let mut rig = five_batches();
+        for (file, anywhere, near_start, bytes) in scribbles {
+            let (file, offset) = [
+                (FileId::Ring, anywhere),
+                (FileId::Spill, near_start),
+                (FileId::Checkpoint(0), near_start),
+                (FileId::Checkpoint(1), near_start),
+                (FileId::Marker, near_start),
+            ][file];
+            overwrite(&mut rig.disk, file, offset, &bytes);
+        }
+        match Rig::recover(&mut rig.disk, Geometry::TINY) {
+            Ok(Rig { ops, .. }) => {
+                prop_assert!(rig.ops.starts_with(ops.strip_suffix(&[Op::Damaged]).unwrap_or(&ops)));
+            }
+            Err(error) => prop_assert!(!matches!(error, OpenError::Undecodable { .. }), "{error}"),
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! The storage crate, from the outside.
+
+mod crashes;
+mod engine;
+mod folder;
+mod journal;
+mod model;
+mod rig;
+mod store;

@@ -1,0 +1,174 @@
+//! A stand-in for the node, which drives the core one step at a time.
+
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::ids::{Lsn, NodeId};
+use twinsite_protocol::store::Change;
+use twinsite_storage::{
+    Checkpoint, DiskError, Fold, Geometry, Journal, OpenError, Recovered, SimDisk, Store,
+    recover_as,
+};
+
+use crate::model::{Op, Sectors, read_image};
+
+/// A ring that a few records fill, and that some records do not fit in.
+pub(crate) const GEOMETRY: Geometry =
+    Geometry { journal_bytes: 5 << 10, batch_bytes: 1 << 10, slots_per_file: 5, ..Geometry::TINY };
+
+/// A ledger that remembers every record.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct History(pub(crate) Vec<Op>);
+
+impl Fold for History {
+    type Record = Op;
+
+    fn damaged() -> Op {
+        Op::Damaged
+    }
+
+    fn apply(&mut self, op: &Op, changes: &mut Vec<Change>) {
+        self.0.push(op.clone());
+        changes.extend(op.change());
+    }
+}
+
+pub(crate) struct Rig {
+    pub(crate) disk: SimDisk,
+    pub(crate) journal: Journal,
+    pub(crate) store: Store,
+    /// Every record appended, of which so many are durable and so many have reached the store.
+    pub(crate) ops: Vec<Op>,
+    pub(crate) durable: usize,
+    pub(crate) applied: usize,
+    /// Like the node, it checkpoints only once all that it had appended when asked is durable.
+    checkpoint_at: Option<usize>,
+    checkpoint: Option<(Checkpoint, bool)>,
+}
+
+impl Rig {
+    pub(crate) fn new(geometry: Geometry) -> Rig {
+        Rig::recover(&mut SimDisk::new(), geometry).unwrap()
+    }
+
+    pub(crate) fn recover(disk: &mut SimDisk, geometry: Geometry) -> Result<Rig, OpenError> {
+        let Recovered { ledger: History(ops), last, journal, store, .. } =
+            recover_as(disk, geometry, NodeId(1), 7)?;
+        assert_eq!(last.0, ops.len() as u64);
+        let (disk, durable, applied) = (disk.clone(), ops.len(), ops.len());
+        Ok(Rig {
+            disk,
+            journal,
+            store,
+            ops,
+            durable,
+            applied,
+            checkpoint_at: None,
+            checkpoint: None,
+        })
+    }
+
+    pub(crate) fn append(&mut self, op: Op, lazy: bool) {
+        self.journal.append_any(Lsn(self.ops.len() as u64 + 1), &op, lazy);
+        self.ops.push(op);
+    }
+
+    pub(crate) fn write_batch(&mut self) -> Result<(), DiskError> {
+        if let Some(batch) = self.journal.next_batch() {
+            retry_if_full(&mut self.disk, |disk| batch.write(disk))?;
+            batch.sync(&mut self.disk)?;
+            self.durable = self.journal.synced(batch).0 as usize;
+        }
+        Ok(())
+    }
+
+    /// Gives the store every change that it may have by now.
+    pub(crate) fn apply(&mut self) -> Result<(), DiskError> {
+        while let Some(op) = self.ops.get(self.applied)
+            && self.checkpoint_at != Some(self.applied)
+            && (self.applied < self.durable || op.may_be_early())
+        {
+            self.applied += 1;
+            if let Some(change) = op.change() {
+                retry_if_full(&mut self.disk, |disk| self.store.apply(disk, &change))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn tidy(&mut self) -> Result<(), DiskError> {
+        retry_if_full(&mut self.disk, |disk| self.store.tidy(disk))
+    }
+
+    /// Takes the next step towards a checkpoint, if one is due.
+    pub(crate) fn advance_checkpoint(&mut self) -> Result<(), DiskError> {
+        if self.journal.take_checkpoint_due() {
+            self.checkpoint_at = Some(self.ops.len());
+        }
+        match self.checkpoint.take() {
+            Some((checkpoint, false)) => {
+                retry_if_full(&mut self.disk, |disk| checkpoint.save(disk))?;
+                self.checkpoint = Some((checkpoint, true));
+            }
+            Some((checkpoint, true)) => {
+                checkpoint.finish(&mut self.journal, &mut self.store, &mut self.disk)?;
+            }
+            None if self.checkpoint_at == Some(self.applied) && self.durable >= self.applied => {
+                let state = postcard::to_stdvec(&self.ops[..self.applied]).unwrap().into();
+                let lsn = Lsn(self.applied as u64);
+                let begun = Checkpoint::begin(&mut self.journal, &mut self.store, lsn, state);
+                (self.checkpoint, self.checkpoint_at) = (Some((begun, false)), None);
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Makes all records durable and applies them. Fails the test if that deadlocks.
+    pub(crate) fn settle(&mut self) -> Result<(), DiskError> {
+        for _ in 0..10_000 {
+            self.advance_checkpoint()?;
+            self.write_batch()?;
+            self.apply()?;
+            let idle = self.checkpoint.is_none() && self.checkpoint_at.is_none();
+            if idle && !self.journal.seal() {
+                assert_eq!((self.durable, self.applied), (self.ops.len(), self.ops.len()));
+                return Ok(());
+            }
+        }
+        panic!("the journal is stuck at record {} of {}", self.durable, self.ops.len());
+    }
+
+    pub(crate) fn run(&mut self, ops: impl IntoIterator<Item = Op>) {
+        ops.into_iter().for_each(|op| self.append(op, false));
+        self.settle().unwrap();
+    }
+
+    pub(crate) fn checkpoint(&mut self) {
+        self.journal.want_checkpoint();
+        self.settle().unwrap();
+    }
+
+    pub(crate) fn image(&mut self) -> Sectors {
+        read_image(&mut self.store, &mut self.disk)
+    }
+}
+
+fn retry_if_full(
+    disk: &mut SimDisk,
+    mut step: impl FnMut(&mut SimDisk) -> Result<(), DiskError>,
+) -> Result<(), DiskError> {
+    match step(disk) {
+        Err(DiskError::Full) => {
+            disk.set_full(false);
+            step(disk)
+        }
+        other => other,
+    }
+}
+
+/// A source of randomness for the simulated disk.
+pub(crate) fn dice(mut state: u64) -> impl FnMut(u64) -> u64 {
+    move |bound| {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (state >> 33) % bound
+    }
+}
