@@ -144,7 +144,11 @@ impl Disk for FileDisk {
     fn punch(&mut self, id: FileId, offset: u64, len: u64) -> Result<(), DiskError> {
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         self.if_present(id, Access::Other, |file| {
-            Ok(rustix::fs::fallocate(file, flags, offset, len)?)
+            match rustix::fs::fallocate(file, flags, offset, len) {
+                // The space stays taken, but nothing relies on the zeros.
+                Err(Errno::OPNOTSUPP) => Ok(()),
+                other => Ok(other?),
+            }
         })
         .map(drop)
         .map_err(|error| failed("punch a hole in", &self.path(id), error))

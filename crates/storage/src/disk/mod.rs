@@ -22,13 +22,17 @@ pub trait Disk {
     /// Creates the file if it is missing.
     fn write_at(&mut self, file: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError>;
 
-    /// Turns a range into zeros that take no space.
+    /// Gives back the space of a range that will not be read until it has been written again.
     fn punch(&mut self, file: FileId, offset: u64, len: u64) -> Result<(), DiskError>;
 
     /// Extends a file to `len` with zeros that do take space, so that writes there need none.
     fn reserve(&mut self, file: FileId, len: u64) -> Result<(), DiskError>;
 
     fn sync(&mut self, file: FileId) -> Result<(), DiskError>;
+
+    fn sync_all(&mut self, files: &[FileId]) -> Result<(), DiskError> {
+        files.iter().try_for_each(|file| self.sync(*file))
+    }
 
     /// Where the last write ends, or `None` for a missing file.
     fn size(&mut self, file: FileId) -> Result<Option<u64>, DiskError>;

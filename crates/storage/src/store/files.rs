@@ -151,9 +151,9 @@ impl Files {
 
     /// Syncs the slots below `end`.
     pub(super) fn sync(self, disk: &mut impl Disk, end: u64) -> Result<(), DiskError> {
-        (0..end.div_ceil(self.slots_per_file) as u32).try_for_each(|file| {
-            disk.sync(FileId::Data(file)).and_then(|()| disk.sync(FileId::Sums(file)))
-        })
+        let numbers = 0..end.div_ceil(self.slots_per_file) as u32;
+        let files: Vec<_> = numbers.flat_map(|n| [FileId::Data(n), FileId::Sums(n)]).collect();
+        disk.sync_all(&files)
     }
 
     /// The data file, and the position in it, at which `slot` keeps the volume's byte `offset`.

@@ -128,7 +128,8 @@ proptest! {
         let carried: u64 = pieces.iter().map(Piece::payload).sum();
         prop_assert!(carried <= budget + BLOCK * extents.len() as u64);
         if found.len() < expected.len() {
-            prop_assert!(carried >= budget && (found[found.len() - 1].0 + 1) % BLOCK_SECTORS == 0);
+            let end = found[found.len() - 1].0 + 1;
+            prop_assert!(carried >= budget && end.is_multiple_of(BLOCK_SECTORS));
         }
     }
 

@@ -1,90 +1,132 @@
-//! Writes one file's patches out, in batches that the journal hardly notices.
+//! Writes a generation out, in batches that the journal hardly notices.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use super::Generation;
 use super::dirty::{Dirty, Patch};
 use crate::disk::{Disk, DiskError, FileId};
 
 const PAGE: u64 = 4096;
 
-/// A journal write may queue behind a whole batch, so batches are short. They grow with the
-/// backlog, because a longer one spreads its sync over more pages.
-const BATCH_PAGES_MIN: u64 = 64;
-const BATCH_PAGES_MAX: u64 = 2048;
-const BACKLOG_PER_PAGE: u64 = 64 << 10;
+/// A journal write may queue behind a whole batch, so batches are short. They grow only when the
+/// flusher falls behind, because a longer one spreads its sync over more pages.
+const BATCH_PAGES_MIN: u64 = 32;
+const BATCH_PAGES_MAX: u64 = 512;
+const BACKLOG_EASY: u64 = 48 << 20;
+const BACKLOG_PER_PAGE: u64 = 256 << 10;
 
 /// A hole is punched in steps, so that freeing terabytes is not taken for a hung disk.
 const PUNCH_STEP: u64 = 64 << 20;
 
 /// The pages of writing that one punch is reckoned to cost.
-const PUNCH_PAGES: u64 = 8;
+const PUNCH_PAGES: u64 = 4;
 
 pub(super) fn flush(
     disk: &mut impl Disk,
-    file: FileId,
-    dirty: &Dirty,
+    generation: &Generation,
     backlog: &AtomicU64,
 ) -> Result<(), DiskError> {
-    let mut batch = Batch { disk, file, backlog, run: Vec::new(), end: 0, pages: 0, weight: 0 };
-    // Holes go first: on a full disk, they may be what makes room for the data.
-    for (offset, patch) in dirty.iter().filter(|(_, patch)| matches!(patch, Patch::Hole(_))) {
-        batch.add(offset, patch)?;
+    let mut debt = Debt {
+        backlog,
+        weight: generation.values().map(Dirty::weight).sum(),
+        pages: generation.values().flat_map(steps).map(|step| step.pages).sum(),
+    };
+    for (file, dirty) in generation {
+        let mut batch = Batch { disk, file: *file, run: Vec::new(), end: 0, pages: 0 };
+        for step in steps(dirty) {
+            batch.add(step)?;
+            if batch.pages >= debt.batch_pages() {
+                debt.pay(batch.finish()?);
+            }
+        }
+        debt.pay(batch.finish()?);
     }
-    for (offset, patch) in dirty.iter().filter(|(_, patch)| matches!(patch, Patch::Data(_))) {
-        batch.add(offset, patch)?;
-    }
-    batch.finish()
+    Ok(())
+}
+
+/// What is left of a generation. The backlog falls with the work done, not with the bytes written:
+/// otherwise a journal that is held back would stand still for as long as the checksums take.
+struct Debt<'a> {
+    backlog: &'a AtomicU64,
+    weight: u64,
+    pages: u64,
+}
+
+struct Step<'a> {
+    offset: u64,
+    action: Action<'a>,
+    /// The pages that it dirties and the step before it did not.
+    pages: u64,
+}
+
+enum Action<'a> {
+    Punch(u64),
+    Write(&'a [u8]),
 }
 
 struct Batch<'a, D> {
     disk: &'a mut D,
     file: FileId,
-    backlog: &'a AtomicU64,
-    /// Adjacent patches, not yet written, that reach up to `end`.
+    /// Adjacent writes, joined into one, that reach up to `end`.
     run: Vec<u8>,
     end: u64,
     pages: u64,
-    weight: u64,
+}
+
+/// Holes go first: on a full disk, they may be what makes room for the data.
+fn steps(dirty: &Dirty) -> impl Iterator<Item = Step<'_>> {
+    let holes = dirty.iter().filter(|(_, patch)| matches!(patch, Patch::Hole(_)));
+    let punches = holes.flat_map(|(start, hole)| {
+        (0..hole.len()).step_by(PUNCH_STEP as usize).map(move |done| Step {
+            offset: start + done,
+            action: Action::Punch(PUNCH_STEP.min(hole.len() - done)),
+            pages: PUNCH_PAGES,
+        })
+    });
+    let mut next_page = 0;
+    let writes = dirty.iter().filter_map(move |(offset, patch)| {
+        let Patch::Data(data) = patch else { return None };
+        let first_new = next_page.max(offset / PAGE);
+        next_page = (offset + patch.len()).div_ceil(PAGE);
+        Some(Step { offset, action: Action::Write(data), pages: next_page - first_new })
+    });
+    punches.chain(writes)
+}
+
+impl Debt<'_> {
+    fn batch_pages(&self) -> u64 {
+        let excess = self.backlog.load(Relaxed).saturating_sub(BACKLOG_EASY);
+        BATCH_PAGES_MAX.min(BATCH_PAGES_MIN + excess / BACKLOG_PER_PAGE)
+    }
+
+    fn pay(&mut self, pages: u64) {
+        let share = (self.weight * pages).checked_div(self.pages).unwrap_or(self.weight);
+        self.backlog.fetch_sub(share, Relaxed);
+        self.weight -= share;
+        self.pages -= pages;
+    }
 }
 
 impl<D: Disk> Batch<'_, D> {
-    fn add(&mut self, offset: u64, patch: &Patch) -> Result<(), DiskError> {
-        match patch {
-            Patch::Data(data) => {
-                if offset != self.end {
-                    self.write_run()?;
-                }
-                let counted = self.end.div_ceil(PAGE).max(offset / PAGE);
-                self.run.extend_from_slice(data);
-                self.end = offset + patch.len();
-                self.pages += self.end.div_ceil(PAGE) - counted;
-            }
-            Patch::Hole(len) => {
-                for done in (0..*len).step_by(PUNCH_STEP as usize) {
-                    self.disk.punch(self.file, offset + done, PUNCH_STEP.min(len - done))?;
-                    self.pages += PUNCH_PAGES;
-                    self.finish_if_full()?;
-                }
-            }
+    fn add(&mut self, Step { offset, action, pages }: Step) -> Result<(), DiskError> {
+        self.pages += pages;
+        let data = match action {
+            Action::Punch(len) => return self.disk.punch(self.file, offset, len),
+            Action::Write(data) => data,
+        };
+        if offset != self.end {
+            self.write_run()?;
         }
-        self.weight += patch.weight();
-        self.finish_if_full()
-    }
-
-    fn finish_if_full(&mut self) -> Result<(), DiskError> {
-        let limit = self.backlog.load(Relaxed) / BACKLOG_PER_PAGE;
-        if self.pages >= limit.clamp(BATCH_PAGES_MIN, BATCH_PAGES_MAX) {
-            self.finish()?;
-        }
+        self.run.extend_from_slice(data);
+        self.end = offset + data.len() as u64;
         Ok(())
     }
 
-    fn finish(&mut self) -> Result<(), DiskError> {
+    /// Makes the batch durable, and returns its pages.
+    fn finish(&mut self) -> Result<u64, DiskError> {
         self.write_run()?;
         self.disk.sync(self.file)?;
-        self.backlog.fetch_sub(self.weight, Relaxed);
-        (self.pages, self.weight) = (0, 0);
-        Ok(())
+        Ok(std::mem::take(&mut self.pages))
     }
 
     fn write_run(&mut self) -> Result<(), DiskError> {

@@ -76,9 +76,7 @@ impl WriteBack {
 
     pub(crate) fn flush_forever(mut self) -> Result<(), DiskError> {
         while let Some((generation, syncs)) = self.shared.next_generation() {
-            for (file, dirty) in generation.iter() {
-                flush::flush(&mut self.disk, *file, dirty, &self.shared.backlog)?;
-            }
+            flush::flush(&mut self.disk, &generation, &self.shared.backlog)?;
             let mut state = self.shared.lock();
             state.flushing = Arc::default();
             state.syncs_done = syncs;
@@ -191,11 +189,17 @@ impl Disk for WriteBack {
     }
 
     fn sync(&mut self, file: FileId) -> Result<(), DiskError> {
-        if !is_cached(file) {
-            return self.disk.sync(file);
-        }
+        self.sync_all(&[file])
+    }
+
+    /// One generation does for all the files. One each would take ever longer under load.
+    fn sync_all(&mut self, files: &[FileId]) -> Result<(), DiskError> {
+        let mut uncached = files.iter().filter(|file| !is_cached(**file));
+        uncached.try_for_each(|file| self.disk.sync(*file))?;
         let mut state = self.shared.lock();
-        if !state.gathering.contains_key(&file) && !state.flushing.contains_key(&file) {
+        let is_dirty =
+            |file| state.gathering.contains_key(file) || state.flushing.contains_key(file);
+        if !files.iter().any(is_dirty) {
             return Ok(());
         }
         state.syncs_asked += 1;
