@@ -381,7 +381,9 @@ impl Case {
             return Vec::new();
         }
         let offers = self.members_present().flat_map(|(_, report)| report.joiners.iter().copied());
-        choice::admissible(in_force, offers.filter(|(node, _)| self.present(*node).is_some()))
+        // A joiner that cannot reach every member would only start a dispute.
+        let sociable = |node| self.present(node).is_some_and(|report| report.suspects.is_empty());
+        choice::admissible(in_force, offers.filter(|(node, _)| sociable(*node)))
     }
 
     pub(super) fn grant(&mut self, mut config: Config, rule: Rule, circumstances: &Circumstances) {

@@ -27,6 +27,7 @@ pub(super) struct Mate {
     met: Option<Boot>,
     /// When the leases that it held in our last view run out.
     leased_until: Instant,
+    fellow_since: Instant,
     troubled_since: Option<Instant>,
 }
 
@@ -62,7 +63,7 @@ impl Mate {
         (self.standing, self.durable, self.spent) = (None, None, None);
     }
 
-    fn is_suspect(&mut self, cx: &mut Cx, config: &Config, born: Instant) -> bool {
+    fn is_suspect(&mut self, cx: &mut Cx, config: &Config) -> bool {
         let grace = match self.stance(config) {
             Some(Stance::Out) => return true,
             Some(Stance::Member { readiness: Readiness::Blocked, .. }) => SUSPICION_OF_BLOCKED,
@@ -77,7 +78,7 @@ impl Mate {
             true => cx.now,
             false => sessions.silent_since(self.peer()),
         };
-        let since = *self.troubled_since.get_or_insert(onset.max(born));
+        let since = *self.troubled_since.get_or_insert(onset.max(self.fellow_since));
         cx.has_passed(since.max(sessions.awake_since()) + grace)
     }
 }
@@ -95,7 +96,6 @@ pub(super) enum Evidence {
 }
 
 pub(super) struct Mates {
-    born: Instant,
     all: Vec<Mate>,
 }
 
@@ -109,9 +109,10 @@ impl Mates {
             met: None,
             // For all we know, our last run gave a lease just before it ended.
             leased_until: now + with_drift(LEASE),
+            fellow_since: now,
             troubled_since: None,
         };
-        Mates { born: now, all: seats.map(mate).collect() }
+        Mates { all: seats.map(mate).collect() }
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &Mate> {
@@ -147,20 +148,29 @@ impl Mates {
         self.members(config).filter_map(|mate| Some((mate.seat.node, mate.met?))).collect()
     }
 
-    pub(super) fn suspects(&mut self, cx: &mut Cx, config: &Config) -> Vec<NodeId> {
-        let (mut suspects, mut unreachable) = (Vec::new(), Vec::new());
-        for mate in &mut self.all {
-            if !config.has(mate.seat.node) {
-                mate.troubled_since = None;
-            } else if mate.is_suspect(cx, config, self.born) {
-                suspects.push(mate.seat.node);
-            } else if !cx.host.sessions.is_up(mate.peer()) {
-                unreachable.push(mate.seat.node);
-            }
+    /// The configuration is about to change. Whoever becomes a fellow member starts with a clean slate.
+    pub(super) fn turn_over(&mut self, cx: &Cx) {
+        let fellow = |mate: &Mate| cx.membership().is_some_and(|config| config.has(mate.seat.node));
+        for mate in self.all.iter_mut().filter(|mate| !fellow(mate)) {
+            (mate.fellow_since, mate.troubled_since) = (cx.now, None);
         }
+    }
+
+    pub(super) fn unreachable(&self, cx: &Cx, config: &Config) -> Vec<NodeId> {
+        let down = self.members(config).filter(|mate| !cx.host.sessions.is_up(mate.peer()));
+        down.map(|mate| mate.seat.node).collect()
+    }
+
+    pub(super) fn suspects(&mut self, cx: &mut Cx, config: &Config) -> Vec<NodeId> {
+        let members = self.all.iter_mut().filter(|mate| config.has(mate.seat.node));
+        let mut suspects: Vec<_> = members
+            .filter_map(|mate| mate.is_suspect(cx, config).then_some(mate.seat.node))
+            .collect();
         // Those lost in the same cut are a moment behind. One change is enough for them all.
         if !suspects.is_empty() {
-            suspects.append(&mut unreachable);
+            suspects.extend(self.unreachable(cx, config));
+            suspects.sort();
+            suspects.dedup();
         }
         suspects
     }

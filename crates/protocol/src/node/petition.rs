@@ -85,12 +85,12 @@ impl Petition {
 
     /// Takes in a ruling, and returns what it says is in force if we are bound to listen.
     pub(super) fn hear(&mut self, cx: &mut Cx, from: WitnessId, ruling: Ruling) -> Option<Config> {
+        self.repeat_progress();
         if let Some(oath) = cx.copy.allegiance.swear(&ruling) {
             self.pledge(cx, oath);
         }
         let sworn = cx.copy.allegiance.sworn.filter(|sworn| sworn.witness == from)?;
         self.ruling = Some(ruling).filter(|ruling| ruling.term == sworn);
-        self.progress = None;
         let Ruling { decides, poll, in_force, .. } = self.ruling.clone()?;
         self.confirmed |= decides;
         if poll > self.answered {
@@ -132,11 +132,14 @@ impl Petition {
             || cx.has_passed(since + INDECISION)
     }
 
+    /// A witness has connected, or may only now have heard of the configuration.
+    pub(super) fn repeat_progress(&mut self) {
+        self.progress = None;
+    }
+
+    /// Tells every witness, so that a standby's figures stay true as well.
     pub(super) fn report_progress(&mut self, cx: &mut Cx) {
-        let Some(config) = cx.membership() else { return };
-        let Some(witness) = self.ruling_on(config).map(|ruling| ruling.term.witness) else {
-            return;
-        };
+        let Some(config) = cx.membership().filter(|_| self.confirmed) else { return };
         let period = config.sole_site().map_or(PROGRESS_PERIOD, |_| PROGRESS_PERIOD_EXPOSED);
         let committed = cx.copy.log.committed().index;
         let progress = Progress { config: config.id, committed, at_risk: cx.copy.at_risk };
@@ -145,7 +148,9 @@ impl Petition {
             // The first write after a change is worth telling of at once.
             self.next_progress = if urgent { cx.now } else { cx.now + period };
             self.progress = Some(progress);
-            cx.host.sessions.send(Peer::Witness(witness), cx.group, Note::Progress(progress));
+            for witness in &cx.host.witnesses {
+                cx.host.sessions.send(Peer::Witness(*witness), cx.group, Note::Progress(progress));
+            }
         }
     }
 }

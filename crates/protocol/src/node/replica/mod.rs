@@ -155,7 +155,7 @@ impl Replica {
     /// Returns whether the change concerns this replica.
     pub(super) fn handle_change(&mut self, cx: &mut Cx, change: Change) -> bool {
         match change {
-            Change::Up(Peer::Witness(_)) => {}
+            Change::Up(Peer::Witness(_)) => self.petition.repeat_progress(),
             Change::Down(Peer::Witness(witness)) => self.petition.lose(witness),
             Change::Up(Peer::Node(node)) if self.mates.get(node).is_some() => {
                 self.repeat_standing(cx, node);

@@ -26,6 +26,7 @@ impl Replica {
             self.trust = if complete { Fitness::Trusted } else { Fitness::Unvouched };
         }
         self.joiner.stop();
+        self.mates.turn_over(cx);
         self.petition.pledge(cx, pledge);
     }
 
@@ -120,7 +121,7 @@ impl Replica {
             promoting || cx.copy.allegiance.adopted.is_some() || self.grant(cx).is_some();
         let readiness = if changing || self.sources.is_frozen() {
             Readiness::Busy
-        } else if self.mates.members(config).all(|mate| cx.host.sessions.is_up(mate.peer())) {
+        } else if self.mates.unreachable(cx, config).is_empty() {
             Readiness::Ready
         } else {
             Readiness::Blocked
@@ -159,8 +160,11 @@ impl Replica {
             self.report_due = Some(self.petition.pledged());
             return;
         }
-        let (suspects, met) = match cx.membership().cloned() {
-            Some(config) => (self.mates.suspects(cx, &config), self.mates.met(&config)),
+        let (suspects, met) = match cx.copy.allegiance.in_force.clone() {
+            Some(config) if cx.membership().is_some() => {
+                (self.mates.suspects(cx, &config), self.mates.met(&config))
+            }
+            Some(config) => (self.mates.unreachable(cx, &config), Vec::new()),
             None => Default::default(),
         };
         let allegiance = &cx.copy.allegiance;
