@@ -4,7 +4,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use twinsite_storage::{Disk, FileId, FileKind, Geometry, OpenError, SimDisk};
 
-use crate::model::Op;
+use crate::model::{Model, Op, Sector};
 use crate::rig::{GEOMETRY, Rig, dice};
 
 fn filler(byte: u8, len: usize) -> Op {
@@ -105,6 +105,35 @@ fn two_bad_checkpoints_are_an_error() {
     let mut rig = five_batches();
     (0..2).for_each(|copy| overwrite(&mut rig.disk, FileId::Checkpoint(copy), 3, b"rot"));
     assert!(matches!(Rig::recover(&mut rig.disk, GEOMETRY), Err(OpenError::NoCheckpoint)));
+}
+
+/// The newer checkpoint frees a slot that the older one needs, and recovery wipes free slots.
+#[test]
+fn the_first_copy_may_rot_after_crashes_in_a_checkpoint_and_in_its_recovery() {
+    for in_checkpoint in 0..30 {
+        let mut rig = Rig::new(Geometry::TINY);
+        rig.run([
+            Op::Write { volume: 0, sectors: 0..32, value: Sector::Data(1) },
+            Op::Stage { volume: 0, sectors: 0..8, cut: 0, values: [Sector::Data(2); 2] },
+            Op::Admit { group: 0 },
+        ]);
+        rig.checkpoint();
+        while !rig.store.is_tidy() {
+            rig.tidy().unwrap();
+        }
+        rig.journal.want_checkpoint();
+        rig.disk.fail_after(in_checkpoint);
+        rig.settle().ok();
+        for in_recovery in 0..60 {
+            let mut disk = rig.disk.clone();
+            disk.fail_after(in_recovery);
+            Rig::recover(&mut disk, Geometry::TINY).ok();
+            disk.revive();
+            overwrite(&mut disk, FileId::Checkpoint(0), 3, b"rot");
+            let found = Rig::recover(&mut disk, Geometry::TINY).unwrap().image();
+            assert_eq!(found, Model::of(&rig.ops).image);
+        }
+    }
 }
 
 proptest! {
