@@ -9,8 +9,9 @@ use crate::config::{Config, ConfigId, Era, Seal, Term};
 use crate::extent::{Extent, Piece};
 use crate::gateway::{Failure, Outcome};
 use crate::ids::{Boot, GroupId, NodeId, Site, VolumeId, newtype};
-use crate::log::{Entry, Index, Log, Position, RequestId, Tail, View, Write};
+use crate::log::{Entry, Index, Position, RequestId, Tail, View, Write};
 use crate::membership::{Report, Ruling};
+use crate::node::Handover;
 use crate::session::Beat;
 use crate::status::Exposure;
 use crate::store::Digests;
@@ -135,9 +136,19 @@ pub enum Stance {
     Unconfirmed,
     Member {
         readiness: Readiness,
-        trusted: bool,
+        credit: Credit,
         log_end: Position,
     },
+}
+
+/// How far a member's log can be believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Credit {
+    /// It is known to have lost records.
+    Damaged,
+    /// It looks whole, but the node has restarted and its disk may have been rolled back.
+    Unvouched,
+    Trusted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -220,8 +231,8 @@ pub enum ResyncNote {
         volume: VolumeId,
         pieces: Vec<Piece>,
     },
-    /// The staged layer is complete, and this log goes with it.
-    Seal(Seal, Log),
+    /// The staged layer is complete, and this goes with it.
+    Seal(Seal, Box<Handover>),
 
     // From the joiner, each once it is durable.
     Begun(ChunkId),

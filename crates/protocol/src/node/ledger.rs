@@ -137,13 +137,19 @@ pub(super) struct Copy {
     pub(super) era: Era,
     /// Whether durable records were lost, so that only another member can vouch for the log.
     pub(super) damaged: bool,
-    pub(super) at_risk: Exposure,
-    /// While the members lie in one site: the last view in which they did not.
-    exposed_after: Option<View>,
+    pub(super) at_risk: AtRisk,
     /// What each absent copy has missed.
     pub(super) missed: BTreeMap<NodeId, Missed>,
     pub(super) staging: Option<Staging>,
     pub(super) verified: u64,
+}
+
+/// The writes that only this site holds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct AtRisk {
+    /// While the members lie in one site: the last view in which they did not.
+    after: Option<View>,
+    pub(super) total: Exposure,
 }
 
 impl Copy {
@@ -158,8 +164,7 @@ impl Copy {
             log: Log::default(),
             era: Era::default(),
             damaged: false,
-            at_risk: Exposure::default(),
-            exposed_after: None,
+            at_risk: AtRisk::default(),
             missed: BTreeMap::new(),
             staging: None,
             verified: layout.verify,
@@ -195,9 +200,9 @@ impl Copy {
             self.missed.values_mut().for_each(|missed| missed.note(&settled));
             match settled {
                 Settled::Write(view, write) => {
-                    if self.exposed_after.is_some_and(|safe| view > safe) {
-                        self.at_risk.writes += u64::from(write.first);
-                        self.at_risk.bytes += write.piece.extent().len;
+                    if self.at_risk.after.is_some_and(|safe| view > safe) {
+                        self.at_risk.total.writes += u64::from(write.first);
+                        self.at_risk.total.bytes += write.piece.extent().len;
                     }
                     changes.push(Change::Write { volume: write.volume, piece: write.piece });
                 }
@@ -208,8 +213,9 @@ impl Copy {
     }
 
     fn come_under(&mut self, config: &Config, changes: &mut Vec<Change>) {
-        let before = self.allegiance.membership().cloned();
+        let mut before = self.allegiance.membership().cloned();
         if self.allegiance.is_admitted_by(config) {
+            before.clone_from(&self.allegiance.in_force);
             self.admit_staged(changes);
         }
         self.allegiance.apply(&Pledge::InForce(config.clone()));
@@ -223,8 +229,8 @@ impl Copy {
         }
         let before = before.filter(|before| before.id.era == config.id.era);
         if !before.as_ref().is_some_and(|before| config.continues_exposure_of(before)) {
-            self.at_risk = Exposure::default();
-            self.exposed_after = config.sole_site().map(|_| self.log.end().view);
+            let after = config.sole_site().map(|_| self.log.end().view);
+            self.at_risk = AtRisk { after, total: Exposure::default() };
         }
         self.missed.retain(|node, _| before.is_some() && !config.has(*node));
         // Whatever is committed here is durable at those who have just been removed.

@@ -7,7 +7,7 @@ use crate::config::Config;
 use crate::ids::{Boot, NodeId, Peer};
 use crate::layout::Seat;
 use crate::log::{Index, Position, View};
-use crate::message::{Readiness, Stance, Standing, Ticket};
+use crate::message::{Credit, Readiness, Stance, Standing, Ticket};
 use crate::time::{Instant, LEASE, with_drift};
 
 /// How long a member may be silent, or unsure of itself, before it is complained of.
@@ -86,9 +86,11 @@ impl Mate {
 /// What the other members' logs say about the log of a node that has restarted.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Evidence {
-    /// It is as new as one that cannot have been rolled back with it.
+    /// It is as new as a trusted member's.
     Vouched,
-    /// It is the newest, but the others prove nothing. `alone` if all of them are out.
+    /// It is as new as one in the other site, which would not have been rolled back with it.
+    Corroborated,
+    /// It is the newest, but the others prove nothing. `alone` if all are out or damaged.
     Unrivalled {
         alone: bool,
     },
@@ -175,22 +177,30 @@ impl Mates {
         suspects
     }
 
-    /// Every member holds every committed entry, so a log is complete if it is as new as that of
-    /// a member that has not restarted, or that lies in the other site.
+    /// Every member holds every committed entry, so a log is complete if it is as new as any
+    /// member's that has not been rolled back.
     pub(super) fn evidence(&self, cx: &Cx, config: &Config) -> Evidence {
-        let (mut unrivalled, mut alone) = (true, true);
+        let (mut corroborated, mut unrivalled, mut alone) = (false, true, true);
         for mate in self.members(config) {
             match mate.stance(config) {
                 Some(Stance::Out) => {}
-                Some(Stance::Member { trusted, log_end, .. }) if log_end <= cx.copy.log.end() => {
-                    if trusted || mate.seat.site != cx.copy.seat.site {
-                        return Evidence::Vouched;
+                Some(Stance::Member { credit, log_end, .. }) if log_end <= cx.copy.log.end() => {
+                    match credit {
+                        Credit::Trusted => return Evidence::Vouched,
+                        Credit::Unvouched if mate.seat.site != cx.copy.seat.site => {
+                            corroborated = true
+                        }
+                        Credit::Unvouched => alone = false,
+                        Credit::Damaged => {}
                     }
-                    alone = false;
                 }
                 _ => unrivalled = false,
             }
         }
-        if unrivalled { Evidence::Unrivalled { alone } } else { Evidence::Lacking }
+        match (corroborated, unrivalled) {
+            (true, _) => Evidence::Corroborated,
+            (false, true) => Evidence::Unrivalled { alone },
+            (false, false) => Evidence::Lacking,
+        }
     }
 }

@@ -20,7 +20,7 @@ use std::time::Duration;
 use self::host::{Cx, Host};
 pub use self::ledger::{Ledger, Record, Step};
 use self::replica::Replica;
-pub use self::resync::{MissedStep, StagingStep};
+pub use self::resync::{Handover, MissedStep, StagingStep};
 use crate::ids::{GroupId, Lsn, NodeId, Peer, WitnessId};
 use crate::layout::Layout;
 use crate::message::{Note, Reply, Route};

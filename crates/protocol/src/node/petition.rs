@@ -142,7 +142,7 @@ impl Petition {
         let Some(config) = cx.membership().filter(|_| self.confirmed) else { return };
         let period = config.sole_site().map_or(PROGRESS_PERIOD, |_| PROGRESS_PERIOD_EXPOSED);
         let committed = cx.copy.log.committed().index;
-        let progress = Progress { config: config.id, committed, at_risk: cx.copy.at_risk };
+        let progress = Progress { config: config.id, committed, at_risk: cx.copy.at_risk.total };
         let urgent = self.progress.is_none_or(|last| last.config != progress.config);
         if self.progress != Some(progress) && (urgent || cx.has_passed(self.next_progress)) {
             // The first write after a change is worth telling of at once.

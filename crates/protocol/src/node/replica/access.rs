@@ -85,7 +85,7 @@ impl Replica {
             config: copy.allegiance.in_force.clone().filter(|_| durable || copy.layout.founded),
             state: self.state(now, copy, host),
             volumes: copy.log.volumes().iter().map(|(volume, size)| (*volume, *size)).collect(),
-            at_risk: copy.at_risk,
+            at_risk: copy.at_risk.total,
             resyncs: self.sources.status(copy),
             verify: self.verifier.status(),
             repaired_bytes: self.repaired_bytes,

@@ -4,7 +4,7 @@ use super::Replica;
 use crate::config::Config;
 use crate::ids::{NodeId, Peer};
 use crate::membership::{Fitness, Image, Pledge, Report};
-use crate::message::{Note, Readiness, Stance, Standing};
+use crate::message::{Credit, Note, Readiness, Stance, Standing};
 use crate::node::Step;
 use crate::node::host::Cx;
 use crate::node::mates::Evidence;
@@ -56,18 +56,17 @@ impl Replica {
         let wanting = self.trust != Fitness::Trusted && self.petition.is_confirmed();
         let Some(config) = cx.membership().filter(|_| wanting) else { return };
         let evidence = self.mates.evidence(cx, config);
-        let voucher = self.petition.ruling_on(config).map(|ruling| ruling.voucher);
-        self.trust = match (evidence, voucher) {
+        let ruling = self.petition.ruling_on(config);
+        let reaches_voucher = ruling.map(|ruling| cx.copy.log.end().index >= ruling.voucher);
+        self.trust = match (evidence, reaches_voucher) {
             _ if sabotage::active(Bug::TrustOwnDisk) => Fitness::Trusted,
-            (Evidence::Vouched, _) => Fitness::Trusted,
-            (Evidence::Unrivalled { alone }, Some(voucher)) => {
-                match cx.copy.log.end().index >= voucher && !cx.copy.damaged {
-                    true => Fitness::Trusted,
-                    false if alone => Fitness::Doubtful,
-                    false => Fitness::Unvouched,
-                }
+            (Evidence::Vouched, _) | (Evidence::Corroborated, None | Some(true)) => {
+                Fitness::Trusted
             }
-            _ => Fitness::Unvouched,
+            (Evidence::Unrivalled { .. }, Some(true)) if !cx.copy.damaged => Fitness::Trusted,
+            (Evidence::Unrivalled { alone: true }, Some(_)) => Fitness::Doubtful,
+            (Evidence::Corroborated, Some(false)) => Fitness::Doubtful,
+            (Evidence::Unrivalled { .. } | Evidence::Lacking, _) => Fitness::Unvouched,
         };
         if self.trust == Fitness::Trusted && cx.copy.damaged {
             cx.record(Step::Vouched);
@@ -131,7 +130,12 @@ impl Replica {
             Some(Standing { stance: Stance::Member { log_end, .. }, .. }) => *log_end,
             _ => cx.copy.log.end(),
         };
-        Stance::Member { readiness, trusted: self.trust == Fitness::Trusted, log_end }
+        let credit = match self.trust {
+            Fitness::Trusted => Credit::Trusted,
+            _ if cx.copy.damaged => Credit::Damaged,
+            _ => Credit::Unvouched,
+        };
+        Stance::Member { readiness, credit, log_end }
     }
 
     pub(super) fn publish_standing(&mut self, cx: &mut Cx) {

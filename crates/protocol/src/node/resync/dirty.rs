@@ -34,6 +34,10 @@ impl DirtyMap {
         self.blocks * BLOCK
     }
 
+    pub(super) fn encoded_len(&self) -> usize {
+        self.spans.values().map(|bitmap| size_of::<Address>() + bitmap.serialized_size()).sum()
+    }
+
     pub(super) fn insert(&mut self, volume: VolumeId, extent: Extent) {
         for (span, blocks) in by_span(extent.blocks()) {
             let bitmap = self.spans.entry((volume, span)).or_default();

@@ -66,10 +66,9 @@ impl Joiner {
             ResyncNote::Chunk { id, volume, pieces } => {
                 (Step::Staging(StagingStep::Chunk { id, volume, pieces }), ResyncNote::Staged(id))
             }
-            ResyncNote::Seal(seal, log) => {
+            ResyncNote::Seal(seal, handover) => {
                 self.sealed = Some(seal);
-                let step = StagingStep::Seal { seal, era: in_force.era, log: Box::new(log) };
-                (Step::Staging(step), ResyncNote::Sealed(seal))
+                (Step::Staging(StagingStep::Seal(seal, handover)), ResyncNote::Sealed(seal))
             }
             _ => return,
         };

@@ -24,7 +24,7 @@ pub use self::missed::MissedStep;
 pub(super) use self::source::SourceQuery;
 pub(super) use self::sources::Sources;
 pub(super) use self::staging::Staging;
-pub use self::staging::StagingStep;
+pub use self::staging::{Handover, StagingStep};
 use crate::ids::VolumeId;
 use crate::store::Query;
 

@@ -143,7 +143,7 @@ impl Source {
         if frozen && !comparing && remaining == 0 && self.reading.is_empty() {
             let seal = Seal(cx.host.dice.wide());
             self.phase = Phase::Sealing(seal);
-            self.send(cx, ResyncNote::Seal(seal, cx.copy.log.clone()));
+            self.send(cx, ResyncNote::Seal(seal, Box::new(cx.copy.handover(self.joiner))));
         }
     }
 

@@ -3,16 +3,17 @@
 //! The layer is relative to the joiner's store, which only ever holds committed writes. So the
 //! joiner's unsettled tail needs no undoing: it is part of the old image, and goes when that does.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::Missed;
 use crate::config::{Era, Seal};
 use crate::extent::Piece;
-use crate::ids::VolumeId;
+use crate::ids::{NodeId, VolumeId};
 use crate::log::{Index, Log};
 use crate::message::{ChunkId, StagingId};
-use crate::node::ledger::Copy;
+use crate::node::ledger::{AtRisk, Copy};
 use crate::sabotage::{self, Bug};
 use crate::store::Change;
 
@@ -28,11 +29,20 @@ pub enum StagingStep {
         volume: VolumeId,
         pieces: Vec<Piece>,
     },
-    Seal {
-        seal: Seal,
-        era: Era,
-        log: Box<Log>,
-    },
+    Seal(Seal, Box<Handover>),
+}
+
+/// A dirty map that would make the seal larger than this is left behind.
+const HANDOVER_MAP_MAX: usize = 4 << 20;
+
+/// The source's state, which becomes the joiner's if the sealed layer is admitted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Handover {
+    era: Era,
+    log: Log,
+    at_risk: AtRisk,
+    /// So that the joiner can go on catching up the copies that are still absent.
+    missed: BTreeMap<NodeId, Missed>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,8 +50,7 @@ pub(in crate::node) struct Staging {
     pub(super) id: StagingId,
     pub(super) reached: ChunkId,
     volumes: BTreeSet<VolumeId>,
-    /// The log that replaces ours if the sealed layer is admitted.
-    sealed: Option<(Era, Log)>,
+    sealed: Option<Box<Handover>>,
 }
 
 impl Copy {
@@ -65,8 +74,8 @@ impl Copy {
                 }
                 changes.push(Change::Stage { group, volume, pieces });
             }
-            (StagingStep::Seal { seal, era, log }, Some(staging)) => {
-                staging.sealed = Some((*era, Log::clone(log)));
+            (StagingStep::Seal(seal, handover), Some(staging)) => {
+                staging.sealed = Some(handover.clone());
                 self.allegiance.seal = Some(*seal);
             }
             (_, None) => unreachable!("staging has not begun"),
@@ -80,14 +89,28 @@ impl Copy {
     }
 
     pub(in crate::node) fn admit_staged(&mut self, changes: &mut Vec<Change>) {
-        let Some(Staging { mut volumes, sealed: Some((era, log)), .. }) = self.staging.take()
-        else {
+        let Some(Staging { mut volumes, sealed: Some(handover), .. }) = self.staging.take() else {
             unreachable!("a seal without a sealed layer");
         };
+        let Handover { era, log, at_risk, missed } = *handover;
         changes.push(Change::AdmitStaged { group: self.layout.group });
         volumes.extend(self.log.volumes().keys());
         let gone = volumes.into_iter().filter(|volume| !log.volumes().contains_key(volume));
         changes.extend(gone.map(|volume| Change::DropVolume { volume }));
-        (self.era, self.log, self.damaged) = (era, log, false);
+        (self.era, self.log, self.at_risk, self.missed) = (era, log, at_risk, missed);
+        self.damaged = false;
+    }
+
+    pub(super) fn handover(&self, joiner: NodeId) -> Handover {
+        let portable = |(node, missed): &(&NodeId, &Missed)| {
+            **node != joiner && missed.dirty.encoded_len() <= HANDOVER_MAP_MAX
+        };
+        let missed = self.missed.iter().filter(portable).map(|(node, it)| (*node, it.clone()));
+        Handover {
+            era: self.era,
+            log: self.log.clone(),
+            at_risk: self.at_risk,
+            missed: missed.collect(),
+        }
     }
 }

@@ -22,9 +22,11 @@ struct Job {
     caller: Option<Caller>,
     volume: VolumeId,
     extents: Vec<Extent>,
-    /// How many members have had nothing better.
+    /// How many members have been asked.
     tried: usize,
     overwritten: bool,
+    /// Whether the read is worth another try.
+    changed: bool,
 }
 
 /// Only the first job is under way.
@@ -59,7 +61,14 @@ impl OpenView {
         if !self.established || self.mender.jobs.len() >= JOBS_MAX {
             return caller.into_iter().for_each(|caller| cx.reply(caller, Reply::Retry));
         }
-        self.mender.jobs.push_back(Job { caller, volume, extents, tried: 0, overwritten: false });
+        self.mender.jobs.push_back(Job {
+            caller,
+            volume,
+            extents,
+            tried: 0,
+            overwritten: false,
+            changed: false,
+        });
         if self.mender.jobs.len() == 1 {
             self.fetch_next(cx);
         }
@@ -75,39 +84,38 @@ impl OpenView {
 
     fn fetch_next(&mut self, cx: &mut Cx) {
         while let Some(job) = self.mender.jobs.front_mut() {
-            if let Some(member) = self.others.get(job.tried) {
+            if let Some(member) = self.others.get(job.tried).filter(|_| !job.extents.is_empty()) {
                 job.overwritten = false;
                 let fetch = ViewNote::Fetch { volume: job.volume, extents: job.extents.clone() };
                 return self.send(cx, *member, fetch);
             }
-            self.finish_job(cx, Reply::Failed(Failure::Lost));
+            self.finish_job(cx);
         }
     }
 
-    fn finish_job(&mut self, cx: &mut Cx, reply: Reply) {
-        if let Some(caller) = self.mender.jobs.pop_front().and_then(|job| job.caller) {
-            cx.reply(caller, reply);
-        }
+    fn finish_job(&mut self, cx: &mut Cx) {
+        let Some(Job { caller: Some(caller), changed, .. }) = self.mender.jobs.pop_front() else {
+            return;
+        };
+        cx.reply(caller, if changed { Reply::Retry } else { Reply::Failed(Failure::Lost) });
     }
 
     /// Takes a member's answer to the fetch, and returns how many bytes it mended.
-    pub(in crate::node) fn mend(&mut self, cx: &mut Cx, from: NodeId, mut good: Vec<Piece>) -> u64 {
+    pub(in crate::node) fn mend(&mut self, cx: &mut Cx, from: NodeId, pieces: Vec<Piece>) -> u64 {
         let job = self.mender.jobs.front_mut();
         let Some(job) = job.filter(|job| self.others.get(job.tried) == Some(&from)) else {
             return 0;
         };
         let usable = !job.overwritten && cx.copy.log.volumes().contains_key(&job.volume);
-        good.retain(|piece| usable && !piece.is_lost());
+        let (lost, good): (Vec<_>, Vec<_>) =
+            pieces.into_iter().filter(|_| usable).partition(Piece::is_lost);
         let mended = good.iter().map(|piece| piece.extent().len).sum();
-        if usable && mended == 0 {
-            job.tried += 1;
-        } else {
-            if mended > 0 {
-                cx.record(Step::Mend(job.volume, good));
-            }
-            // Something has changed, so the read is worth another try.
-            self.finish_job(cx, Reply::Retry);
+        if mended > 0 {
+            cx.record(Step::Mend(job.volume, good));
         }
+        job.changed |= mended > 0 || !usable;
+        job.extents = lost.iter().map(Piece::extent).collect();
+        job.tried += 1;
         self.fetch_next(cx);
         mended
     }
