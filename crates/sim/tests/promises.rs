@@ -1,0 +1,53 @@
+//! Every promise holds in thousands of seeds, and the checks that say so can fail.
+
+use std::num::NonZeroUsize;
+
+use twinsite_sim::{Options, sweep};
+
+const SEEDS: u64 = 3000;
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+#[test]
+fn every_promise_holds() {
+    let summary = sweep(0..SEEDS, Options::default(), cores(), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    for state in [
+        "rule Preference",
+        "rule Silence",
+        "rule Unfit",
+        "rule Admission",
+        "rule Promotion",
+        "promotion Examined",
+        "copy ResyncComparing",
+        "copy Repaired",
+        "disk Checkpoint",
+        "disk CrashInsideStep",
+        "disk JournalDamaged",
+        "disk Stalled",
+    ] {
+        assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
+    }
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn every_deliberate_bug_is_caught() {
+    use twinsite_protocol::sabotage::Bug;
+
+    /// The search stops at the first failure, which for most bugs is among the first seeds.
+    const SEEDS_MAX: u64 = 20_000;
+
+    let is_caught = |bug: &Bug| {
+        let options = Options { bug: Some(*bug), ..Options::default() };
+        let summary = sweep(0..SEEDS_MAX, options, cores(), 1);
+        println!("{bug:?}: {summary}");
+        // It counts only if the same seed passes without the bug.
+        let mut seeds = summary.failures.values().flat_map(|seeds| seeds.keys());
+        seeds.any(|seed| twinsite_sim::run(*seed, Options::default()).violation.is_none())
+    };
+    let missed: Vec<Bug> = Bug::ALL.into_iter().filter(|bug| !is_caught(bug)).collect();
+    assert!(missed.is_empty(), "no checker caught {missed:?}");
+}
