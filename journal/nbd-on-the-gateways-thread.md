@@ -25,3 +25,11 @@ all its own socket work: to grow, run more threads, each with its own backend.
 
 **Measured.** With the benchmark's floor as the backend, on 8 threads and with its files in memory,
 the server took 1,170,000 writes of 4 KiB a second over loopback (one run of 3 s, 32 cores).
+
+**Clients that die.** A connection that was held back used to learn of a hang-up only when it had
+read its way to it, and submitted the dead client's writes meanwhile. Watching for the hang-up is
+not enough: when the socket is full, the close waits behind the data, and only the reset that
+answers our next reply reveals it. So the kernel is asked again after every wait, and a new
+connection's first write waits until each older connection to the export has ended or shown life.
+What a client left behind is searched for a goodbye, and is served only if there is one. Not
+covered: a client that reconnects to *another* gateway while this one still holds its writes.

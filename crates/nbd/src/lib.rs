@@ -10,6 +10,7 @@
 mod backend;
 mod error;
 mod handshake;
+mod line;
 pub mod memory;
 mod server;
 mod transmission;

@@ -1,9 +1,10 @@
 //! Accepts connections and takes each through its two phases.
 
+use std::cell::RefCell;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use rustix::net::sockopt;
@@ -11,6 +12,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
+use crate::line::{Elder, Line};
+use crate::transmission::Caller;
 use crate::{Backend, ConnectionError, ConnectionId, PAYLOAD_MAX, handshake, transmission};
 
 /// Accepting fails when descriptors run out, and trying again at once would only spin.
@@ -48,6 +51,7 @@ pub async fn serve<B>(listener: TcpListener, backend: Rc<B>, limits: Limits) -> 
 where
     B: Backend + 'static,
 {
+    let server = Rc::new(Server { backend, limits, lines: RefCell::default() });
     let mut connections = JoinSet::new();
     let mut id = ConnectionId(0);
     loop {
@@ -56,7 +60,7 @@ where
                 match accepted {
                     Ok((stream, client)) => {
                         id.0 += 1;
-                        connections.spawn_local(attend(stream, client, backend.clone(), id, limits));
+                        connections.spawn_local(server.clone().attend(stream, client, id));
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept an NBD connection");
@@ -69,20 +73,43 @@ where
     }
 }
 
-async fn attend<B: Backend>(
-    mut stream: TcpStream,
-    client: SocketAddr,
+struct Server<B> {
     backend: Rc<B>,
-    id: ConnectionId,
     limits: Limits,
-) {
-    if let Err(error) = tune(&stream) {
-        tracing::debug!(%client, %error, "cannot set socket options");
+    /// The connections that have chosen an export, with its name.
+    lines: RefCell<Vec<(String, Weak<Line>)>>,
+}
+
+impl<B: Backend> Server<B> {
+    async fn attend(self: Rc<Self>, stream: TcpStream, client: SocketAddr, id: ConnectionId) {
+        if let Err(error) = tune(&stream) {
+            tracing::debug!(%client, %error, "cannot set socket options");
+        }
+        match self.converse(stream, id).await {
+            Ok(()) | Err(ConnectionError::Gone) => tracing::debug!(%client, "an NBD client left"),
+            Err(error) => tracing::warn!(%client, %error, "closed an NBD connection"),
+        }
     }
-    let (reader, writer) = stream.split();
-    match serve_connection(reader, writer, &*backend, id, limits).await {
-        Ok(()) | Err(ConnectionError::Gone) => tracing::debug!(%client, "an NBD client left"),
-        Err(error) => tracing::warn!(%client, %error, "closed an NBD connection"),
+
+    async fn converse(&self, stream: TcpStream, id: ConnectionId) -> Result<(), ConnectionError> {
+        let (mut reader, writer) = stream.into_split();
+        let (line, backend, limits) = (Line::new(writer), &*self.backend, self.limits);
+        let session =
+            handshake::run(&mut reader, &mut &*line, backend, limits.handshake_timeout).await?;
+        let Some(session) = session else { return Ok(()) };
+        let caller = Caller { id, line: Some(&line), elders: self.enrol(&session.name, &line) };
+        transmission::run(reader, &*line, backend, session, caller, limits).await
+    }
+
+    /// Returns the older connections to the export.
+    fn enrol(&self, export: &str, line: &Rc<Line>) -> Vec<Elder> {
+        let mut lines = self.lines.borrow_mut();
+        lines.retain(|(_, line)| line.strong_count() > 0);
+        let older = lines.iter().filter(|(name, _)| name == export);
+        let elders =
+            older.filter_map(|(_, line)| line.upgrade().as_ref().map(Elder::new)).collect();
+        lines.push((export.into(), Rc::downgrade(line)));
+        elders
     }
 }
 
@@ -93,7 +120,8 @@ fn tune(stream: &TcpStream) -> io::Result<()> {
     Ok(sockopt::set_socket_keepalive(stream, true)?)
 }
 
-/// Serves one client over any byte stream, until it says goodbye or the connection fails.
+/// Serves one client over any byte stream, until it says goodbye or the connection fails. Unlike
+/// [`serve`], it learns of a hang-up only by reading or writing.
 pub async fn serve_connection<B: Backend>(
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
@@ -101,8 +129,9 @@ pub async fn serve_connection<B: Backend>(
     id: ConnectionId,
     limits: Limits,
 ) -> Result<(), ConnectionError> {
+    let caller = Caller { id, line: None, elders: Vec::new() };
     match handshake::run(&mut reader, &mut writer, backend, limits.handshake_timeout).await? {
-        Some(session) => transmission::run(reader, writer, backend, session, id, limits).await,
+        Some(session) => transmission::run(reader, writer, backend, session, caller, limits).await,
         None => Ok(()),
     }
 }

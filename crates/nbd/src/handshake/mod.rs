@@ -17,6 +17,7 @@ const OPTION_MAX: u32 = 64 << 10;
 
 /// What the client chose.
 pub(crate) struct Session<V> {
+    pub(crate) name: String,
     pub(crate) volume: V,
     pub(crate) terms: Terms,
 }

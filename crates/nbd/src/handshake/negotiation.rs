@@ -152,7 +152,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
     fn session(&self, name: &str, export: Export<B::Volume>) -> Session<B::Volume> {
         let block_status = self.block_status_of.as_deref() == Some(name);
         let terms = Terms { size: export.size, structured: self.structured, block_status };
-        Session { volume: export.volume, terms }
+        Session { name: name.into(), volume: export.volume, terms }
     }
 }
 

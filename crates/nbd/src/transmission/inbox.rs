@@ -6,13 +6,16 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::ConnectionError;
-use crate::wire::RequestHeader;
+use crate::wire::{RequestHeader, command};
 
 /// Small payloads share an allocation of this size, which lives as long as any of them.
 const SLAB: usize = 128 << 10;
 
 /// After this many bytes the other connections of the thread get their turn.
 const TURN: usize = 256 << 10;
+
+/// More than the kernel holds for a socket.
+const LEFTOVERS_MAX: u64 = 64 << 20;
 
 pub(super) struct Inbox<R> {
     reader: R,
@@ -46,6 +49,21 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
             len -= skipped;
         }
         Ok(())
+    }
+
+    /// Reads all that a client has left behind, and looks for a goodbye in it, without consuming
+    /// anything. The first header is `at` bytes on.
+    pub(super) async fn find_goodbye(&mut self, mut at: usize) -> Result<(), ConnectionError> {
+        let mut leftovers = (&mut self.reader).take(LEFTOVERS_MAX);
+        while let Ok(1..) = leftovers.read_buf(&mut self.buffer).await {}
+        while let Some(bytes) = self.buffer.get(at..).and_then(<[u8]>::first_chunk) {
+            let header = RequestHeader::decode(bytes)?;
+            if header.command == command::DISCONNECT {
+                return Ok(());
+            }
+            at += RequestHeader::SIZE + header.payload();
+        }
+        Err(ConnectionError::Gone)
     }
 
     async fn fill(&mut self, len: usize) -> io::Result<()> {

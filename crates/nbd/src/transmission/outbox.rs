@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::rc::Rc;
-use std::{fmt, io, mem};
+use std::{fmt, mem};
 
 use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
@@ -13,7 +13,8 @@ use super::frames::Frames;
 use super::request::Ticket;
 use crate::{Answer, ConnectionId, Failure, Limits};
 
-/// The duty to answer one request. Dropping it answers with `EIO`.
+/// The duty to answer one request. Dropping it answers with `EIO`, so the reply to a write must be
+/// kept for as long as that write might still land.
 pub struct Reply {
     outbox: Rc<Outbox>,
     /// Taken when the reply is sent.
@@ -70,6 +71,8 @@ struct State {
     /// replies is not read from either.
     in_flight: Load,
     unanswered: usize,
+    /// Replies cannot be sent any more.
+    broken: bool,
     closed: bool,
 }
 
@@ -133,17 +136,25 @@ impl Outbox {
         }
     }
 
-    /// Writes replies as they are posted, until the socket fails.
-    pub(super) async fn deliver(&self, mut out: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
+    /// Writes replies as they are posted, and drops them once the socket has failed. That does
+    /// not end the connection, since a client may say goodbye and leave without its replies.
+    pub(super) async fn deliver(&self, mut out: impl AsyncWrite + Unpin) -> Infallible {
         let mut frames = Frames::default();
         loop {
             self.posted.notified().await;
             mem::swap(&mut frames, &mut self.state.borrow_mut().frames);
             let batch = mem::take(&mut self.state.borrow_mut().posted);
-            frames.write_to(&mut out).await?;
+            if self.is_broken() || frames.write_to(&mut out).await.is_err() {
+                frames = Frames::default();
+                self.state.borrow_mut().broken = true;
+            }
             self.state.borrow_mut().in_flight.remove(batch);
             self.delivered.notify_one();
         }
+    }
+
+    pub(super) fn is_broken(&self) -> bool {
+        self.state.borrow().broken
     }
 
     /// Returns how many replies the backend still holds.

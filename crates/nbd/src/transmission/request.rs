@@ -18,6 +18,12 @@ pub(super) enum Action {
     Flush,
 }
 
+impl Action {
+    pub(super) fn writes(self) -> bool {
+        matches!(self, Action::Write | Action::Zero)
+    }
+}
+
 /// What must be remembered of a request in order to answer it.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Ticket {

@@ -3,6 +3,7 @@
 mod client;
 mod flow;
 mod handshake;
+mod hangups;
 mod real_clients;
 mod requests;
 mod streams;

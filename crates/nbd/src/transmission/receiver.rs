@@ -1,0 +1,157 @@
+//! Takes a client's requests to the backend, for as long as the client is there.
+
+use std::future::{pending, ready};
+use std::pin::pin;
+use std::rc::Rc;
+
+use tokio::io::AsyncRead;
+
+use super::inbox::Inbox;
+use super::outbox::Outbox;
+use super::request::{Action, Request};
+use crate::handshake::Session;
+use crate::line::{Elder, Line};
+use crate::wire::{RequestHeader, command};
+use crate::{Answer, Backend, Command, ConnectionError, ConnectionId};
+
+/// Who is at the other end.
+pub(crate) struct Caller<'a> {
+    pub(crate) id: ConnectionId,
+    /// None if the stream is not a socket.
+    pub(crate) line: Option<&'a Line>,
+    /// Those that the first write must wait for.
+    pub(crate) elders: Vec<Elder>,
+}
+
+pub(super) struct Receiver<'a, R, B: Backend> {
+    intake: Intake<'a, R>,
+    backend: &'a B,
+    session: Session<B::Volume>,
+    elders: Vec<Elder>,
+}
+
+impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
+    pub(super) fn new(
+        reader: R,
+        backend: &'a B,
+        session: Session<B::Volume>,
+        Caller { line, elders, .. }: Caller<'a>,
+        outbox: &'a Rc<Outbox>,
+    ) -> Self {
+        let intake = Intake { inbox: Inbox::new(reader), outbox, line, said_goodbye: false };
+        Receiver { intake, backend, session, elders }
+    }
+
+    /// Ends well once the client has said goodbye and every request before that is finished.
+    pub(super) async fn run(&mut self) -> Result<(), ConnectionError> {
+        loop {
+            let header = self.intake.inbox.header().await?;
+            if header.command == command::DISCONNECT {
+                self.intake.outbox.drained().await;
+                return Ok(());
+            }
+            self.take(header).await?;
+        }
+    }
+
+    async fn take(&mut self, header: RequestHeader) -> Result<(), ConnectionError> {
+        let Request { action, ticket } = Request::check(&header, self.session.terms);
+        let outbox = self.intake.outbox;
+        self.intake.wait(header.payload(), outbox.room_for(ticket.weight)).await?;
+        let answer = match action {
+            // A flush covers only acknowledged writes, and those are durable already.
+            Ok(Action::Flush) => Ok(Answer::Written),
+            Ok(action) => {
+                let command = self.command(action, header).await?;
+                self.backend.submit(&self.session.volume, command, outbox.admit(ticket));
+                return Ok(());
+            }
+            Err(failure) => {
+                self.intake.inbox.discard(header.payload()).await?;
+                Err(failure)
+            }
+        };
+        outbox.admit(ticket).send(answer);
+        Ok(())
+    }
+
+    async fn command(
+        &mut self,
+        action: Action,
+        header: RequestHeader,
+    ) -> Result<Command, ConnectionError> {
+        while action.writes()
+            && let Some(elder) = self.elders.pop()
+        {
+            self.intake.wait(header.payload(), elder.settled()).await?;
+        }
+        let (offset, len) = (header.offset, u64::from(header.len));
+        Ok(match action {
+            Action::Read => Command::Read { offset, len },
+            Action::Write => {
+                let data = self.intake.inbox.payload(header.payload()).await?;
+                // The client may have gone while that was being read.
+                self.intake.wait(0, ready(())).await?;
+                Command::Write { offset, data }
+            }
+            Action::Zero => Command::Zero { offset, len },
+            Action::Map => Command::Map { offset, len },
+            Action::Flush => unreachable!("a flush is answered on the spot"),
+        })
+    }
+}
+
+impl<R, B: Backend> Drop for Receiver<'_, R, B> {
+    fn drop(&mut self) {
+        if self.intake.outbox.close() > 0 {
+            self.backend.abandon(self.intake.outbox.connection);
+        }
+    }
+}
+
+/// The client's stream, and whether what is left in it still counts.
+struct Intake<'a, R> {
+    inbox: Inbox<R>,
+    outbox: &'a Rc<Outbox>,
+    line: Option<&'a Line>,
+    /// The client has hung up, but there is a goodbye among the requests that it left.
+    said_goodbye: bool,
+}
+
+impl<R: AsyncRead + Unpin> Intake<'_, R> {
+    /// Fails as soon as the client has gone without a goodbye. The next header is `unread` bytes on.
+    async fn wait<T>(
+        &mut self,
+        unread: usize,
+        event: impl Future<Output = T>,
+    ) -> Result<T, ConnectionError> {
+        let mut event = pin!(event);
+        if self.said_goodbye {
+            return Ok(event.await);
+        }
+        let mut held = false;
+        let happened = tokio::select! {
+            biased;
+            () = self.hang_up() => None,
+            value = &mut event => Some(value),
+            () = async { held = true; pending().await } => None,
+        };
+        // Room is made by sending replies, and the runtime has yet to hear of a reset they provoked.
+        if happened.is_none() || held && self.line.is_some_and(Line::has_hung_up) {
+            self.inbox.find_goodbye(unread).await?;
+            self.said_goodbye = true;
+        }
+        match happened {
+            Some(value) => Ok(value),
+            None => Ok(event.await),
+        }
+    }
+
+    async fn hang_up(&self) {
+        match self.line {
+            _ if self.outbox.is_broken() => {}
+            Some(line) => line.hang_up().await,
+            None => pending().await,
+        }
+    }
+}
