@@ -11,6 +11,9 @@ use super::Scenario;
 use crate::check::{TARGET_STALL, Verdict, check};
 use crate::stage::Stage;
 
+/// Load before the first fault, so that there is something to lose.
+const WARM_UP: Duration = Duration::from_secs(1);
+
 pub struct Options {
     /// The `twinsite` binary under audit.
     pub binary: PathBuf,
@@ -81,6 +84,7 @@ impl Scenario {
     fn play(&self, stage: &mut Stage) -> Result<()> {
         stage.start_load();
         stage.converges()?;
+        stage.hold(WARM_UP);
         (self.script)(stage)?;
         if self.ruinous { Ok(()) } else { stage.compare_copies() }
     }

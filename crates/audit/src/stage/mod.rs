@@ -51,7 +51,8 @@ pub(crate) struct Stage {
 
 impl Stage {
     pub(crate) fn set(binary: &Path, folder: &Path, plan: &Plan, seed: u64) -> Result<Stage> {
-        let lab = Arc::new(Lab::up(binary, &folder.join("lab"), plan.lab_options)?);
+        let options = [&["--journal-size", plan.journal_size], plan.lab_options].concat();
+        let lab = Arc::new(Lab::up(binary, &folder.join("lab"), &options)?);
         let (history, preferred) = plan.create(&lab, folder)?;
         let recorder = Arc::new(Recorder::new(history, lab.gateways()?));
         Ok(Stage {

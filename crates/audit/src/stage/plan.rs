@@ -13,6 +13,8 @@ use crate::record::{BUSY_SECTORS, SECTOR};
 #[derive(Clone, Copy)]
 pub(crate) struct Plan {
     pub(crate) lab_options: &'static [&'static str],
+    /// Small, so that faults also land on checkpoints and on a journal that has wrapped.
+    pub(crate) journal_size: &'static str,
     pub(crate) group_options: &'static [&'static str],
     /// The groups under load, by preferred site and `--when-stale`. Each has two volumes.
     pub(crate) groups: &'static [(Site, &'static str)],
@@ -30,6 +32,7 @@ impl Plan {
     /// The groups that refuse prove that each site's own copy is the one being read.
     pub(crate) const USUAL: Plan = Plan {
         lab_options: &[],
+        journal_size: "64MiB",
         group_options: &[],
         groups: &[
             (Site::A, "refuse"),
