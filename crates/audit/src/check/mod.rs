@@ -83,7 +83,10 @@ impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         const EXAMPLES: usize = 3;
         let Verdict { requests, failed_requests, longest_stall, .. } = self;
-        write!(f, "{requests} requests ({failed_requests} failed), stall {longest_stall:.2?}")?;
+        write!(f, "{requests} requests ({failed_requests} failed)")?;
+        if !longest_stall.is_zero() {
+            write!(f, ", stall {longest_stall:.2?}")?;
+        }
         for alike in self.violations.chunk_by(|x, y| x.promise == y.promise) {
             write!(f, "\n  BROKEN {} times: {}", alike.len(), alike[0].promise)?;
             for violation in alike.iter().take(EXAMPLES) {

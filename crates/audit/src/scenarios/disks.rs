@@ -1,25 +1,27 @@
-//! Disks that are old, empty, stuck, full, failing or rotten.
+//! Disks that are old, empty, stuck, slow, full or failing.
 
-use anyhow::{Result, ensure};
+use std::time::Duration;
+
+use anyhow::Result;
 
 use super::NODES;
 use crate::history::{Rule, Site, VolumeId};
-use crate::record::{BUSY_SECTORS, Client, Request, eventually};
-use crate::stage::disks::{OldDisk, rot};
-use crate::stage::{At, Fault, Moment, PAST_ANY_LEASE, Stage};
+use crate::record::{BUSY_SECTORS, Client, Request};
+use crate::stage::disks::OldDisk;
+use crate::stage::{At, Fault, PAST_ANY_LEASE, Stage};
 
-const STOP_A: Fault = Fault::Kill(NODES[0]);
-const STOP_B: Fault = Fault::Kill(NODES[1]);
+pub(super) const STOP_A: Fault = Fault::Kill(NODES[0]);
+pub(super) const STOP_B: Fault = Fault::Kill(NODES[1]);
 
 /// Data that is written once, so that only a real repair brings it back.
-fn write_cold_data(stage: &Stage) -> Result<()> {
+pub(super) fn write_cold_data(stage: &Stage) -> Result<()> {
     volumes(stage).try_for_each(|volume| {
         let cold = BUSY_SECTORS..stage.recorder.volume(volume).sectors;
         stage.recorder.sweep(Site::A, volume, Request::Write, cold).map(drop)
     })
 }
 
-fn volumes(stage: &Stage) -> impl Iterator<Item = VolumeId> {
+pub(super) fn volumes(stage: &Stage) -> impl Iterator<Item = VolumeId> {
     stage.groups.iter().flat_map(|&group| stage.recorder.group(group).volumes.iter().copied())
 }
 
@@ -82,6 +84,19 @@ pub(super) fn hung_disk(stage: &mut Stage) -> Result<()> {
     stage.rejoins(stage.undo(fault)?)
 }
 
+/// A disk that takes longer than a lease over its writes, but does finish them.
+pub(super) fn slow_disk(stage: &mut Stage) -> Result<()> {
+    let began = stage.now();
+    for node in NODES.repeat(3) {
+        stage.inject(Fault::Disk(node, "hang"))?;
+        stage.hold(Duration::from_millis(1500));
+        stage.undo(Fault::Disk(node, "hang"))?;
+        stage.await_writes(At::BothSites)?;
+    }
+    stage.owed(Rule::NoSplit, began);
+    Ok(())
+}
+
 /// Errors and a copy taken out are both allowed. Freeing the space must be all the repair needed.
 pub(super) fn full_disk(stage: &mut Stage) -> Result<()> {
     for nodes in [&NODES[..1], &NODES[..]] {
@@ -118,80 +133,4 @@ fn await_copy_out(stage: &Stage, node: &str) -> Result<()> {
     stage.await_status("the copy to be out of service", |group| {
         !group.copies.iter().any(|copy| copy.node == node && copy.in_sync)
     })
-}
-
-/// A few cold sectors of every volume.
-fn victims(stage: &Stage) -> Vec<(VolumeId, u64)> {
-    let sectors = [3, 1000, 3001].map(|offset| BUSY_SECTORS + offset);
-    volumes(stage).flat_map(|volume| sectors.map(|sector| (volume, sector))).collect()
-}
-
-fn stop_and_rot(stage: &Stage, node: &str) -> Result<Moment> {
-    let stopped = stage.inject(Fault::Kill(node))?;
-    let victims = victims(stage).into_iter();
-    let marks: Vec<_> =
-        victims.map(|(id, sector)| stage.recorder.fingerprint(id, sector)).collect();
-    let flipped = rot(&stage.lab.folder_of(node)?, &marks)?;
-    stage.note(&format!("flipped {flipped} bits in the files of {node}"));
-    ensure!(flipped > 0, "found none of the written sectors in the files of {node}");
-    Ok(stopped)
-}
-
-fn verify(stage: &Stage) -> Result<()> {
-    stage.groups.iter().try_for_each(|&group| {
-        let report = stage.lab.admin(&["group", "verify", &stage.recorder.group(group).name])?;
-        stage.note(report.trim());
-        Ok(())
-    })
-}
-
-/// Reads stumble on the rot.
-pub(super) fn bit_rot_is_never_returned(stage: &mut Stage) -> Result<()> {
-    write_cold_data(stage)?;
-    stop_and_rot(stage, NODES[0])?;
-    stage.undo(STOP_A).map(drop)
-}
-
-/// Nothing reads the rot until the good copy is gone, so only `verify` can have repaired it.
-pub(super) fn verify_repairs_bit_rot(stage: &mut Stage) -> Result<()> {
-    write_cold_data(stage)?;
-    stop_and_rot(stage, NODES[0])?;
-    stage.undo(STOP_A)?;
-    stage.converges()?;
-    eventually("the copies to verify", || verify(stage))?;
-    stage.converges()?;
-    stage.rides_out(stage.inject(STOP_B)?, At::Only(Site::A))?;
-    stage.stop_load();
-    stage.recorder.take_images(&stage.groups, &[Site::A])?;
-    stage.start_load();
-    stage.undo(STOP_B).map(drop)
-}
-
-pub(super) fn verify_raises_no_false_alarm(stage: &mut Stage) -> Result<()> {
-    let began = stage.now();
-    (0..5).try_for_each(|_| verify(stage))?;
-    stage.await_writes(At::BothSites)?;
-    stage.owed(Rule::NoErrors, began);
-    stage.owed(Rule::NoSplit, began);
-    Ok(())
-}
-
-/// With no good copy left an error is the right answer; old data and zeros are not.
-pub(super) fn bit_rot_in_every_copy(stage: &mut Stage) -> Result<()> {
-    write_cold_data(stage)?;
-    NODES.iter().try_for_each(|node| stop_and_rot(stage, node).map(drop))?;
-    stage.undo(STOP_A)?;
-    stage.undo(STOP_B)?;
-    stage.hold(2 * PAST_ANY_LEASE);
-    let victims = victims(stage);
-    let mut readers: Vec<_> = (victims.iter())
-        .flat_map(|&(id, sector)| {
-            Site::BOTH.map(|site| (Client::new(&stage.recorder, site, id), sector))
-        })
-        .collect();
-    let sent = readers.iter_mut().map(|(client, at)| client.send(Request::Read, *at..*at + 1));
-    for request in sent.collect::<Result<Vec<_>, _>>()? {
-        request.collect();
-    }
-    Ok(())
 }

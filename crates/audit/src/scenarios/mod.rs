@@ -4,6 +4,7 @@ mod disks;
 mod network;
 mod processes;
 mod resync;
+mod rot;
 mod runner;
 mod scale;
 mod soak;
@@ -24,6 +25,8 @@ const TWO_COPIES: Plan = Plan {
     group_options: &["--copies-per-site", "2"],
     ..Plan::USUAL
 };
+
+const TWO_SHARDS: Plan = Plan { group_options: &["--shards", "2"], ..TWO_COPIES };
 
 #[derive(Clone, Copy)]
 pub struct Scenario {
@@ -91,6 +94,7 @@ pub const ALL: &[Scenario] = &[
     scenario!(processes::manager_down).timed(),
     scenario!(processes::two_copies_lose_each_node).on(TWO_COPIES).timed(),
     scenario!(processes::two_copies_split).on(TWO_COPIES).timed(),
+    scenario!(processes::two_shards_move_together).on(TWO_SHARDS).timed(),
     scenario!(witness::witness_down).timed(),
     scenario!(witness::witness_and_link_down_link_returns),
     scenario!(witness::witness_and_link_down_witness_returns),
@@ -104,18 +108,26 @@ pub const ALL: &[Scenario] = &[
     scenario!(disks::node_old_disk_alone),
     scenario!(disks::node_empty_disk_alone),
     scenario!(disks::hung_disk),
+    scenario!(disks::slow_disk),
     scenario!(disks::full_disk),
     scenario!(disks::failed_sync),
-    scenario!(disks::bit_rot_is_never_returned),
-    scenario!(disks::bit_rot_in_every_copy).ruinous(),
-    scenario!(disks::verify_repairs_bit_rot),
-    scenario!(disks::verify_raises_no_false_alarm),
+    scenario!(rot::bit_rot_in_recent_writes),
+    scenario!(rot::bit_rot_in_settled_data),
+    scenario!(rot::bit_rot_in_every_copy).ruinous(),
+    scenario!(rot::bit_rot_in_every_settled_copy).ruinous(),
+    scenario!(rot::bit_rot_on_a_survivor).ruinous(),
+    scenario!(rot::verify_repairs_bit_rot),
+    scenario!(rot::verify_raises_no_false_alarm),
     scenario!(resync::resync_copies_only_changes).on(resync::ROOMY),
     scenario!(resync::resync_interrupted).on(resync::SLOW_LINK),
     scenario!(resync::survivor_lost_mid_resync).on(resync::SLOW_LINK),
+    Scenario::new("survivor_lost_mid_resync_two_shards", resync::survivor_lost_mid_resync)
+        .on(resync::SLOW_LINK_TWO_SHARDS),
     scenario!(resync::ex_survivor_returns).on(resync::ROOMY),
     scenario!(soak::soak),
     Scenario::new("soak_two_copies", soak::soak).on(TWO_COPIES),
+    Scenario::new("soak_two_witnesses", soak::soak).on(TWO_WITNESSES),
+    Scenario::new("soak_two_shards", soak::soak).on(TWO_SHARDS),
     scenario!(scale::overload).on(scale::NARROW_LINK).heavy(),
     stampede("stampede_600_groups", 600),
     stampede("stampede_12000_groups", 12_000),

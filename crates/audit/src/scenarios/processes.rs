@@ -134,3 +134,22 @@ pub(super) fn two_copies_split(stage: &mut Stage) -> Result<()> {
     }
     Ok(())
 }
+
+/// A site that loses one shard of a group has lost the group.
+pub(super) fn two_shards_move_together(stage: &mut Stage) -> Result<()> {
+    let cut = stage.inject(LINK)?;
+    stage.rides_out(cut, At::PreferredSite)?;
+    stage.owed(Rule::OneWinner, cut.after);
+    stage.rejoins(stage.undo(LINK)?)?;
+
+    stage.rides_out(stage.inject(Fault::PowerLoss("a-node-1"))?, At::Only(Site::B))?;
+    let cut = stage.inject(LINK)?;
+    stage.rides_out(cut, At::Only(Site::B))?;
+    stage.owed(Rule::OneWinner, cut.after);
+    stage.undo(LINK)?;
+    stage.rejoins(stage.undo(Fault::PowerLoss("a-node-1"))?)?;
+
+    let one_pair = Fault::Cut(NODES[0], NODES[1]);
+    stage.rides_out(stage.inject(one_pair)?, At::EitherSite)?;
+    stage.rejoins(stage.undo(one_pair)?)
+}

@@ -15,6 +15,13 @@ pub(super) const ROOMY: Plan =
 /// Copying all the cold space takes eight seconds, which leaves time to interrupt it.
 pub(super) const SLOW_LINK: Plan = Plan { lab_options: &["--bandwidth", "100Mbit"], ..ROOMY };
 
+/// With its volumes on different nodes, a group's write order is at its most fragile.
+pub(super) const SLOW_LINK_TWO_SHARDS: Plan = Plan {
+    lab_options: &["--bandwidth", "100Mbit", "--nodes-per-site", "2"],
+    group_options: &["--shards", "2"],
+    ..ROOMY
+};
+
 const GROUP: GroupId = GroupId(0);
 const SURVIVOR_DIES: Fault = Fault::PowerLoss("a");
 

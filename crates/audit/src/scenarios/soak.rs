@@ -77,7 +77,13 @@ fn draw<'a>(
         }
     };
     let victim = *victims.choose(rng).expect("every site has processes");
-    [Fault::Kill, Fault::PowerLoss, Fault::Pause][rng.random_range(0..3)](victim)
+    match rng.random_range(0..if victim.contains("-node-") { 5 } else { 3 }) {
+        0 => Fault::Kill(victim),
+        1 => Fault::PowerLoss(victim),
+        2 => Fault::Pause(victim),
+        3 => Fault::Disk(victim, "hang"),
+        _ => Fault::Disk(victim, "full"),
+    }
 }
 
 fn cut(rng: &mut StdRng, x: &'static str, y: &'static str) -> Fault<'static> {
