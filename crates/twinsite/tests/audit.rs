@@ -1,0 +1,86 @@
+//! The black-box audit's scenarios, one test each, against the binary just built.
+//!
+//! They assert safety and the 10 s promise. The stall is printed but not held to its 2 s target;
+//! `twinsite-audit run --strict-timing` does that.
+
+use twinsite_audit::scenarios::{ALL, Options, Scenario};
+
+fn audit(name: &str) {
+    let binary = env!("CARGO_BIN_EXE_twinsite").into();
+    let options = Options { binary, seed: 1, strict_timing: false };
+    let report = Scenario::named(name).expect("a scenario").run(&options).expect("a report");
+    println!("{report}");
+    assert!(report.passed());
+}
+
+macro_rules! scenarios {
+    ($($name:ident,)*) => {
+        $(
+            #[test]
+            fn $name() {
+                audit(stringify!($name));
+            }
+        )*
+
+        #[test]
+        fn no_scenario_is_left_out() {
+            let all: Vec<_> = ALL.iter().map(|scenario| scenario.name).collect();
+            assert_eq!(all, [$(stringify!($name)),*]);
+        }
+    };
+}
+
+scenarios! {
+    link_cut,
+    one_way_cut,
+    partial_cut,
+    flapping_link,
+    site_isolation,
+    events_name_winner_and_rule,
+    manual_resume,
+    site_loss,
+    long_pause,
+    node_power_loss,
+    quick_restarts,
+    total_power_loss,
+    gateway_restart,
+    manager_down,
+    two_copies_lose_each_node,
+    two_copies_split,
+    two_shards_move_together,
+    witness_down,
+    witness_and_link_down_link_returns,
+    witness_and_link_down_witness_returns,
+    survivor_loses_witness,
+    witness_old_disk,
+    witness_empty_disk,
+    standby_witness,
+    a_witness_for_each_site,
+    node_old_disk,
+    node_empty_disk,
+    node_old_disk_alone,
+    node_empty_disk_alone,
+    hung_disk,
+    slow_disk,
+    full_disk,
+    failed_sync,
+    bit_rot_in_recent_writes,
+    bit_rot_in_settled_data,
+    bit_rot_in_every_copy,
+    bit_rot_in_every_settled_copy,
+    bit_rot_on_a_survivor,
+    verify_repairs_bit_rot,
+    verify_raises_no_false_alarm,
+    resync_copies_only_changes,
+    resync_interrupted,
+    survivor_lost_mid_resync,
+    survivor_lost_mid_resync_two_shards,
+    ex_survivor_returns,
+    soak,
+    soak_two_copies,
+    soak_two_witnesses,
+    soak_two_shards,
+    overload,
+    stampede_600_groups,
+    stampede_12000_groups,
+}
