@@ -103,6 +103,35 @@ fn each_leaves_a_strange_folder_alone() {
 }
 
 #[test]
+fn each_refuses_a_folder_of_another_owner_or_format() {
+    for setup in ROLES.map(Setup::new) {
+        drop(setup.start().unwrap());
+        for marker in ["twinsite format 1 the manager", "twinsite format 99"] {
+            std::fs::write(setup.dir().join("FORMAT"), marker).unwrap();
+            setup.expect_refusal(marker.rsplit(' ').next().unwrap());
+        }
+    }
+}
+
+#[test]
+fn each_starts_on_an_emptied_folder_and_on_a_copy_taken_while_it_ran() {
+    for setup in ROLES.map(Setup::new) {
+        let (dir, copy) = (setup.dir(), setup.root.path().join("copy"));
+        let running = setup.start().unwrap();
+        assert!(Command::new("cp").arg("-a").args([&dir, &copy]).status().unwrap().success());
+        drop(running);
+
+        std::fs::remove_dir_all(&dir).unwrap();
+        std::fs::create_dir(&dir).unwrap();
+        drop(setup.start().unwrap());
+
+        std::fs::remove_dir_all(&dir).unwrap();
+        std::fs::rename(&copy, &dir).unwrap();
+        setup.start().unwrap();
+    }
+}
+
+#[test]
 fn each_names_what_is_wrong_with_its_configuration() {
     for setup in ROLES.map(Setup::new) {
         std::fs::write(setup.config(), "colour = 'red'").unwrap();

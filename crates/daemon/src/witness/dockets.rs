@@ -14,6 +14,7 @@ use crate::sealed::{seal, unseal};
 
 const FILE: &str = "dockets.redb";
 const DRAFT: &str = "dockets.draft";
+const SET_ASIDE: &str = "dockets.unreadable";
 const TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("dockets");
 
 /// Dockets to store, or with `None` to remove.
@@ -25,8 +26,19 @@ pub(super) struct Dockets<D> {
 }
 
 impl<D: Serialize + DeserializeOwned> Dockets<D> {
-    /// Also returns the dockets. A damaged one is left out, since a witness is built to do without.
+    /// Also returns the dockets. A damaged one is left out, and an unreadable file is set aside,
+    /// since a witness takes what its disk says only as a lower bound.
     pub(super) fn open(dir: &Path) -> Result<(Self, Vec<(GroupId, D)>), redb::Error> {
+        Self::load(dir).or_else(|error| {
+            if std::fs::rename(dir.join(FILE), dir.join(SET_ASIDE)).is_err() {
+                return Err(error);
+            }
+            tracing::error!(%error, "cannot read {FILE}: kept it as {SET_ASIDE}, and starting empty");
+            Self::load(dir)
+        })
+    }
+
+    fn load(dir: &Path) -> Result<(Self, Vec<(GroupId, D)>), redb::Error> {
         if !dir.join(FILE).try_exists()? {
             create(dir)?;
         }
@@ -89,6 +101,22 @@ mod tests {
         dockets.save(batch(&[(1, Some("new")), (2, None)])).unwrap();
         drop(dockets);
         assert_eq!(open(dir.path()).1, [(GroupId(1), "new".to_owned())]);
+    }
+
+    #[test]
+    fn an_unreadable_file_is_set_aside() {
+        let dir = tempfile::tempdir().unwrap();
+        drop(open(dir.path()));
+        let good = std::fs::read(dir.path().join(FILE)).unwrap();
+        for damaged in [&[], &good[..good.len() / 2], &vec![0xaa; good.len()]] {
+            std::fs::write(dir.path().join(FILE), damaged).unwrap();
+            let (dockets, known) = open(dir.path());
+            assert!(known.is_empty());
+            assert!(std::fs::read(dir.path().join(SET_ASIDE)).unwrap() == damaged);
+            dockets.save(batch(&[(1, Some("new"))])).unwrap();
+            drop(dockets);
+            assert_eq!(open(dir.path()).1, [(GroupId(1), "new".to_owned())]);
+        }
     }
 
     #[test]

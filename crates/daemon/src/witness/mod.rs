@@ -4,6 +4,7 @@ mod dockets;
 mod saver;
 
 use std::convert::Infallible;
+use std::mem::ManuallyDrop;
 use std::task::{Context, Poll};
 
 use anyhow::Context as _;
@@ -28,6 +29,8 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
     let _folder = Folder::claim(&settings.dir, Owner::Witness(settings.id))?;
     let (dockets, known) = Dockets::open(&settings.dir)
         .with_context(|| format!("cannot read the dockets in {}", settings.dir.display()))?;
+    // redb verifies a file only if it was not closed, and otherwise panics on a damaged page.
+    let dockets = ManuallyDrop::new(dockets);
     let network = Network::start(Options {
         me: Peer::Witness(settings.id),
         listener: Some(process::listen(&settings.listen).await?),
