@@ -119,6 +119,7 @@ pub const ALL: &[Scenario] = &[
     scenario!(rot::verify_repairs_bit_rot),
     scenario!(rot::verify_raises_no_false_alarm),
     scenario!(resync::resync_copies_only_changes).on(resync::ROOMY),
+    scenario!(resync::exposure_outlives_restarts).on(resync::ROOMY),
     scenario!(resync::resync_interrupted).on(resync::SLOW_LINK),
     scenario!(resync::survivor_lost_mid_resync).on(resync::SLOW_LINK),
     Scenario::new("survivor_lost_mid_resync_two_shards", resync::survivor_lost_mid_resync)
@@ -128,6 +129,7 @@ pub const ALL: &[Scenario] = &[
     Scenario::new("soak_two_copies", soak::soak).on(TWO_COPIES),
     Scenario::new("soak_two_witnesses", soak::soak).on(TWO_WITNESSES),
     Scenario::new("soak_two_shards", soak::soak).on(TWO_SHARDS),
+    scenario!(soak::soak_with_amnesia),
     scenario!(scale::overload).on(scale::NARROW_LINK).heavy(),
     stampede("stampede_600_groups", 600),
     stampede("stampede_12000_groups", 12_000),

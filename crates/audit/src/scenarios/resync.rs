@@ -66,6 +66,27 @@ pub(super) fn resync_copies_only_changes(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
+/// The count outlives a restart of the survivor, its death, and restarts of those who keep it.
+pub(super) fn exposure_outlives_restarts(stage: &mut Stage) -> Result<()> {
+    let cut = stage.inject(LINK)?;
+    stage.rides_out(cut, At::Only(Site::A))?;
+    stage.hold(PAST_REPORTING_LAG);
+    stage.inject(SURVIVOR_DIES)?;
+    stage.undo(SURVIVOR_DIES)?;
+    stage.await_writes(At::Only(Site::A))?;
+    stage.hold(PAST_REPORTING_LAG);
+    stage.inject(SURVIVOR_DIES)?;
+    for keeper in ["manager-0", "witness-0", "witness"] {
+        stage.inject(Fault::PowerLoss(keeper))?;
+        stage.undo(Fault::PowerLoss(keeper))?;
+        stage.hold(PAST_ANY_LEASE);
+    }
+    stage.owed(Rule::Exposed, cut.after);
+    stage.owed(Rule::OneWinner, cut.after);
+    stage.undo(SURVIVOR_DIES)?;
+    stage.undo(LINK).map(drop)
+}
+
 /// Splits, dirties all the cold space, and heals. Returns the cut once a resync is under way.
 fn begin_long_resync(stage: &Stage) -> Result<Moment> {
     let cut = stage.inject(LINK)?;

@@ -7,7 +7,10 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
+use super::disks::write_cold_data;
+use super::network::PAST_REPORTING_LAG;
 use crate::history::Rule;
+use crate::stage::disks::OldDisk;
 use crate::stage::{Fault, Stage};
 
 const EPISODES: usize = 12;
@@ -31,27 +34,56 @@ const TARGETS: [Target; 7] = [
 ];
 
 pub(super) fn soak(stage: &mut Stage) -> Result<()> {
+    episodes(stage, &mut StdRng::seed_from_u64(stage.seed), EPISODES)
+}
+
+/// A node or the witness returns with an old or empty disk, and faults land on its repair.
+pub(super) fn soak_with_amnesia(stage: &mut Stage) -> Result<()> {
     let mut rng = StdRng::seed_from_u64(stage.seed);
+    let forgetful = [stage.lab.named("node")?, stage.lab.named("witness")?].concat();
+    write_cold_data(stage)?;
+    for _ in 0..3 {
+        let name = forgetful.choose(&mut rng).expect("not empty");
+        stage.inject(Fault::Kill(name))?;
+        let old = OldDisk::of(stage.lab.folder_of(name)?)?;
+        stage.undo(Fault::Kill(name))?;
+        episodes(stage, &mut rng, 1)?;
+        // A report from before the last fault must not lead us to destroy the only current copy.
+        stage.converges()?;
+        stage.hold(PAST_REPORTING_LAG);
+        stage.converges()?;
+        stage.inject(Fault::Kill(name))?;
+        old.put_back()?;
+        if rng.random_bool(0.5) {
+            stage.wipe(name)?;
+        }
+        stage.undo(Fault::Kill(name))?;
+        episodes(stage, &mut rng, 1)?;
+    }
+    Ok(())
+}
+
+fn episodes(stage: &Stage, rng: &mut StdRng, episodes: usize) -> Result<()> {
     let names: Vec<_> = stage.lab.processes()?.into_iter().map(|process| process.name).collect();
     let witnesses = stage.lab.named("witness")?;
-    for _ in 0..EPISODES {
+    for _ in 0..episodes {
         let count = rng.random_range(1..=3);
-        let mut targets: Vec<_> = TARGETS.choose_multiple(&mut rng, count).copied().collect();
+        let mut targets: Vec<_> = TARGETS.choose_multiple(rng, count).copied().collect();
         let mut link_taken = false;
         targets.retain(|t| !matches!(t, Target::Link) || !std::mem::replace(&mut link_taken, true));
         let mut in_force = Vec::new();
         for target in targets {
-            let fault = draw(&mut rng, target, &names, &witnesses);
+            let fault = draw(rng, target, &names, &witnesses);
             in_force.push((target, fault, stage.inject(fault)?));
-            stage.hold(a_while(&mut rng));
+            stage.hold(a_while(rng));
         }
-        in_force.shuffle(&mut rng);
+        in_force.shuffle(rng);
         for (target, fault, moment) in in_force {
             if let Target::Link = target {
                 stage.owed(Rule::OneWinner, moment.after);
             }
             stage.undo(fault)?;
-            stage.hold(a_while(&mut rng) / 2);
+            stage.hold(a_while(rng) / 2);
         }
         // Otherwise the next faults land on a system that is still recovering.
         if rng.random_bool(0.4) {
