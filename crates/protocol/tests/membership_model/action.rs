@@ -1,0 +1,130 @@
+//! Everything that can happen next. [`World::apply`] says whether it really can.
+//!
+//! Reports and rulings state a position, so an exchange is one step that carries the sender's
+//! present one. It may come at any moment or never, which loses and postpones messages for free.
+//! Only a message that arrives after its sender has moved on has to be held in the world.
+
+use twinsite_protocol::ids::{NodeId, WitnessId};
+
+use crate::node::NodeDisk;
+use crate::scenario::Scenario;
+use crate::witness::Wait;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Action {
+    /// `suspects` has a bit for each node. Anybody may be suspected at any time.
+    Report {
+        from: NodeId,
+        to: WitnessId,
+        suspects: u8,
+        pace: Pace,
+    },
+    /// The ruling that is in flight arrives, or else the present one does.
+    Rule {
+        from: WitnessId,
+        to: NodeId,
+        then: Sequel,
+    },
+    DelayRuling {
+        from: WitnessId,
+        to: NodeId,
+    },
+    DeliverReport {
+        from: NodeId,
+        to: WitnessId,
+    },
+    Deliberate(WitnessId, Wait),
+    Disconnect(WitnessId, NodeId),
+    RestartWitness {
+        witness: WitnessId,
+        disk: WitnessDisk,
+        higher_nonce: bool,
+    },
+    Standing {
+        from: NodeId,
+        to: NodeId,
+    },
+    /// A view brings a rolled-back member up to date, unless it is too far behind.
+    OpenView {
+        with: NodeId,
+        resigns: bool,
+    },
+    Thaw(NodeId),
+    Write,
+    BackUp(NodeId),
+    RestartNode(NodeId, NodeDisk),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Pace {
+    Prompt,
+    /// The witness hears something else before it deliberates.
+    Batched,
+    Delayed,
+}
+
+/// What a node does on the strength of a ruling.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Sequel {
+    Nothing,
+    Adopt,
+    /// It has the newest log, and that reaches the witness's voucher.
+    Trust,
+    Seal(NodeId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum WitnessDisk {
+    Intact,
+    /// With this one of the configurations that have been in force.
+    Old(u8),
+    Empty,
+}
+
+pub(crate) fn all(scenario: &Scenario) -> Vec<Action> {
+    let nodes: Vec<_> = scenario.seats().iter().map(|seat| seat.node).collect();
+    let mut actions = vec![Action::Write];
+    for witness in (0..scenario.witnesses).map(WitnessId) {
+        actions.extend(of_witness(witness, scenario));
+        actions.extend(nodes.iter().flat_map(|node| between(*node, witness, &nodes)));
+    }
+    actions.extend(nodes.iter().flat_map(|node| of_node(*node, &nodes)));
+    actions
+}
+
+fn of_witness(witness: WitnessId, scenario: &Scenario) -> Vec<Action> {
+    let waits = [Wait::None, Wait::HeadStart, Wait::TooLong];
+    let mut actions = waits.map(|wait| Action::Deliberate(witness, wait)).to_vec();
+    let old = (0..scenario.bounds.terms * scenario.bounds.grants).map(WitnessDisk::Old);
+    for disk in old.chain([WitnessDisk::Intact, WitnessDisk::Empty]) {
+        let restart = |higher_nonce| Action::RestartWitness { witness, disk, higher_nonce };
+        actions.extend([false, true].map(restart));
+    }
+    actions
+}
+
+fn between(node: NodeId, witness: WitnessId, nodes: &[NodeId]) -> Vec<Action> {
+    let mut actions = vec![
+        Action::DelayRuling { from: witness, to: node },
+        Action::DeliverReport { from: node, to: witness },
+        Action::Disconnect(witness, node),
+    ];
+    for suspects in (0..1 << nodes.len()).filter(|suspects| suspects >> node.0 & 1 == 0) {
+        let report = |pace| Action::Report { from: node, to: witness, suspects, pace };
+        actions.extend([Pace::Prompt, Pace::Batched, Pace::Delayed].map(report));
+    }
+    let seals = nodes.iter().filter(|mate| **mate != node).map(|mate| Sequel::Seal(*mate));
+    let sequels = [Sequel::Nothing, Sequel::Adopt, Sequel::Trust].into_iter().chain(seals);
+    actions.extend(sequels.map(|then| Action::Rule { from: witness, to: node, then }));
+    actions
+}
+
+fn of_node(node: NodeId, nodes: &[NodeId]) -> Vec<Action> {
+    let mut actions = vec![Action::Thaw(node), Action::BackUp(node)];
+    let mates = nodes.iter().filter(|mate| **mate != node);
+    actions.extend(mates.map(|mate| Action::Standing { from: *mate, to: node }));
+    actions.extend([false, true].map(|resigns| Action::OpenView { with: node, resigns }));
+    let disks = [NodeDisk::Intact, NodeDisk::Old, NodeDisk::Empty];
+    actions.extend(disks.map(|disk| Action::RestartNode(node, disk)));
+    actions
+}

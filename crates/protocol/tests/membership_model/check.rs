@@ -1,0 +1,98 @@
+//! What must hold in every state, and what should happen in some.
+
+use twinsite_protocol::config::Config;
+use twinsite_protocol::ids::NodeId;
+use twinsite_protocol::membership::Image;
+use twinsite_protocol::status::Rule;
+
+use crate::action::Action;
+use crate::node::Node;
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Violation {
+    /// The configurations in force do not form one chain.
+    Fork,
+    /// Two configurations could acknowledge writes at once, or one that has been replaced could.
+    TwoWinners,
+    /// A member that may serve, or be chosen as a survivor, lacks an acknowledged write.
+    LostWrite,
+}
+
+pub(crate) fn violation(world: &World) -> Option<Violation> {
+    let newest = world.history.newest();
+    let lacking = |node: &Node| node.is_trusted() && !node.is_complete();
+    if world.history.forked {
+        Some(Violation::Fork)
+    } else if world.serving().any(|config| config.id != newest.id) {
+        Some(Violation::TwoWinners)
+    } else if world.members(newest).any(|node| node.is_member_of(newest) && lacking(node)) {
+        Some(Violation::LostWrite)
+    } else {
+        None
+    }
+}
+
+/// A search that passes without reaching these has shown nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Landmark {
+    Enacted(Rule),
+    /// The standby has put a configuration in force.
+    StandbyRules,
+    /// Both witnesses have a grant out, and the grants share no member.
+    RivalGrants,
+    /// A copy gives up a grant that never came into force, for a later one.
+    GrantVoided,
+    /// A source has moved on after its joiner adopted the admission.
+    ThawedTooSoon,
+    /// A write is acknowledged by a copy that had been out.
+    JoinerServes,
+    /// A write is acknowledged in the site that is not preferred, alone.
+    UnderdogServes,
+    /// A member has found out that its disk is too old.
+    RollbackFound,
+    RollbackMended,
+}
+
+/// Those that `action` passed on its way from `before` to `after`.
+pub(crate) fn landmarks(
+    before: &World,
+    action: Action,
+    after: &World,
+    enacted: Option<Rule>,
+) -> impl Iterator<Item = Landmark> {
+    let newest = after.history.newest();
+    let voided = before.nodes().zip(after.nodes()).any(|(before, after)| {
+        let adopted = [before, after].map(|node| node.allegiance().adopted.as_ref());
+        matches!(adopted, [Some(old), Some(new)] if old.id != new.id)
+    });
+    let admitting = after.nodes().any(|node| {
+        node.allegiance().image != Image::Current && node.allegiance().adopted.is_some()
+    });
+    let stale_member = after
+        .members(newest)
+        .any(|node| node.is_out_of(newest) && node.allegiance().image == Image::Stale);
+    let wrote = action == Action::Write;
+    let joined = |config: &Config| config.admissions.iter().any(|(node, _)| config.has(*node));
+    let others = [
+        (Landmark::StandbyRules, newest.id.term.witness.0 == 1),
+        (Landmark::RivalGrants, has_rival_grants(after)),
+        (Landmark::GrantVoided, voided),
+        (Landmark::ThawedTooSoon, matches!(action, Action::Thaw(_)) && admitting),
+        (Landmark::JoinerServes, wrote && joined(newest)),
+        (Landmark::UnderdogServes, wrote && !newest.has_site(newest.prefer)),
+        (Landmark::RollbackFound, stale_member),
+        (Landmark::RollbackMended, matches!(action, Action::OpenView { resigns: false, .. })),
+    ];
+    let passed = others.into_iter().filter_map(|(landmark, passed)| passed.then_some(landmark));
+    passed.chain(enacted.map(Landmark::Enacted))
+}
+
+fn has_rival_grants(world: &World) -> bool {
+    let [Some(first), Some(second)] = world.witnesses.each_ref().map(|it| it.ruling(NodeId(0)))
+    else {
+        return false;
+    };
+    let grants = first.grant.as_ref().zip(second.grant.as_ref());
+    grants.is_some_and(|(ours, theirs)| ours.members.iter().all(|seat| !theirs.has(seat.node)))
+}

@@ -1,0 +1,213 @@
+//! Every interleaving of the real membership code, within small bounds.
+//!
+//! [`Case`] and [`Allegiance`] are the real ones. Around them, data is reduced to whether a copy
+//! holds every acknowledged write, timers may fire at any moment, and leases are taken to do their
+//! job: once a member has adopted a grant, its old configuration acknowledges nothing.
+//! journal/checking-membership.md says what that leaves out, and has the results for larger bounds:
+//!
+//! ```text
+//! MODEL_BOUNDS="terms=3 delays=1" cargo test -p twinsite-protocol --test membership_model \
+//!     -- --nocapture --exact a_standby_takes_over
+//! ```
+//!
+//! [`Case`]: twinsite_protocol::membership::Case
+//! [`Allegiance`]: twinsite_protocol::membership::Allegiance
+
+mod action;
+mod check;
+mod node;
+mod scenario;
+mod search;
+mod shared;
+mod witness;
+mod world;
+
+use twinsite_protocol::ids::Site::{self, A, B};
+use twinsite_protocol::status::Rule::*;
+
+use crate::check::Landmark::{self, *};
+use crate::check::Violation;
+use crate::scenario::Start::{Founded, Serving, Without};
+use crate::scenario::{Flaw, Scenario};
+
+const PAIR: &[Site] = &[A, B];
+const TWO_IN_A: &[Site] = &[A, A, B];
+const TWO_IN_B: &[Site] = &[A, B, B];
+
+#[track_caller]
+fn is_safe(scenario: Scenario, landmarks: &[Landmark]) {
+    let findings = search::explore(scenario.overridden());
+    println!("{} states, up to {} steps deep", findings.states, findings.depth);
+    if let Some((violation, trace)) = findings.violation {
+        panic!("{violation:?} after:\n{trace}");
+    }
+    let missed: Vec<_> = landmarks.iter().filter(|it| !findings.landmarks.contains(it)).collect();
+    assert!(missed.is_empty(), "the search never came to {missed:?}");
+}
+
+#[track_caller]
+fn fails(scenario: Scenario, expected: Violation) {
+    let findings = search::explore(scenario);
+    let (violation, trace) = findings.violation.expect("the checks noticed nothing");
+    println!(
+        "{} states, and {violation:?} after {} steps:\n{trace}",
+        findings.states, findings.depth
+    );
+    assert_eq!(violation, expected);
+}
+
+#[test]
+fn a_group_is_founded_split_and_joined() {
+    is_safe(
+        Scenario::new(PAIR, 1, Founded, "terms=1 polls=2 grants=3 seals=2"),
+        &[Enacted(Preference), Enacted(Silence), UnderdogServes, ThawedTooSoon, JoinerServes],
+    );
+}
+
+#[test]
+fn messages_are_late_or_lost() {
+    is_safe(
+        Scenario::new(PAIR, 1, Serving, "terms=1 polls=2 grants=2 seals=1 delays=1 cuts=1"),
+        &[GrantVoided, Enacted(Reissue), ThawedTooSoon, Enacted(Admission)],
+    );
+}
+
+#[test]
+fn the_witness_restarts_with_any_disk() {
+    is_safe(
+        Scenario::new(PAIR, 1, Serving, "terms=3 polls=1 grants=2 seals=1 amnesias=2"),
+        &[Enacted(Inherited), GrantVoided, JoinerServes],
+    );
+}
+
+#[test]
+fn a_standby_takes_over() {
+    is_safe(
+        Scenario::new(PAIR, 2, Serving, "terms=3 polls=1 grants=1"),
+        &[StandbyRules, RivalGrants, Enacted(Inherited), UnderdogServes],
+    );
+}
+
+#[test]
+fn a_standby_takes_over_an_admission() {
+    is_safe(
+        Scenario::new(PAIR, 2, Without(1), "terms=2 polls=1 grants=2 seals=1"),
+        &[StandbyRules, Enacted(Inherited), ThawedTooSoon, JoinerServes],
+    );
+}
+
+#[test]
+fn a_node_restarts() {
+    is_safe(
+        Scenario::new(PAIR, 1, Serving, "terms=1 polls=2 grants=2 seals=1 restarts=1"),
+        &[Enacted(Unfit), Enacted(Admission), GrantVoided],
+    );
+}
+
+#[test]
+fn a_node_returns_with_an_empty_disk() {
+    is_safe(
+        Scenario::new(PAIR, 1, Serving, "terms=2 polls=1 grants=2 seals=1 wipes=1 reboots=1"),
+        &[Enacted(Unfit), Enacted(Inherited), JoinerServes],
+    );
+}
+
+#[test]
+fn a_node_returns_with_an_old_disk() {
+    is_safe(
+        Scenario::new(PAIR, 1, Serving, "terms=1 polls=2 grants=2 seals=1 rollbacks=1"),
+        &[RollbackFound, RollbackMended, Enacted(Unfit), JoinerServes],
+    );
+}
+
+#[test]
+fn a_node_and_the_witness_both_lose_their_disks() {
+    let bounds = "terms=2 polls=1 grants=1 rollbacks=1 amnesias=1";
+    is_safe(
+        Scenario { spares_lone_member: true, ..Scenario::new(PAIR, 1, Serving, bounds) },
+        &[RollbackMended, Enacted(Inherited)],
+    );
+}
+
+#[test]
+fn three_nodes_fall_out() {
+    is_safe(
+        Scenario::new(TWO_IN_A, 1, Serving, "terms=1 polls=1 grants=1"),
+        &[Enacted(LocalCut), Enacted(Preference), UnderdogServes],
+    );
+}
+
+#[test]
+fn a_third_node_joins() {
+    is_safe(
+        Scenario::new(TWO_IN_B, 1, Without(1), "terms=1 polls=2 grants=2 seals=1"),
+        &[Enacted(Admission), ThawedTooSoon, UnderdogServes],
+    );
+}
+
+#[test]
+fn two_nodes_join_at_once() {
+    is_safe(
+        Scenario::new(TWO_IN_B, 1, Without(2), "terms=1 polls=2 grants=2 seals=2"),
+        &[Enacted(Admission), ThawedTooSoon],
+    );
+}
+
+#[test]
+fn a_standby_takes_over_two_of_three_nodes() {
+    is_safe(
+        Scenario::new(TWO_IN_A, 2, Without(1), "terms=2 polls=1 grants=1"),
+        &[StandbyRules, Enacted(LocalCut)],
+    );
+}
+
+/// Nobody within reach knows of the newest configuration, so an older one carries on.
+#[test]
+fn the_only_members_old_disk_deceives_a_witness_that_knows_no_better() {
+    let bounds = "terms=2 polls=1 grants=1 rollbacks=1 amnesias=1";
+    fails(Scenario::new(PAIR, 1, Serving, bounds), Violation::TwoWinners);
+}
+
+/// Each rule is needed, and each check can fail.
+mod without_a_rule {
+    use super::*;
+
+    fn with(flaw: Flaw, witnesses: u8, start: scenario::Start, bounds: &str) -> Scenario {
+        Scenario { flaw: Some(flaw), ..Scenario::new(PAIR, witnesses, start, bounds) }
+    }
+
+    #[test]
+    #[cfg(debug_assertions)]
+    fn a_term_decides_without_every_oath() {
+        fails(with(Flaw::SkipOaths, 2, Serving, "terms=2 polls=1 grants=1"), Violation::Fork);
+    }
+
+    #[test]
+    fn a_copy_adopts_from_an_older_term() {
+        fails(with(Flaw::FollowOlderTerm, 2, Serving, "terms=2 polls=1 grants=1"), Violation::Fork);
+    }
+
+    #[test]
+    fn a_member_serves_on_after_adopting() {
+        let scenario = with(Flaw::ServeAfterAdopting, 1, Serving, "terms=1 polls=1 grants=1");
+        fails(scenario, Violation::TwoWinners);
+    }
+
+    #[test]
+    fn a_source_admits_without_standing_still() {
+        let bounds = "terms=1 polls=1 grants=2 seals=1";
+        fails(with(Flaw::AdmitAfterThaw, 1, Without(1), bounds), Violation::LostWrite);
+    }
+
+    #[test]
+    fn a_restarted_node_does_not_wait_for_a_witness() {
+        let bounds = "terms=1 polls=1 grants=1 rollbacks=1";
+        fails(with(Flaw::ServeUnconfirmed, 1, Serving, bounds), Violation::TwoWinners);
+    }
+
+    #[test]
+    fn a_restarted_node_trusts_its_own_disk() {
+        let bounds = "terms=1 polls=1 grants=1 rollbacks=1";
+        fails(with(Flaw::TrustOwnDisk, 1, Serving, bounds), Violation::LostWrite);
+    }
+}
