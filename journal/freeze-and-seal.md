@@ -13,7 +13,7 @@ positions so as not to overwrite newer sectors.
 
 An admission ends the view in either case, and waits for a round trip to the witness and a sync at every member.
 Freezing adds one more round trip to the witness and two across the link. In the simulator, with its 10 ms
-witness, a whole resync of a small group takes 50 to 70 ms from the first message to the new view.
+witness, a small group's whole resync, admission included, took 54 to 72 ms in three traces.
 
 The freeze is not durable. A source adopts an admission only if it has stood still since the seal, so after a
 restart or a timeout it simply refuses, and the witness drops the grant.

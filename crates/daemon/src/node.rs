@@ -31,6 +31,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 async fn serve(settings: NodeSettings) -> anyhow::Result<Infallible> {
     // The engine must not block on it. It is bounded all the same, by what the node has asked for.
     let (deliver, completions) = mpsc::unbounded_channel();
+    let answers = deliver.clone();
     let options = engine_options(&settings);
     let recover = move || Engine::open(options, move |completion| drop(deliver.send(completion)));
     let (engine, ledger, last) = tokio::task::spawn_blocking(recover).await??;
@@ -41,7 +42,7 @@ async fn serve(settings: NodeSettings) -> anyhow::Result<Infallible> {
     let (courier, mailbox) = mailbox();
     let _manager = follow_manager(&settings, courier);
     let node = Node::new(node_options(&settings), ledger, last, clock::now());
-    let host = NodeHost { engine, outputs: Vec::new(), completions, mailbox };
+    let host = NodeHost { engine, outputs: Vec::new(), completions, answers, mailbox };
     let failed = drive(node, network, host).await;
     failed.with_context(|| format!("the disk under {} has failed", settings.dir.display()))
 }
@@ -99,6 +100,7 @@ struct NodeHost {
     /// Those of this turn. Handed over together, they share a sync.
     outputs: Vec<NodeOutput>,
     completions: mpsc::UnboundedReceiver<Result<NodeInput, DiskError>>,
+    answers: mpsc::UnboundedSender<Result<NodeInput, DiskError>>,
     mailbox: Mailbox<NodeInput, Vec<CopyStatus>>,
 }
 
@@ -120,7 +122,11 @@ impl Host<Node> for NodeHost {
     }
 
     fn output(&mut self, output: NodeOutput) {
-        self.outputs.push(output);
+        match output {
+            // Nothing keeps these yet: `--accept-data-loss` means what it says.
+            NodeOutput::GiveUp(id, _) => drop(self.answers.send(Ok(NodeInput::GivenUpSaved(id)))),
+            output => self.outputs.push(output),
+        }
     }
 
     fn end_turn(&mut self) {

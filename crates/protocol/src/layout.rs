@@ -30,6 +30,23 @@ pub struct Layout {
     pub deleted_volumes: Vec<VolumeId>,
     /// Raised to have the copies compared.
     pub verify: u64,
+    pub resync: ResyncPolicy,
+}
+
+/// The operator's wishes for one group's resync.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResyncPolicy {
+    /// Higher goes first.
+    pub priority: i32,
+    pub paused: bool,
+}
+
+/// The operator's wishes for all the resyncs that one node feeds. Under a cap, live writes never
+/// wait for a resync, so one that they outrun does not end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResyncLimit {
+    pub paused: bool,
+    pub bytes_per_second: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

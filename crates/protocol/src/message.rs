@@ -68,6 +68,8 @@ pub enum Note {
     Open(Box<Opening>),
     InView(View, ViewNote),
     Resync(Attempt, Box<ResyncNote>),
+    /// A resync chunk has arrived, whatever becomes of it.
+    Receipt,
 }
 
 /// Whether a copy takes a gateway's requests.
@@ -231,14 +233,23 @@ pub enum ResyncNote {
         volume: VolumeId,
         pieces: Vec<Piece>,
     },
+    AskRoom,
     /// The staged layer is complete, and this goes with it.
     Seal(Seal, Box<Handover>),
 
-    // From the joiner, each once it is durable.
-    Begun(ChunkId),
+    // From the joiner, each once it is durable. `room` is its free space.
+    Begun {
+        reached: ChunkId,
+        room: u64,
+        gives_up: bool,
+    },
+    Room(u64),
     /// The dirty map says nothing about my image.
     Unrelated,
     Surveyed(Digests),
-    Staged(ChunkId),
+    Staged {
+        id: ChunkId,
+        room: u64,
+    },
     Sealed(Seal),
 }

@@ -24,6 +24,11 @@ pub struct CopyStatus {
     pub resyncs: Vec<ResyncStatus>,
     /// The latest comparison that this copy ran as its shard's sequencer.
     pub verify: Option<VerifyStatus>,
+    /// What its last finished background scrub found.
+    pub scrub: Option<VerifyStatus>,
+    /// It went on alone after a restart, with no position at the witness to check its disk
+    /// against. If that disk was old, writes have been lost.
+    pub unvouched: bool,
     /// Bytes that failed their checksum and were fetched from another copy, since the node started.
     pub repaired_bytes: u64,
 }
@@ -60,12 +65,28 @@ pub struct Exposure {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResyncStatus {
     pub joiner: NodeId,
-    /// Whether the joiner is in reach and being caught up.
-    pub running: bool,
-    /// Whether the copies are still being compared, so that more may turn out to remain.
-    pub comparing: bool,
+    pub state: ResyncState,
+    /// What is known to remain, zeros included. A comparison may find more.
     pub remaining_bytes: u64,
+    /// The data that has been staged, zeros not included.
     pub copied_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ResyncState {
+    /// The joiner is out of reach.
+    Away,
+    /// Other groups go first.
+    Queued,
+    /// The copies have no dirty map in common, so they are compared by checksum.
+    Comparing,
+    Copying,
+    Paused,
+    /// The joiner's disk is short of space for staging.
+    NoRoom {
+        needed: u64,
+        free: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -156,5 +156,6 @@ fn draw_layout(dice: &mut Dice, group: u32, topology: Topology, shards: u32) -> 
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
         verify: 0,
+        resync: Default::default(),
     }
 }

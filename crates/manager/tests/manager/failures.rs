@@ -6,7 +6,7 @@ use twinsite_api::admin::GroupState::*;
 use twinsite_api::admin::*;
 use twinsite_protocol::ids::Site::{self, A, B};
 use twinsite_protocol::layout::Resume;
-use twinsite_protocol::status::{Exposure, ResyncStatus, Rule};
+use twinsite_protocol::status::{Exposure, ResyncState, ResyncStatus, Rule};
 use twinsite_protocol::witness::PromotionRefused;
 
 use crate::deployment::*;
@@ -51,7 +51,7 @@ fn a_split_is_followed_from_start_to_finish() {
     lab.start_node(B0);
     let (remaining_bytes, copied_bytes, comparing) = (9, 3, false);
     let resync =
-        ResyncStatus { joiner: B0, running: true, comparing, remaining_bytes, copied_bytes };
+        ResyncStatus { joiner: B0, state: ResyncState::Copying, remaining_bytes, copied_bytes };
     lab.world().only_group().resyncs.push(resync);
     let shown = Some(Resync { remaining_bytes, copied_bytes, comparing });
     eventually((Resyncing, shown), || (lab.group().state, lab.group().resync));

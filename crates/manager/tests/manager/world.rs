@@ -78,6 +78,8 @@ impl World {
                 resyncs: if serves { group.resyncs.clone() } else { Vec::new() },
                 verify: (group.config.sequencer(seat.shard) == Some(node))
                     .then_some(VerifyStatus { request: layout.verify, ..self.findings }),
+                scrub: None,
+                unvouched: false,
                 repaired_bytes: 0,
             }
         };

@@ -6,7 +6,6 @@ use super::choice::{self, Choice};
 use super::{Fitness, Poll, Report, Ruling};
 use crate::config::{Config, ConfigId, Seal, Term};
 use crate::ids::{Boot, NodeId, WitnessId};
-use crate::log::Index;
 use crate::sabotage::{self, Bug};
 use crate::status::Rule;
 use crate::time::WallTime;
@@ -139,7 +138,7 @@ impl Case {
             decides: self.decides() && self.present(node).is_some(),
             poll: self.poll,
             sealing: self.sealing().into_iter().map(|(joiner, _)| joiner).collect(),
-            voucher: Index::default(),
+            voucher: None,
             grant,
         })
     }

@@ -74,8 +74,8 @@ pub struct Ruling {
     pub poll: Poll,
     /// Joiners whose sources should stand still and seal them.
     pub sealing: Vec<NodeId>,
-    /// The shard's log is known to have reached this far.
-    pub voucher: Index,
+    /// How far the shard's log is known to have reached, if the witness has been told.
+    pub voucher: Option<Index>,
 }
 
 impl Report {

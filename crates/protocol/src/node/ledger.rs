@@ -11,7 +11,7 @@ use super::resync::{Missed, MissedStep, Staging, StagingStep};
 use crate::config::{Config, Era};
 use crate::extent::Piece;
 use crate::ids::{GroupId, NodeId, VolumeId};
-use crate::layout::{Layout, Seat};
+use crate::layout::{Layout, ResyncLimit, Seat};
 use crate::log::{Entry, Index, Log, Settled, Tail, View};
 use crate::membership::{Allegiance, Image, Pledge};
 use crate::message::Basis;
@@ -28,6 +28,7 @@ pub enum Record {
     Layout(NodeId, Box<Layout>),
     DeleteGroup(GroupId),
     Step(GroupId, Step),
+    ResyncLimit(ResyncLimit),
 }
 
 /// A record about one copy.
@@ -52,7 +53,11 @@ pub enum Step {
 impl Record {
     /// Whether nothing waits for it, so that it may stay queued until another record needs a sync.
     pub fn is_lazy(&self) -> bool {
-        matches!(self, Record::Step(_, Step::Commit(_) | Step::Missed(_, MissedStep::Sent { .. })))
+        match self {
+            Record::Step(_, Step::Commit(_)) => true,
+            Record::Step(_, Step::Missed(_, step)) => step.is_lazy(),
+            _ => false,
+        }
     }
 }
 
@@ -61,6 +66,7 @@ pub struct Ledger {
     copies: BTreeMap<GroupId, Copy>,
     /// Kept so that an old catalog cannot bring a group back.
     deleted: BTreeSet<GroupId>,
+    pub(super) resync_limit: ResyncLimit,
 }
 
 impl Ledger {
@@ -69,6 +75,7 @@ impl Ledger {
         match record {
             Record::Damaged => self.copies.values_mut().for_each(|copy| copy.damaged = true),
             Record::Flush => {}
+            Record::ResyncLimit(limit) => self.resync_limit = *limit,
             Record::Layout(node, layout) => match self.copies.get_mut(&layout.group) {
                 Some(copy) => copy.layout.clone_from(layout),
                 None => self.copies.extend(Copy::new(*node, layout).map(|c| (layout.group, c))),

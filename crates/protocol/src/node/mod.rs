@@ -20,10 +20,10 @@ use std::time::Duration;
 use self::host::{Cx, Host};
 pub use self::ledger::{Ledger, Record, Step};
 use self::replica::Replica;
-pub use self::resync::{Handover, MissedStep, StagingStep};
-use crate::ids::{GroupId, Lsn, NodeId, Peer, WitnessId};
-use crate::layout::Layout;
-use crate::message::{Note, Reply, Route};
+pub use self::resync::{DirtyMap, GivenUp, Handover, MissedStep, StagingStep};
+use crate::ids::{GroupId, Lsn, NodeId, Peer, WitnessId, newtype};
+use crate::layout::{Layout, ResyncLimit};
+use crate::message::{Note, Reply, ResyncNote, Route};
 use crate::session::{Change, Heard};
 use crate::status::CopyStatus;
 use crate::store::{Answer, QueryId, StoreOp};
@@ -40,6 +40,11 @@ pub struct NodeOptions {
     pub scrub_pause: Duration,
 }
 
+newtype! {
+    /// Counts the [`NodeOutput::GiveUp`]s of one run.
+    GiveUpId(u64)
+}
+
 #[derive(Debug)]
 pub enum NodeInput {
     /// From the manager. Repeats are harmless. The node journals it, so it outlives a restart.
@@ -52,6 +57,12 @@ pub enum NodeInput {
     CheckpointDue,
     /// Whether the disk is full or has been stuck for [`crate::time::DISK_PATIENCE`].
     DiskStalled(bool),
+    /// From the manager. It too is journaled.
+    ResyncLimit(ResyncLimit),
+    /// How many more bytes staging may take. Until it is told, the node assumes plenty.
+    FreeSpace(u64),
+    /// What was given up, up to this one, is durable.
+    GivenUpSaved(GiveUpId),
 }
 
 #[derive(Debug)]
@@ -59,6 +70,8 @@ pub enum NodeOutput {
     /// Append to the journal. The numbers have no gaps, and a crash keeps a prefix.
     Journal(Lsn, Record),
     Store(StoreOp),
+    /// Keep these blocks for the operator. The same block may come twice.
+    GiveUp(GiveUpId, GivenUp),
 }
 
 pub struct Node {
@@ -78,7 +91,7 @@ struct Scrub {
 impl Node {
     /// Starts from a recovered ledger, all of which is durable, and the last record in it.
     pub fn new(options: NodeOptions, ledger: Ledger, last: Lsn, now: Instant) -> Node {
-        let mut host = Host::new(&options, last, now);
+        let mut host = Host::new(&options, ledger.resync_limit, last, now);
         let pause = options.scrub_pause;
         let scrub = Scrub { group: GroupId(host.dice.wide()), next_step: now + pause, pause };
         let mut node = Node { ledger, replicas: BTreeMap::new(), host, scrub };
@@ -129,6 +142,9 @@ impl Node {
             Change::Up(Peer::Gateway(_)) => {}
             Change::Down(Peer::Gateway(gateway)) => self.host.clients.forget(gateway),
             Change::Up(_) | Change::Down(_) => {
+                if let Change::Down(Peer::Node(node)) = change {
+                    self.host.resync.lose(node);
+                }
                 for (group, replica) in &mut self.replicas {
                     let copy = self.ledger.copy_mut(*group).expect("a replica without a copy");
                     let mut cx = Cx { now, group: *group, copy, host: &mut self.host };
@@ -141,6 +157,9 @@ impl Node {
     }
 
     fn handle_note(&mut self, now: Instant, peer: Peer, group: GroupId, note: Note) {
+        if matches!(&note, Note::Resync(_, note) if matches!(**note, ResyncNote::Chunk { .. })) {
+            self.host.sessions.send(peer, group, Note::Receipt);
+        }
         let known = self.replicas.contains_key(&group);
         match (peer, note) {
             (Peer::Gateway(gateway), Note::Watch { site }) => {
@@ -153,6 +172,7 @@ impl Node {
             (Peer::Gateway(_), Note::Request(id, _)) if !known => {
                 self.host.sessions.send(peer, group, Note::Reply(id, Reply::Retry));
             }
+            (Peer::Node(node), Note::Receipt) => self.host.resync.handle_receipt(now, node),
             (_, note) => self.touch(now, group, |replica, cx| replica.handle_note(cx, peer, note)),
         }
     }
@@ -199,6 +219,26 @@ impl Node {
             NodeInput::CheckpointDue => self.host.journal.checkpoint(self.ledger.encode()),
             // Silence is the one failure that the others already know how to deal with.
             NodeInput::DiskStalled(stalled) => self.host.sessions.withdraw(now, stalled),
+            NodeInput::ResyncLimit(limit) => self.limit_resync(limit),
+            NodeInput::FreeSpace(bytes) => self.host.room = bytes,
+            NodeInput::GivenUpSaved(saved) => {
+                while let Some((_, group, attempt)) =
+                    self.host.giving_up.pop_front_if(|it| it.0 <= saved)
+                {
+                    self.touch(now, group, |replica, _| replica.handle_given_up_saved(attempt));
+                }
+            }
+        }
+    }
+
+    fn limit_resync(&mut self, limit: ResyncLimit) {
+        let before = self.ledger.resync_limit;
+        if limit != before {
+            self.record(Record::ResyncLimit(limit));
+            self.host.resync.set_limit(limit);
+        }
+        if limit.paused != before.paused {
+            self.replicas.keys().for_each(|group| self.host.touched.push(*group));
         }
     }
 
@@ -228,14 +268,19 @@ impl Machine for Node {
     }
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<NodeOutput>>) {
-        while let Some(group) = self.host.touched.pop().or_else(|| self.host.next_to_resync()) {
+        while let Some(group) = self.host.touched.pop() {
             self.with(now, group, Replica::advance);
         }
         while let Some(group) = self.host.next_to_write() {
             self.with(now, group, Replica::admit_writes);
         }
+        while let Some(group) = self.host.resync.next_turn(now) {
+            self.with(now, group, Replica::take_resync_turn);
+        }
+        self.host.resync.send(now, &mut self.host.sessions);
         // The link is the longer wait, so it goes first.
         self.host.sessions.flush(effects);
         self.host.journal.flush(effects);
+        effects.extend(self.host.outputs.drain(..).map(Effect::Local));
     }
 }

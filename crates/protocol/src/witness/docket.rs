@@ -53,9 +53,9 @@ impl Docket {
     }
 
     /// How far the log of `node` must reach if its disk has not been rolled back.
-    pub(super) fn voucher(&self, node: NodeId) -> Index {
+    pub(super) fn voucher(&self, node: NodeId) -> Option<Index> {
         let reached = self.shard_of(node).and_then(|shard| self.shards.get(&shard));
-        reached.map(|reached| reached.committed).unwrap_or_default()
+        reached.map(|reached| reached.committed)
     }
 
     pub(super) fn at_risk(&self) -> Exposure {

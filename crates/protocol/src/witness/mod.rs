@@ -294,8 +294,8 @@ impl File {
             let Some(ruling) = ruling.filter(|ruling| self.told.get(&node) != Some(ruling)) else {
                 continue;
             };
-            let voucher = self.docket.as_ref().map(|docket| docket.voucher(node));
-            let vouched = Ruling { voucher: voucher.unwrap_or_default(), ..ruling.clone() };
+            let voucher = self.docket.as_ref().and_then(|docket| docket.voucher(node));
+            let vouched = Ruling { voucher, ..ruling.clone() };
             sessions.revoke(Peer::Node(node), group, Note::Ruling(Box::new(vouched)));
             self.told.insert(node, ruling);
         }

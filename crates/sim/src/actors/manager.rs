@@ -3,7 +3,7 @@
 use twinsite_protocol::extent::{BLOCK, SECTOR};
 use twinsite_protocol::gateway::{GatewayInput, VolumeAddress};
 use twinsite_protocol::ids::{GroupId, NodeId, Peer, ShardIndex, VolumeId};
-use twinsite_protocol::layout::{Resume, VolumeSpec};
+use twinsite_protocol::layout::{Resume, ResyncLimit, VolumeSpec};
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::status::CopyStatus;
 
@@ -41,6 +41,11 @@ impl Manager {
     pub(crate) fn step(&mut self, world: &mut World, evidence: &mut Evidence) {
         match self.agenda.pop() {
             Some(Task::Brief(node)) => {
+                for input in
+                    [NodeInput::ResyncLimit(ResyncLimit::default()), NodeInput::FreeSpace(u64::MAX)]
+                {
+                    world.tell(Peer::Node(node), Input::Node(input));
+                }
                 for layout in &evidence.layouts {
                     world.tell(Peer::Node(node), Input::Node(NodeInput::Layout(layout.clone())));
                 }
@@ -123,7 +128,8 @@ impl Manager {
         let Some(layout) = dice.pick(founded) else { return };
         let (group, count) = (layout.group, layout.volumes.len());
         let (index, sectors) = (dice.within(0..=count - 1), dice.within(16..=64));
-        match dice.within(0..=3) {
+        match dice.within(0..=4) {
+            4 if evidence.scenario.is_stormy() => return self.hinder_resync(world),
             0 if count < 4 => {
                 let shard = dice.one_of(&layout.seats).shard;
                 create_volume(evidence, group, shard, sectors * SECTOR);
@@ -137,6 +143,20 @@ impl Manager {
             _ => layout.verify += 1,
         }
         self.publish(world, evidence, group);
+    }
+
+    /// Pauses or caps a node's resyncs, or leaves it short of space, until it is next briefed.
+    fn hinder_resync(&mut self, world: &mut World) {
+        let nodes = world.topology.nodes();
+        let Some(node) = world.dice.pick(nodes) else { return };
+        let limit = |paused, bytes_per_second| ResyncLimit { paused, bytes_per_second };
+        let input = match world.dice.within(0..=2) {
+            0 => NodeInput::ResyncLimit(limit(true, None)),
+            1 => NodeInput::ResyncLimit(limit(false, Some(world.dice.within(4096..=1 << 20)))),
+            _ => NodeInput::FreeSpace(world.dice.within(0..=8 * BLOCK)),
+        };
+        world.tell(Peer::Node(node), Input::Node(input));
+        self.agenda.add(world.now + world.dice.within(ms(100)..=ms(6000)), Task::Brief(node));
     }
 
     fn publish(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
-use twinsite_protocol::status::CopyStatus;
+use twinsite_protocol::status::{CopyStatus, ResyncState};
 
 /// Names a kind of event: a topic, and the nested enum variants of what happened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,13 +84,18 @@ pub(crate) fn news(old: Option<&CopyStatus>, new: &CopyStatus) -> Vec<Mark> {
 
 fn facts(copy: &CopyStatus) -> Vec<Mark> {
     let verify = copy.verify.unwrap_or_default();
-    let running = || copy.resyncs.iter().filter(|resync| resync.running);
+    let running = || copy.resyncs.iter().filter(|resync| resync.state != ResyncState::Away);
     let facts = [
         ("Resyncing", running().next().is_some()),
         ("ResyncingTwo", running().count() > 1),
-        ("ResyncComparing", running().any(|resync| resync.comparing)),
+        ("ResyncComparing", running().any(|resync| resync.state == ResyncState::Comparing)),
+        ("ResyncPaused", running().any(|resync| resync.state == ResyncState::Paused)),
+        ("ResyncNoRoom", running().any(|it| matches!(it.state, ResyncState::NoRoom { .. }))),
         ("ResyncNearlyDone", running().any(|it| it.copied_bytes > 0 && it.remaining_bytes == 0)),
-        ("ResyncCutShort", copy.resyncs.iter().any(|it| !it.running && it.copied_bytes > 0)),
+        (
+            "ResyncCutShort",
+            copy.resyncs.iter().any(|it| it.state == ResyncState::Away && it.copied_bytes > 0),
+        ),
         ("Exposed", copy.at_risk.writes > 0),
         ("Repaired", copy.repaired_bytes > 0),
         ("VerifyFoundDamage", verify.blocks_damaged > 0),

@@ -189,6 +189,11 @@ impl World {
                 }
                 engine.ops.push_back(op);
             }
+            NodeOutput::GiveUp(id, given_up) => {
+                trace!(self, "disk", "{} keeps {given_up:?}", Name::from(node));
+                self.notices.push_back(Notice::Did(Peer::Node(node), Mark::new("disk", "GivenUp")));
+                engine.replies.push(NodeInput::GivenUpSaved(id));
+            }
         }
         self.rouse(node);
     }

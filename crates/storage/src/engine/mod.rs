@@ -80,6 +80,7 @@ impl Engine {
                     }
                     ops.push(op);
                 }
+                NodeOutput::GiveUp(..) => unreachable!("what is given up is not kept in the store"),
             }
         }
         // A thread that has gone has delivered its error, so there is nothing to do about it here.

@@ -10,7 +10,7 @@ use twinsite_api::admin::{AtRisk, CopyView, GroupState, GroupView, ResumeMode, R
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{NodeId, Site};
 use twinsite_protocol::layout::Seat;
-use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus, Wait};
+use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus, ResyncState, Wait};
 
 use crate::catalog::{Group, Memory};
 use crate::clock;
@@ -159,11 +159,11 @@ impl<'a> Evidence<'a> {
         let resyncs = sources.flat_map(|copy| &copy.resyncs);
         let resyncs = resyncs.filter(|resync| !self.is_member(resync.joiner));
         // A site is admitted whole, so what remains includes the shards that wait their turn.
-        resyncs.clone().any(|resync| resync.running).then(|| {
+        resyncs.clone().any(|resync| resync.state != ResyncState::Away).then(|| {
             resyncs.fold(Resync::default(), |sum, resync| Resync {
                 remaining_bytes: sum.remaining_bytes.saturating_add(resync.remaining_bytes),
                 copied_bytes: sum.copied_bytes.saturating_add(resync.copied_bytes),
-                comparing: sum.comparing || resync.comparing,
+                comparing: sum.comparing || resync.state == ResyncState::Comparing,
             })
         })
     }
@@ -180,7 +180,7 @@ impl<'a> Evidence<'a> {
     fn complaint(&self, node: NodeId) -> String {
         let Some(copy) = self.copy(node) else { return "is not reporting".to_owned() };
         let mut resyncs = self.copies.iter().flat_map(|source| &source.resyncs);
-        if resyncs.any(|resync| resync.joiner == node && resync.running) {
+        if resyncs.any(|resync| resync.joiner == node && resync.state != ResyncState::Away) {
             return "is catching up".to_owned();
         }
         match &copy.state {

@@ -55,6 +55,8 @@ impl Scene {
                 at_risk: Exposure::default(),
                 resyncs: Vec::new(),
                 verify: None,
+                scrub: None,
+                unvouched: false,
                 repaired_bytes: 0,
             });
         }
@@ -65,8 +67,7 @@ impl Scene {
     fn feeding(mut self, joiner: &str, running: bool) -> Scene {
         self.copies.last_mut().unwrap().resyncs.push(ResyncStatus {
             joiner: node(joiner),
-            running,
-            comparing: false,
+            state: if running { ResyncState::Copying } else { ResyncState::Away },
             remaining_bytes: 30,
             copied_bytes: 4,
         });

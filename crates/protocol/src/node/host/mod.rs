@@ -3,19 +3,20 @@
 mod clients;
 mod journal;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
+use std::collections::{BTreeMap, VecDeque};
 
 pub(super) use self::clients::{Caller, Clients};
 use self::journal::Journal;
-use super::NodeOptions;
 use super::ledger::{Copy, Record, Step};
 use super::replica::Purpose;
+use super::resync::{GivenUp, Scheduler};
+use super::{GiveUpId, NodeOptions, NodeOutput};
 use crate::alarms::Alarms;
 use crate::config::Config;
 use crate::dice::Dice;
 use crate::ids::{Boot, GroupId, Lsn, NodeId, Peer, Site, WitnessId};
-use crate::message::{Note, Reply, Route};
+use crate::layout::ResyncLimit;
+use crate::message::{Attempt, Note, Reply, Route};
 use crate::session::Sessions;
 use crate::store::{Change, Query, QueryId};
 use crate::time::Instant;
@@ -36,9 +37,13 @@ pub(super) struct Host {
     /// Uncommitted bytes that this node has admitted, and the replicas that want to add some.
     pub(super) write_window: Window,
     pub(super) writers: Turns<GroupId>,
-    /// The same for resync. The lowest group goes first, so that groups finish one by one.
-    pub(super) resync_window: Window,
-    pub(super) resyncers: BTreeSet<GroupId>,
+    pub(super) resync: Scheduler,
+    /// The space that staging may take.
+    pub(super) room: u64,
+    /// What has been given up and not yet saved, and the outputs that ask for that.
+    pub(super) giving_up: VecDeque<(GiveUpId, GroupId, Attempt)>,
+    last_give_up: GiveUpId,
+    pub(super) outputs: Vec<NodeOutput>,
     pub(super) queries: BTreeMap<QueryId, (GroupId, Purpose)>,
     last_query: QueryId,
     after_sync: VecDeque<(Lsn, GroupId)>,
@@ -46,7 +51,7 @@ pub(super) struct Host {
 }
 
 impl Host {
-    pub(super) fn new(options: &NodeOptions, last: Lsn, now: Instant) -> Host {
+    pub(super) fn new(options: &NodeOptions, limit: ResyncLimit, last: Lsn, now: Instant) -> Host {
         let mut dice = Dice::new(options.seed);
         let mut sessions = Sessions::new(now);
         let mut witnesses = options.witnesses.clone();
@@ -66,8 +71,11 @@ impl Host {
             touched: Turns::default(),
             write_window: Window::for_requests(),
             writers: Turns::default(),
-            resync_window: Window::new(512 << 10..=8 << 20, Duration::from_millis(25)),
-            resyncers: BTreeSet::new(),
+            resync: Scheduler::new(now, limit),
+            room: u64::MAX,
+            giving_up: VecDeque::new(),
+            last_give_up: GiveUpId(0),
+            outputs: Vec::new(),
             queries: BTreeMap::new(),
             last_query: QueryId(0),
             after_sync: VecDeque::new(),
@@ -86,8 +94,10 @@ impl Host {
         self.write_window.has_room().then(|| self.writers.pop())?
     }
 
-    pub(super) fn next_to_resync(&mut self) -> Option<GroupId> {
-        self.resync_window.has_room().then(|| self.resyncers.pop_first())?
+    pub(super) fn give_up(&mut self, attempt: Attempt, given_up: GivenUp) {
+        self.last_give_up.0 += 1;
+        self.giving_up.push_back((self.last_give_up, given_up.group, attempt));
+        self.outputs.push(NodeOutput::GiveUp(self.last_give_up, given_up));
     }
 
     /// Tells each gateway that watches `group` its route, if that has changed.

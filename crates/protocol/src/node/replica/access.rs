@@ -86,8 +86,10 @@ impl Replica {
             state: self.state(now, copy, host),
             volumes: copy.log.volumes().iter().map(|(volume, size)| (*volume, *size)).collect(),
             at_risk: copy.at_risk.total,
-            resyncs: self.sources.status(copy),
+            resyncs: self.sources.status(now, copy),
             verify: self.verifier.status(),
+            scrub: self.verifier.scrubbed(),
+            unvouched: self.self_vouched,
             repaired_bytes: self.repaired_bytes,
         }
     }

@@ -24,7 +24,8 @@ pub(super) enum Purpose {
     Client(Caller, VolumeId),
     View(View, ViewQuery),
     Source(NodeId, Attempt, SourceQuery),
-    Survey(NodeId, Attempt),
+    Survey(Attempt),
+    Farewell(Attempt),
 }
 
 pub(super) struct Replica {
@@ -36,6 +37,8 @@ pub(super) struct Replica {
     petition: Petition,
     /// As a member: [`Fitness::Unvouched`], [`Fitness::Doubtful`] or [`Fitness::Trusted`].
     trust: Fitness,
+    /// Whether that trust rests on nothing but its own disk.
+    self_vouched: bool,
     ticket: Ticket,
     /// What the mates were last told.
     standing: Option<Standing>,
@@ -64,6 +67,7 @@ impl Replica {
             mates: Mates::new(now, seats()),
             petition: Petition::new(),
             trust: Fitness::Unvouched,
+            self_vouched: false,
             ticket: Ticket { boot: host.boot, serial: 0 },
             standing: None,
             view: None,
@@ -128,6 +132,14 @@ impl Replica {
         if let Some(view) = self.view.as_mut().filter(|_| allowed) {
             view.admit_writes(cx);
         }
+    }
+
+    pub(super) fn take_resync_turn(&mut self, cx: &mut Cx) {
+        self.sources.take_turn(cx);
+    }
+
+    pub(super) fn handle_given_up_saved(&mut self, attempt: Attempt) {
+        self.joiner.handle_given_up_saved(attempt);
     }
 
     /// Takes a step of the background scrub, and says whether there are more.
@@ -223,6 +235,7 @@ impl Replica {
             }
             Note::Resync(attempt, note) => match *note {
                 note @ (ResyncNote::Begin { .. }
+                | ResyncNote::AskRoom
                 | ResyncNote::Survey { .. }
                 | ResyncNote::Chunk { .. }
                 | ResyncNote::Seal(..)) => self.joiner.handle_note(cx, from, attempt, note),
@@ -248,7 +261,9 @@ impl Replica {
             Purpose::Source(joiner, attempt, query) => {
                 self.sources.handle_answer(cx, joiner, attempt, query, answer);
             }
-            Purpose::Survey(source, attempt) => Joiner::handle_survey(cx, source, attempt, answer),
+            Purpose::Survey(attempt) | Purpose::Farewell(attempt) => {
+                self.joiner.handle_answer(cx, attempt, answer)
+            }
         }
     }
 }

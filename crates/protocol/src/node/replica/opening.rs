@@ -74,7 +74,9 @@ impl Replica {
         if self.view.is_some() || opening.view <= cx.copy.log.end().view {
             return self.leave_view(cx);
         }
-        if !cx.copy.log.contains(opening.tail.base) {
+        // Copies that are promoted together need not have left at quite the same point.
+        let outdone = self.promotion.is_some() && !cx.copy.log.is_kept_by(&opening.tail);
+        if outdone || !cx.copy.log.contains(opening.tail.base) {
             self.leave_view(cx);
             self.sources.stop(cx);
             return self.petition.pledge(cx, Pledge::Resign);

@@ -25,6 +25,7 @@ impl Replica {
                 && allegiance.seal == self.joiner.sealed_in_this_run();
             self.trust = if complete { Fitness::Trusted } else { Fitness::Unvouched };
         }
+        self.self_vouched &= config.sole_site().is_some();
         self.joiner.stop();
         self.mates.turn_over(cx);
         self.petition.pledge(cx, pledge);
@@ -57,7 +58,8 @@ impl Replica {
         let Some(config) = cx.membership().filter(|_| wanting) else { return };
         let evidence = self.mates.evidence(cx, config);
         let ruling = self.petition.ruling_on(config);
-        let reaches_voucher = ruling.map(|ruling| cx.copy.log.end().index >= ruling.voucher);
+        let voucher = ruling.map(|ruling| ruling.voucher);
+        let reaches_voucher = voucher.map(|voucher| Some(cx.copy.log.end().index) >= voucher);
         self.trust = match (evidence, reaches_voucher) {
             _ if sabotage::active(Bug::TrustOwnDisk) => Fitness::Trusted,
             (Evidence::Vouched, _) | (Evidence::Corroborated, None | Some(true)) => {
@@ -68,6 +70,10 @@ impl Replica {
             (Evidence::Corroborated, Some(false)) => Fitness::Doubtful,
             (Evidence::Unrivalled { .. } | Evidence::Lacking, _) => Fitness::Unvouched,
         };
+        let promoted = self.promotion.is_some_and(|(id, _)| id.era == config.id.era);
+        self.self_vouched = self.trust == Fitness::Trusted
+            && matches!((evidence, voucher), (Evidence::Unrivalled { .. }, Some(None)))
+            && !promoted;
         if self.trust == Fitness::Trusted && cx.copy.damaged {
             cx.record(Step::Vouched);
         }

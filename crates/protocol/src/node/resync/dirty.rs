@@ -16,7 +16,7 @@ pub(super) type Address = (VolumeId, u64);
 const SPAN: u64 = 1 << 31;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct DirtyMap {
+pub struct DirtyMap {
     spans: BTreeMap<(VolumeId, u64), RoaringBitmap>,
     blocks: u64,
 }
@@ -30,15 +30,15 @@ fn by_span(blocks: Range<u64>) -> impl Iterator<Item = (u64, Range<u32>)> {
 }
 
 impl DirtyMap {
-    pub(super) fn bytes(&self) -> u64 {
+    pub fn bytes(&self) -> u64 {
         self.blocks * BLOCK
     }
 
-    pub(super) fn encoded_len(&self) -> usize {
+    pub fn encoded_len(&self) -> usize {
         self.spans.values().map(|bitmap| size_of::<Address>() + bitmap.serialized_size()).sum()
     }
 
-    pub(super) fn insert(&mut self, volume: VolumeId, extent: Extent) {
+    pub fn insert(&mut self, volume: VolumeId, extent: Extent) {
         for (span, blocks) in by_span(extent.blocks()) {
             let bitmap = self.spans.entry((volume, span)).or_default();
             self.blocks += match blocks.len() {

@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-use super::{StagingStep, survey_query};
+use super::farewell::Farewell;
+use super::{StagingStep, survey};
 use crate::config::Seal;
 use crate::ids::{Lsn, NodeId};
 use crate::log::Index;
@@ -13,12 +14,23 @@ use crate::node::host::Cx;
 use crate::node::replica::Purpose;
 use crate::store::Answer;
 
-#[derive(Default)]
-pub(in crate::node) struct Joiner {
-    attempt: Option<(NodeId, Attempt)>,
+/// The joiner's end of an attempt.
+struct Intake {
+    source: NodeId,
+    attempt: Attempt,
     /// Answers that wait for a record to be durable. The source's window bounds them.
     answers: VecDeque<(Lsn, ResyncNote)>,
+    farewell: Option<Farewell>,
+}
+
+#[derive(Default)]
+pub(in crate::node) struct Joiner {
+    intake: Option<Intake>,
     sealed: Option<Seal>,
+}
+
+fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, note: ResyncNote) {
+    cx.send(to, Note::Resync(attempt, Box::new(note)));
 }
 
 impl Joiner {
@@ -27,14 +39,24 @@ impl Joiner {
     }
 
     pub(in crate::node) fn stop(&mut self) {
-        self.attempt = None;
-        self.answers.clear();
+        self.intake = None;
+    }
+
+    fn intake(&mut self, attempt: Attempt) -> Option<&mut Intake> {
+        self.intake.as_mut().filter(|intake| intake.attempt == attempt)
     }
 
     pub(in crate::node) fn advance(&mut self, cx: &mut Cx) {
-        let Some((source, attempt)) = self.attempt else { return };
-        while let Some((_, answer)) = self.answers.pop_front_if(|(lsn, _)| cx.is_synced(*lsn)) {
-            cx.send(source, Note::Resync(attempt, Box::new(answer)));
+        let Some(Intake { source, attempt, answers, farewell }) = &mut self.intake else { return };
+        if let Some(farewell) = farewell {
+            farewell.advance(cx, *attempt);
+        }
+        let kept = |answer: &ResyncNote| match (answer, &farewell) {
+            (ResyncNote::Staged { id, .. }, Some(farewell)) => farewell.has_kept(*id),
+            _ => true,
+        };
+        while let Some((_, it)) = answers.pop_front_if(|(lsn, it)| cx.is_synced(*lsn) && kept(it)) {
+            send(cx, *source, *attempt, it);
         }
     }
 
@@ -45,66 +67,87 @@ impl Joiner {
         attempt: Attempt,
         note: ResyncNote,
     ) {
-        let Some(in_force) = cx.copy.allegiance.in_force.as_ref().map(|config| config.id) else {
+        if let ResyncNote::Begin { config, staging, staged, basis } = note {
+            // Knowing the source's configuration, we know whether our last seal was admitted.
+            let known = cx.copy.allegiance.in_force.as_ref().is_some_and(|it| it.id == config);
+            if known && cx.membership().is_none() {
+                self.intake = Intake::begin(cx, from, attempt, staging, staged, basis);
+                if self.intake.is_none() {
+                    send(cx, from, attempt, ResyncNote::Unrelated);
+                }
+            }
+            return;
+        }
+        let Some(intake) =
+            self.intake.as_mut().filter(|it| (it.source, it.attempt) == (from, attempt))
+        else {
             return;
         };
         let (step, answer) = match note {
-            _ if cx.membership().is_some() => return,
-            // Knowing the source's configuration, we know whether our last seal was admitted.
-            ResyncNote::Begin { config, staging, staged, basis } if config == in_force => {
-                self.stop();
-                let Some(begun) = begin(cx, staging, staged, basis) else {
-                    return cx.send(from, Note::Resync(attempt, Box::new(ResyncNote::Unrelated)));
-                };
-                self.attempt = Some((from, attempt));
-                begun
-            }
-            _ if self.attempt != Some((from, attempt)) => return,
-            ResyncNote::Survey { volume, from: block } => {
-                return cx.query(survey_query(volume, block), Purpose::Survey(from, attempt));
+            ResyncNote::AskRoom => return send(cx, from, attempt, ResyncNote::Room(cx.host.room)),
+            ResyncNote::Survey { volume, from } => {
+                return cx.query(survey::query(volume, from), Purpose::Survey(attempt));
             }
             ResyncNote::Chunk { id, volume, pieces } => {
-                (Step::Staging(StagingStep::Chunk { id, volume, pieces }), ResyncNote::Staged(id))
+                if let Some(farewell) = &mut intake.farewell {
+                    farewell.add(id, volume, &pieces);
+                }
+                let room = cx.host.room;
+                (StagingStep::Chunk { id, volume, pieces }, ResyncNote::Staged { id, room })
             }
             ResyncNote::Seal(seal, handover) => {
                 self.sealed = Some(seal);
-                (Step::Staging(StagingStep::Seal(seal, handover)), ResyncNote::Sealed(seal))
+                (StagingStep::Seal(seal, handover), ResyncNote::Sealed(seal))
             }
             _ => return,
         };
-        self.answers.push_back((cx.record_and_wait(step), answer));
+        intake.answers.push_back((cx.record_and_wait(Step::Staging(step)), answer));
     }
 
-    pub(in crate::node) fn handle_survey(
-        cx: &mut Cx,
-        to: NodeId,
-        attempt: Attempt,
-        answer: Answer,
-    ) {
-        let Answer::Digest(digests) = answer else {
-            unreachable!("the store answered another question");
-        };
-        cx.send(to, Note::Resync(attempt, Box::new(ResyncNote::Surveyed(digests))));
+    pub(in crate::node) fn handle_answer(&mut self, cx: &mut Cx, attempt: Attempt, answer: Answer) {
+        let Some(intake) = self.intake(attempt) else { return };
+        match (answer, &mut intake.farewell) {
+            (Answer::Digest(ours), _) => {
+                send(cx, intake.source, attempt, ResyncNote::Surveyed(ours))
+            }
+            (Answer::Read(pieces), Some(farewell)) => farewell.handle_read(cx, attempt, pieces),
+            _ => unreachable!("the store answered another question"),
+        }
+    }
+
+    pub(in crate::node) fn handle_given_up_saved(&mut self, attempt: Attempt) {
+        if let Some(farewell) = self.intake(attempt).and_then(|intake| intake.farewell.as_mut()) {
+            farewell.handle_saved();
+        }
     }
 }
 
-/// The first step and its answer, if the source's map fits our layer or our image.
-fn begin(
-    cx: &Cx,
-    id: StagingId,
-    staged: ChunkId,
-    basis: Option<Basis>,
-) -> Option<(Step, ResyncNote)> {
-    let copy = &*cx.copy;
-    if let Some(staging) = copy.staging.as_ref().filter(|it| it.id == id && it.reached >= staged) {
-        return Some((Step::Probe, ResyncNote::Begun(staging.reached)));
+impl Intake {
+    /// Goes on with our layer, or starts one, if the source's map fits it or our image.
+    fn begin(
+        cx: &mut Cx,
+        source: NodeId,
+        attempt: Attempt,
+        id: StagingId,
+        staged: ChunkId,
+        basis: Option<Basis>,
+    ) -> Option<Intake> {
+        let (copy, farewell) = (&*cx.copy, Farewell::if_due(cx));
+        let resumable = copy.staging.as_ref().filter(|it| it.id == id && it.reached >= staged);
+        let start = |committed| (Step::Staging(StagingStep::Begin { id, committed }), ChunkId(0));
+        let (step, reached) = match (resumable, basis) {
+            (Some(staging), _) => (Step::Probe, staging.reached),
+            // The tail may hold acknowledged writes, and only what is in the store is handed over.
+            (None, Some(Basis::Store)) if farewell.is_some() => start(copy.log.end().index),
+            (None, Some(Basis::Store)) => start(Index(0)),
+            (None, Some(Basis::Log(era, position))) => {
+                let related = copy.allegiance.image != Image::Blank && era == copy.era;
+                (related && copy.log.contains(position)).then(|| start(position.index))?
+            }
+            (None, None) => return None,
+        };
+        let begun = ResyncNote::Begun { reached, room: cx.host.room, gives_up: farewell.is_some() };
+        let answers = VecDeque::from([(cx.record_and_wait(step), begun)]);
+        Some(Intake { source, attempt, answers, farewell })
     }
-    let committed = match basis? {
-        Basis::Store => Index(0),
-        Basis::Log(era, position) => {
-            let related = copy.allegiance.image != Image::Blank && era == copy.era;
-            (related && copy.log.contains(position)).then_some(position.index)?
-        }
-    };
-    Some((Step::Staging(StagingStep::Begin { id, committed }), ResyncNote::Begun(ChunkId(0))))
 }

@@ -38,7 +38,10 @@ pub enum MissedStep {
         extents: Vec<Extent>,
     },
     /// The chunks up to this one are durable at the joiner.
-    Staged(ChunkId),
+    Staged {
+        id: ChunkId,
+        payload: u64,
+    },
     /// The chunks in flight may have been lost.
     Recall,
 }
@@ -52,8 +55,11 @@ pub(in crate::node) struct Missed {
     pub(super) staged: ChunkId,
     pub(super) dirty: DirtyMap,
     in_flight: BTreeMap<ChunkId, InFlight>,
+    in_flight_bytes: u64,
     /// Whether the map comes from comparing, and the block that each volume has got to.
     pub(super) uncompared: Option<BTreeMap<VolumeId, u64>>,
+    /// Roughly how much of what remains is data, rather than zeros.
+    data: u64,
     pub(super) copied_bytes: u64,
 }
 
@@ -68,13 +74,29 @@ fn total(extents: &[Extent]) -> u64 {
     extents.iter().map(|extent| extent.len).sum()
 }
 
+impl MissedStep {
+    /// Losing one only means copying again. Now and then one is synced, to keep that short.
+    pub(in crate::node) fn is_lazy(&self) -> bool {
+        match self {
+            MissedStep::Sent { .. } | MissedStep::Unsent { .. } => true,
+            MissedStep::Staged { id, .. } => !id.0.is_multiple_of(32),
+            _ => false,
+        }
+    }
+}
+
 impl Missed {
     pub(in crate::node) fn since(basis: Basis) -> Missed {
         Missed { basis: Some(basis), ..Missed::default() }
     }
 
     pub(super) fn remaining_bytes(&self) -> u64 {
-        self.dirty.bytes() + self.in_flight.values().map(|chunk| chunk.bytes).sum::<u64>()
+        self.dirty.bytes() + self.in_flight_bytes
+    }
+
+    /// The space that staging the rest will take.
+    pub(super) fn data_bytes(&self) -> u64 {
+        self.data.min(self.remaining_bytes())
     }
 
     pub(super) fn next_to_compare(&self) -> Option<(VolumeId, u64)> {
@@ -83,7 +105,12 @@ impl Missed {
 
     pub(in crate::node) fn note(&mut self, settled: &Settled) {
         match settled {
-            Settled::Write(_, write) => self.dirty.insert(write.volume, write.piece.extent()),
+            Settled::Write(_, write) => {
+                self.dirty.insert(write.volume, write.piece.extent());
+                let blocks = Extent::of_blocks(write.piece.extent().blocks());
+                let data = if write.piece.payload() > 0 { blocks.len } else { 0 };
+                self.data = (self.data + data).min(self.remaining_bytes());
+            }
             // A copy from another history may know this volume already, with other contents.
             Settled::Created(volume) => {
                 _ = self.uncompared.as_mut().map(|it| it.insert(*volume, 0))
@@ -106,6 +133,7 @@ impl Missed {
             MissedStep::Compared { volume, differing, next } => {
                 self.basis = None;
                 self.mark(*volume, differing);
+                self.data += total(differing);
                 let uncompared = self.uncompared.get_or_insert_default();
                 if uncompared.remove(volume).is_some() && *next != Digests::END {
                     uncompared.insert(*volume, *next);
@@ -114,22 +142,27 @@ impl Missed {
             MissedStep::Sent { id, volume, extents } => {
                 extents.iter().for_each(|extent| self.dirty.remove(*volume, *extent));
                 let (volume, bytes) = (*volume, total(extents));
+                self.in_flight_bytes += bytes;
                 self.in_flight.insert(*id, InFlight { volume, extents: extents.clone(), bytes });
             }
             MissedStep::Unsent { id, volume, extents } => {
                 self.mark(*volume, extents);
                 self.in_flight.entry(*id).and_modify(|chunk| chunk.bytes -= total(extents));
+                self.in_flight_bytes -= total(extents);
             }
-            MissedStep::Staged(id) => {
+            MissedStep::Staged { id, payload } => {
+                self.data = self.data.saturating_sub(*payload);
+                self.copied_bytes += payload;
                 (self.basis, self.staged) = (None, *id);
                 for (_, chunk) in self.in_flight.extract_if(..=*id, |_, _| true) {
-                    self.copied_bytes += chunk.bytes;
+                    self.in_flight_bytes -= chunk.bytes;
                     if sabotage::active(Bug::ForgetRedirtied) {
                         chunk.extents.iter().for_each(|it| self.dirty.remove(chunk.volume, *it));
                     }
                 }
             }
             MissedStep::Recall => {
+                self.in_flight_bytes = 0;
                 for chunk in std::mem::take(&mut self.in_flight).into_values() {
                     self.mark(chunk.volume, &chunk.extents);
                 }

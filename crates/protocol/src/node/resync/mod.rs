@@ -11,24 +11,35 @@
 //! So chunks never race with live writes, and the joiner needs no part in commits.
 
 mod dirty;
+mod farewell;
 mod joiner;
 mod missed;
 mod pace;
+mod scheduler;
 mod source;
 mod sources;
 mod staging;
+mod survey;
+mod throttle;
 
+pub use self::dirty::DirtyMap;
+pub use self::farewell::GivenUp;
 pub(super) use self::joiner::Joiner;
 pub(super) use self::missed::Missed;
 pub use self::missed::MissedStep;
+pub(super) use self::scheduler::Scheduler;
 pub(super) use self::source::SourceQuery;
 pub(super) use self::sources::Sources;
 pub(super) use self::staging::Staging;
 pub use self::staging::{Handover, StagingStep};
-use crate::ids::VolumeId;
-use crate::store::Query;
+use crate::extent::{Extent, Piece};
 
-/// Source and joiner both ask this when they have no map in common.
-fn survey_query(volume: VolumeId, from: u64) -> Query {
-    Query::Digest { volume, from, limit: 1024 }
+/// What is left of ascending `extents` after a read that stopped at the last of `pieces`.
+fn beyond(extents: &[Extent], pieces: &[Piece]) -> Vec<Extent> {
+    let reached = pieces.last().map_or(0, |last| last.extent().end());
+    let trimmed = |extent: &Extent| {
+        let offset = reached.max(extent.offset);
+        Extent { offset, len: extent.end() - offset }
+    };
+    extents.iter().filter(|extent| extent.end() > reached).map(trimmed).collect()
 }

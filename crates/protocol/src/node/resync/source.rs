@@ -1,25 +1,38 @@
 //! One attempt to catch one joiner up.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::dirty::Address;
 use super::pace::Pace;
-use super::{Missed, MissedStep, survey_query};
+use super::scheduler::Rank;
+use super::survey::{self, Survey};
+use super::throttle::{Parcel, Urgency};
+use super::{Missed, MissedStep, beyond};
 use crate::config::Seal;
-use crate::extent::{BLOCK, Extent, Piece};
+use crate::extent::{Extent, Piece};
 use crate::ids::{NodeId, VolumeId};
 use crate::message::{Attempt, ChunkId, Note, PART_MAX, ResyncNote, StagingId, Ticket};
 use crate::node::Step;
 use crate::node::host::Cx;
 use crate::node::replica::Purpose;
-use crate::store::{Answer, Digests, Query};
+use crate::status::ResyncState;
+use crate::store::{Answer, Query};
 use crate::time::Instant;
 use crate::window::cost;
 
-const CHUNK_BLOCKS: u64 = PART_MAX / BLOCK;
-
 /// Chunks of zeros cost nothing to send, so they grow up to this.
 const ZERO_CHUNK_BLOCKS: u64 = 1 << 18;
+
+/// What a step of a comparison counts for in the window.
+const SURVEY_COST: u64 = PART_MAX;
+
+/// How often a joiner that is short of space is asked again.
+const ROOM_PERIOD: Duration = Duration::from_millis(500);
+
+/// A resync that has had no turn for this long is shown as queued.
+const QUEUED_AFTER: Duration = Duration::from_millis(500);
 
 pub(in crate::node) enum SourceQuery {
     Chunk(ChunkId),
@@ -42,12 +55,8 @@ struct Flight {
     cost: u64,
     began: Instant,
     pieces: Option<Vec<Piece>>,
-}
-
-struct Survey {
-    volume: VolumeId,
-    ours: Option<Digests>,
-    theirs: Option<Digests>,
+    /// How much of it turned out to be data.
+    payload: u64,
 }
 
 pub(super) struct Source {
@@ -56,9 +65,18 @@ pub(super) struct Source {
     pub(super) ticket: Ticket,
     pub(super) attempt: Attempt,
     phase: Phase,
+    urgency: Urgency,
+    /// The size of the shard's volumes.
+    protects: u64,
+    /// Whether the joiner also needs room for what it gives up.
+    gives_up: bool,
+    /// Why it does not ask for a turn, if it has work.
+    obstacle: Option<ResyncState>,
+    ask_room_at: Instant,
+    last_turn: Option<Instant>,
     last_chunk: ChunkId,
     cursor: Address,
-    stride: u64,
+    zero_stride: u64,
     reading: VecDeque<Flight>,
     sent: VecDeque<Flight>,
     survey: Option<Survey>,
@@ -72,9 +90,15 @@ impl Source {
             ticket,
             attempt: Attempt(cx.host.dice.narrow()),
             phase: Phase::Greeting,
+            urgency: Urgency::Background,
+            protects: cx.copy.log.volumes().values().fold(0, |sum, size| size.saturating_add(sum)),
+            gives_up: false,
+            obstacle: None,
+            ask_room_at: cx.now,
+            last_turn: None,
             last_chunk: ChunkId(0),
             cursor: Address::default(),
-            stride: CHUNK_BLOCKS,
+            zero_stride: 0,
             reading: VecDeque::new(),
             sent: VecDeque::new(),
             survey: None,
@@ -92,9 +116,8 @@ impl Source {
     }
 
     pub(super) fn stop(self, cx: &mut Cx) {
-        for flight in self.reading.iter().chain(&self.sent) {
-            cx.host.resync_window.cancel(flight.cost);
-        }
+        let flights = self.reading.iter().chain(&self.sent).map(|flight| flight.cost);
+        cx.host.resync.window.cancel(flights.chain(self.survey.map(|_| SURVEY_COST)).sum());
     }
 
     pub(super) fn seal(&self) -> Option<Seal> {
@@ -109,6 +132,20 @@ impl Source {
         matches!(self.phase, Phase::Sealing(_) | Phase::Sealed(_))
     }
 
+    pub(super) fn is_near(&self) -> bool {
+        self.pace.is_near() && self.obstacle.is_none()
+    }
+
+    pub(super) fn state(&self, now: Instant, missed: &Missed) -> ResyncState {
+        let idle = self.reading.is_empty() && self.sent.is_empty() && self.survey.is_none();
+        let neglected = self.last_turn.is_none_or(|turn| now.since(turn) > QUEUED_AFTER);
+        self.obstacle.unwrap_or(match missed.next_to_compare() {
+            _ if idle && neglected && !self.pace.is_near() => ResyncState::Queued,
+            Some(_) => ResyncState::Comparing,
+            None => ResyncState::Copying,
+        })
+    }
+
     pub(super) fn missed<'a>(&self, cx: &'a Cx) -> &'a Missed {
         &cx.copy.missed[&self.joiner]
     }
@@ -117,8 +154,12 @@ impl Source {
         cx.record(Step::Missed(self.joiner, step));
     }
 
+    fn note(&self, note: ResyncNote) -> Note {
+        Note::Resync(self.attempt, Box::new(note))
+    }
+
     fn send(&self, cx: &mut Cx, note: ResyncNote) {
-        cx.send(self.joiner, Note::Resync(self.attempt, Box::new(note)));
+        cx.send(self.joiner, self.note(note));
     }
 
     fn query(&self, cx: &mut Cx, query: Query, why: SourceQuery) {
@@ -132,63 +173,133 @@ impl Source {
         }
     }
 
-    pub(super) fn advance(&mut self, cx: &mut Cx, frozen: bool) {
+    /// Takes stock, and seals if it can. Returns its rank if it wants a turn.
+    pub(super) fn advance(&mut self, cx: &mut Cx, frozen: bool) -> Option<Rank> {
         if self.phase != Phase::Copying {
-            return;
+            return None;
         }
-        let comparing = self.compare(cx);
-        while self.read_chunk(cx, comparing) {}
-        let remaining = self.missed(cx).remaining_bytes();
-        self.pace.update(remaining, comparing);
-        if frozen && !comparing && remaining == 0 && self.reading.is_empty() {
+        self.finish_survey(cx);
+        let little = cx.host.resync.path(self.joiner).short_burst();
+        let missed = self.missed(cx);
+        let (remaining, comparing) = (missed.remaining_bytes(), missed.next_to_compare().is_some());
+        let comparing = comparing || self.survey.is_some();
+        if missed.dirty.bytes() == 0 && !comparing {
+            self.end_pass(remaining);
+        }
+        self.pace.update(remaining, little, comparing);
+        self.obstacle = self.find_obstacle(cx);
+        if self.obstacle.is_some() || cx.host.resync.limit.bytes_per_second.is_some() {
+            self.pace.relent();
+        }
+        self.urgency = match self.pace.is_pressing() {
+            _ if frozen && self.is_near() => Urgency::Frozen,
+            true => Urgency::Pressing,
+            false => Urgency::Background,
+        };
+
+        if self.urgency == Urgency::Frozen && remaining == 0 && self.sent.is_empty() {
             let seal = Seal(cx.host.dice.wide());
             self.phase = Phase::Sealing(seal);
             self.send(cx, ResyncNote::Seal(seal, Box::new(cx.copy.handover(self.joiner))));
         }
+        self.rank(cx)
     }
 
-    /// Moves the comparison on, and says whether there is more of it.
-    fn compare(&mut self, cx: &mut Cx) -> bool {
-        if let Some(Survey { volume, ours: Some(ours), theirs: Some(theirs) }) = &self.survey {
-            let next = ours.next.min(theirs.next);
-            let differing = differences(ours, theirs, next);
-            self.record(cx, MissedStep::Compared { volume: *volume, differing, next });
-            self.survey = None;
+    fn find_obstacle(&mut self, cx: &mut Cx) -> Option<ResyncState> {
+        if cx.host.resync.limit.paused || cx.copy.layout.resync.paused {
+            return Some(ResyncState::Paused);
         }
-        if self.survey.is_none()
-            && let Some((volume, from)) = self.missed(cx).next_to_compare()
-        {
-            self.survey = Some(Survey { volume, ours: None, theirs: None });
-            self.send(cx, ResyncNote::Survey { volume, from });
-            self.query(cx, survey_query(volume, from), SourceQuery::Survey);
+        let needed = self.missed(cx).data_bytes().saturating_mul(1 + u64::from(self.gives_up));
+        let free = cx.host.resync.path(self.joiner).room;
+        if needed <= free {
+            return None;
         }
-        self.survey.is_some()
+        if cx.has_passed(self.ask_room_at) {
+            self.ask_room_at = cx.now + ROOM_PERIOD;
+            cx.wake_at(self.ask_room_at);
+            self.send(cx, ResyncNote::AskRoom);
+        }
+        Some(ResyncState::NoRoom { needed, free })
     }
 
-    /// Starts on the next chunk, if there is one and room for it.
-    fn read_chunk(&mut self, cx: &mut Cx, comparing: bool) -> bool {
+    /// Its place in the queue, if it has something to read.
+    pub(super) fn rank(&self, cx: &Cx) -> Option<Rank> {
         let missed = self.missed(cx);
-        if missed.dirty.bytes() > 0 && !cx.host.resync_window.has_room() {
-            cx.host.resyncers.insert(cx.group);
-            return false;
-        }
-        let Some((volume, extents)) = missed.dirty.next(self.cursor, self.stride) else {
-            if !comparing {
-                self.pace.end_pass(missed.remaining_bytes());
+        let comparing = missed.next_to_compare().is_some();
+        let has_work = missed.dirty.bytes() > 0 || (comparing && self.survey.is_none());
+        let left = if comparing { self.protects } else { missed.data_bytes() };
+        let share = u128::from(left) * 1_000_000 / u128::from(self.protects.max(1));
+        let rank = match self.urgency {
+            Urgency::Frozen => Rank::Frozen,
+            _ => Rank::Live(Reverse(cx.copy.layout.resync.priority), share as u64),
+        };
+        (self.phase == Phase::Copying && self.obstacle.is_none() && has_work).then_some(rank)
+    }
+
+    /// Starts on one step of the comparison or one chunk.
+    pub(super) fn take_turn(&mut self, cx: &mut Cx) {
+        self.last_turn = Some(cx.now);
+        match self.missed(cx).next_to_compare().filter(|_| self.survey.is_none()) {
+            Some((volume, from)) => {
+                cx.host.resync.window.take(SURVEY_COST);
+                self.survey = Some(Survey { volume, began: cx.now, ours: None, theirs: None });
+                self.send(cx, ResyncNote::Survey { volume, from });
+                self.query(cx, survey::query(volume, from), SourceQuery::Survey);
             }
-            self.cursor = Address::default();
-            return missed.dirty.bytes() > 0;
+            None => self.read_chunk(cx),
+        }
+    }
+
+    fn finish_survey(&mut self, cx: &mut Cx) {
+        let Some((result, began)) =
+            self.survey.as_ref().and_then(|it| Some((it.result()?, it.began)))
+        else {
+            return;
+        };
+        cx.host.resync.window.complete(SURVEY_COST, cx.now.since(began));
+        self.record(cx, result);
+        self.survey = None;
+    }
+
+    fn end_pass(&mut self, remaining: u64) {
+        self.pace.end_pass(remaining);
+        self.cursor = Address::default();
+    }
+
+    fn read_chunk(&mut self, cx: &mut Cx) {
+        let blocks = cx.host.resync.path(self.joiner).chunk_blocks(self.urgency);
+        let budget = Extent::of_blocks(0..blocks).len;
+        let missed = self.missed(cx);
+        let Some((volume, extents)) = missed.dirty.next(self.cursor, blocks.max(self.zero_stride))
+        else {
+            match missed.next_to_compare() {
+                Some(_) => self.cursor = Address::default(),
+                None => self.end_pass(missed.remaining_bytes()),
+            }
+            return;
         };
         self.last_chunk.0 += 1;
         self.cursor = (volume, extents.last().map_or(0, |extent| extent.blocks().end));
         let id = self.last_chunk;
-        let cost = cost(extents.iter().map(|extent| extent.len).sum::<u64>().min(PART_MAX));
-        cx.host.resync_window.take(cost);
+        let cost = cost(extents.iter().map(|extent| extent.len).sum::<u64>().min(budget));
+        cx.host.resync.window.take(cost);
+        cx.host.resync.charge(cost as i64);
         self.record(cx, MissedStep::Sent { id, volume, extents: extents.clone() });
-        let read = Query::Read { volume, extents: extents.clone(), budget: PART_MAX };
-        self.query(cx, read, SourceQuery::Chunk(id));
-        self.reading.push_back(Flight { id, volume, extents, cost, began: cx.now, pieces: None });
-        true
+        self.query(
+            cx,
+            Query::Read { volume, extents: extents.clone(), budget },
+            SourceQuery::Chunk(id),
+        );
+        let began = cx.now;
+        self.reading.push_back(Flight {
+            id,
+            volume,
+            extents,
+            cost,
+            began,
+            pieces: None,
+            payload: 0,
+        });
     }
 
     pub(super) fn handle_answer(&mut self, cx: &mut Cx, query: SourceQuery, answer: Answer) {
@@ -201,42 +312,58 @@ impl Source {
             _ => unreachable!("the store answered another question"),
         }
         // In the order read, because a block may be in two chunks.
-        while let Some(mut flight) = self.reading.pop_front_if(|flight| flight.pieces.is_some()) {
-            let (id, volume, pieces) =
-                (flight.id, flight.volume, flight.pieces.take().unwrap_or_default());
-            let extents =
-                beyond(&flight.extents, pieces.last().map_or(0, |last| last.extent().end()));
-            if !extents.is_empty() {
-                self.record(cx, MissedStep::Unsent { id, volume, extents });
-            }
-            self.stride = match pieces.iter().all(|piece| piece.payload() == 0) {
-                true => ZERO_CHUNK_BLOCKS.min(self.stride * 2),
-                false => CHUNK_BLOCKS,
-            };
-            self.send(cx, ResyncNote::Chunk { id, volume, pieces });
-            self.sent.push_back(flight);
+        while let Some(flight) = self.reading.pop_front_if(|flight| flight.pieces.is_some()) {
+            self.send_chunk(cx, flight);
         }
+    }
+
+    fn send_chunk(&mut self, cx: &mut Cx, mut flight: Flight) {
+        let (id, volume) = (flight.id, flight.volume);
+        let pieces = flight.pieces.take().unwrap_or_default();
+        let extents = beyond(&std::mem::take(&mut flight.extents), &pieces);
+        if let Some(first) = extents.first() {
+            self.cursor = self.cursor.min((volume, first.blocks().start));
+            self.record(cx, MissedStep::Unsent { id, volume, extents });
+        }
+        flight.payload = pieces.iter().map(Piece::payload).sum();
+        self.zero_stride = match flight.payload {
+            0 => (self.zero_stride * 2).clamp(2, ZERO_CHUNK_BLOCKS),
+            _ => 0,
+        };
+        let bytes = flight.payload + 16 * (1 + pieces.len() as u64);
+        cx.host.resync.charge(bytes as i64 - flight.cost as i64);
+        let note = self.note(ResyncNote::Chunk { id, volume, pieces });
+        let parcel = Parcel { group: cx.group, note, bytes, urgency: self.urgency };
+        cx.host.resync.path(self.joiner).enqueue(parcel);
+        self.sent.push_back(flight);
     }
 
     pub(super) fn handle_note(&mut self, cx: &mut Cx, note: ResyncNote) {
         match (self.phase, note) {
-            (Phase::Greeting, ResyncNote::Begun(reached)) => {
-                (self.phase, self.last_chunk) = (Phase::Copying, reached);
-                self.pace = Pace::begin(self.missed(cx).remaining_bytes());
+            (Phase::Greeting, ResyncNote::Begun { reached, room, gives_up }) => {
+                (self.phase, self.last_chunk, self.gives_up) = (Phase::Copying, reached, gives_up);
+                let remaining = self.missed(cx).remaining_bytes();
+                let path = cx.host.resync.path(self.joiner);
+                path.room = room;
+                self.pace = Pace::begin(remaining, path.short_burst());
             }
             (Phase::Greeting, ResyncNote::Unrelated) => {
                 let staging = StagingId(cx.host.dice.wide());
                 self.record(cx, MissedStep::Compare(staging));
                 self.greet(cx);
             }
+            (_, ResyncNote::Room(room)) => cx.host.resync.path(self.joiner).room = room,
             (Phase::Copying, ResyncNote::Surveyed(theirs)) => {
-                self.survey.iter_mut().for_each(|survey| survey.theirs = Some(theirs.clone()));
+                if let Some(survey) = &mut self.survey {
+                    survey.theirs = Some(theirs);
+                }
             }
-            (Phase::Copying, ResyncNote::Staged(id)) => {
+            (Phase::Copying, ResyncNote::Staged { id, room }) => {
                 let Some(flight) = self.sent.pop_front_if(|flight| flight.id == id) else { return };
-                cx.host.resync_window.complete(flight.cost, cx.now.since(flight.began));
-                self.pace.note_staged(cx.now, flight.cost);
-                self.record(cx, MissedStep::Staged(id));
+                cx.host.resync.window.complete(flight.cost, cx.now.since(flight.began));
+                cx.host.resync.path(self.joiner).room = room;
+                self.pace.note_staged(cx.now, flight.payload);
+                self.record(cx, MissedStep::Staged { id, payload: flight.payload });
             }
             (Phase::Sealing(ours), ResyncNote::Sealed(seal)) if seal == ours => {
                 self.phase = Phase::Sealed(seal);
@@ -244,32 +371,4 @@ impl Source {
             _ => {}
         }
     }
-}
-
-/// The blocks before `end` that are not known to be the same at both.
-fn differences(ours: &Digests, theirs: &Digests, end: u64) -> Vec<Extent> {
-    let mut blocks: BTreeMap<_, _> = ours.blocks.iter().copied().collect();
-    for (block, fingerprint) in &theirs.blocks {
-        if blocks.insert(*block, None) == Some(*fingerprint) && fingerprint.is_some() {
-            blocks.remove(block);
-        }
-    }
-    let mut extents: Vec<Extent> = Vec::new();
-    for block in blocks.range(..end).map(|(block, _)| Extent::of_blocks(*block..block + 1)) {
-        match extents.last_mut() {
-            Some(run) if run.end() == block.offset => run.len += BLOCK,
-            _ => extents.push(block),
-        }
-    }
-    extents
-}
-
-/// The parts of `extents` at or after `offset`.
-fn beyond(extents: &[Extent], offset: u64) -> Vec<Extent> {
-    let later = extents.iter().filter(|extent| extent.end() > offset);
-    let trimmed = |extent: &Extent| {
-        let offset = offset.max(extent.offset);
-        Extent { offset, len: extent.end() - offset }
-    };
-    later.map(trimmed).collect()
 }

@@ -11,7 +11,7 @@ use crate::node::host::Cx;
 use crate::node::ledger::Copy;
 use crate::node::mates::Mates;
 use crate::node::petition::Petition;
-use crate::status::ResyncStatus;
+use crate::status::{ResyncState, ResyncStatus};
 use crate::store::Answer;
 use crate::time::Instant;
 
@@ -41,7 +41,7 @@ impl Sources {
 
     /// The joiners that the witness may have admitted.
     pub(in crate::node) fn offers(&self) -> Vec<(NodeId, Option<Seal>)> {
-        let near = self.running.iter().filter(|(_, source)| source.pace.is_near());
+        let near = self.running.iter().filter(|(_, source)| source.is_near());
         let offered = near.filter(|_| self.resting_until.is_none());
         offered.map(|(joiner, source)| (*joiner, source.seal())).collect()
     }
@@ -106,9 +106,24 @@ impl Sources {
     /// Copies what it can, and says whether the witness has to hear of it.
     pub(in crate::node) fn advance(&mut self, cx: &mut Cx) -> bool {
         let frozen = self.is_frozen();
-        self.running.values_mut().for_each(|source| source.advance(cx, frozen));
+        if let Some(rank) = self.running.values_mut().filter_map(|it| it.advance(cx, frozen)).min()
+        {
+            cx.host.resync.ask_turn(cx.group, rank);
+        }
         let offers = self.offers();
         std::mem::replace(&mut self.offers, offers) != self.offers
+    }
+
+    /// Reads for as long as the node's window and cap allow.
+    pub(in crate::node) fn take_turn(&mut self, cx: &mut Cx) {
+        loop {
+            let ranked = self.running.values_mut().filter_map(|it| Some((it.rank(cx)?, it)));
+            let Some((rank, source)) = ranked.min_by_key(|(rank, _)| *rank) else { return };
+            if !cx.host.resync.may_read(cx.now, rank) {
+                return cx.host.resync.ask_turn(cx.group, rank);
+            }
+            source.take_turn(cx);
+        }
     }
 
     pub(in crate::node) fn holds_writes_back(&self, cx: &mut Cx) -> bool {
@@ -147,7 +162,7 @@ impl Sources {
         }
     }
 
-    pub(in crate::node) fn status(&self, copy: &Copy) -> Vec<ResyncStatus> {
+    pub(in crate::node) fn status(&self, now: Instant, copy: &Copy) -> Vec<ResyncStatus> {
         let Some(config) = copy.allegiance.membership() else { return Vec::new() };
         let absent = config.absent.iter();
         let fed = absent.filter(|seat| config.source_of(**seat) == Some(copy.seat.node));
@@ -155,8 +170,11 @@ impl Sources {
             let missed = copy.missed.get(&joiner);
             ResyncStatus {
                 joiner,
-                running: self.running.contains_key(&joiner),
-                comparing: missed.is_none_or(|missed| missed.next_to_compare().is_some()),
+                state: self
+                    .running
+                    .get(&joiner)
+                    .zip(missed)
+                    .map_or(ResyncState::Away, |(source, missed)| source.state(now, missed)),
                 remaining_bytes: missed.map_or(0, |missed| missed.remaining_bytes()),
                 copied_bytes: missed.map_or(0, |missed| missed.copied_bytes),
             }

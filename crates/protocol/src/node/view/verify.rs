@@ -37,12 +37,17 @@ struct Comparison {
 pub(in crate::node) struct Verifier {
     requested: Option<Sweep>,
     scrub: Sweep,
+    scrubbed: Option<VerifyStatus>,
     comparison: Option<Comparison>,
 }
 
 impl Verifier {
     pub(in crate::node) fn status(&self) -> Option<VerifyStatus> {
         self.requested.as_ref().map(|sweep| sweep.findings)
+    }
+
+    pub(in crate::node) fn scrubbed(&self) -> Option<VerifyStatus> {
+        self.scrubbed
     }
 
     /// The view has ended, so the step under way is taken again.
@@ -88,7 +93,8 @@ impl Verifier {
             self.comparison = self.scrub.step(cx, view);
         }
         if self.comparison.is_none() {
-            self.scrub = Sweep::default();
+            self.scrubbed =
+                Some(VerifyStatus { done: true, ..std::mem::take(&mut self.scrub).findings });
         }
         self.comparison.is_some()
     }

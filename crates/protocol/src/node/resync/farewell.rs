@@ -1,0 +1,96 @@
+//! What an ex-survivor gives up.
+//!
+//! It returns after a promotion with acknowledged writes that the group has gone on without. Before
+//! it says that a chunk is staged, the blocks that the chunk will replace are handed to the driver
+//! to keep. Its image does not change until admission, so handing them over twice is harmless.
+
+use std::collections::VecDeque;
+
+use super::beyond;
+use crate::config::Era;
+use crate::extent::{Extent, Piece};
+use crate::ids::{GroupId, VolumeId};
+use crate::membership::Image;
+use crate::message::{Attempt, ChunkId};
+use crate::node::host::Cx;
+use crate::node::replica::Purpose;
+use crate::store::Query;
+
+/// Blocks of a copy's image that are about to be replaced by those of a later era.
+#[derive(Clone, Debug)]
+pub struct GivenUp {
+    pub group: GroupId,
+    /// The era that they belong to.
+    pub era: Era,
+    pub volume: VolumeId,
+    pub pieces: Vec<Piece>,
+}
+
+const READ_BUDGET: u64 = 1 << 20;
+
+/// Staged chunks, up to and including `last`, whose old blocks have not all been kept.
+struct Lot {
+    last: ChunkId,
+    volume: VolumeId,
+    extents: Vec<Extent>,
+}
+
+#[derive(Default)]
+pub(super) struct Farewell {
+    lots: VecDeque<Lot>,
+    /// Whether part of the first lot is being read or saved.
+    busy: bool,
+    kept: ChunkId,
+}
+
+impl Farewell {
+    pub(super) fn if_due(cx: &Cx) -> Option<Farewell> {
+        let allegiance = &cx.copy.allegiance;
+        let config = allegiance.in_force.as_ref()?;
+        let deposed = cx.copy.era != config.id.era && config.fallback.contains(&cx.host.id);
+        (deposed && allegiance.image != Image::Blank).then(Farewell::default)
+    }
+
+    pub(super) fn has_kept(&self, chunk: ChunkId) -> bool {
+        chunk <= self.kept
+    }
+
+    pub(super) fn add(&mut self, id: ChunkId, volume: VolumeId, pieces: &[Piece]) {
+        let extents = pieces.iter().map(Piece::extent);
+        let start = pieces.first().map(|piece| piece.offset);
+        let begun = usize::from(self.busy);
+        let follows = |lot: &&mut Lot| {
+            lot.volume == volume && lot.extents.last().map(|extent| extent.end()) <= start
+        };
+        match self.lots.iter_mut().skip(begun).next_back().filter(follows) {
+            Some(lot) => {
+                lot.last = id;
+                lot.extents.extend(extents);
+            }
+            None => self.lots.push_back(Lot { last: id, volume, extents: extents.collect() }),
+        }
+    }
+
+    pub(super) fn advance(&mut self, cx: &mut Cx, attempt: Attempt) {
+        while let Some(lot) = self.lots.pop_front_if(|lot| !self.busy && lot.extents.is_empty()) {
+            self.kept = lot.last;
+        }
+        if let Some(Lot { volume, extents, .. }) = self.lots.front().filter(|_| !self.busy) {
+            let read =
+                Query::Read { volume: *volume, extents: extents.clone(), budget: READ_BUDGET };
+            cx.query(read, Purpose::Farewell(attempt));
+            self.busy = true;
+        }
+    }
+
+    pub(super) fn handle_read(&mut self, cx: &mut Cx, attempt: Attempt, pieces: Vec<Piece>) {
+        let lot = self.lots.front_mut().expect("a read without a lot");
+        lot.extents = beyond(&lot.extents, &pieces);
+        let given_up = GivenUp { group: cx.group, era: cx.copy.era, volume: lot.volume, pieces };
+        cx.host.give_up(attempt, given_up);
+    }
+
+    pub(super) fn handle_saved(&mut self) {
+        self.busy = false;
+    }
+}

@@ -1,0 +1,102 @@
+//! Which of a node's resyncs goes next, and how much they may all take.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::throttle::Path;
+use crate::ids::{GroupId, NodeId, Peer};
+use crate::layout::ResyncLimit;
+use crate::session::Sessions;
+use crate::time::Instant;
+use crate::window::Window;
+
+/// The most that a cap lets build up while nothing is copied.
+const SAVINGS: Duration = Duration::from_millis(50);
+
+/// The least goes first. A group keeps its turn until it is done or outranked, so groups regain
+/// protection one after another.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Rank {
+    /// Hosts are waiting.
+    Frozen,
+    /// By the operator's priority, and then by what is left to copy per million bytes protected.
+    Live(Reverse<i32>, u64),
+}
+
+pub(in crate::node) struct Scheduler {
+    pub(super) limit: ResyncLimit,
+    /// The bytes that the cap allows, as of when.
+    allowance: (i64, Instant),
+    /// Bytes read and not yet staged. It follows the disks, as each path follows the link.
+    pub(super) window: Window,
+    queue: BTreeSet<(Rank, GroupId)>,
+    ranks: BTreeMap<GroupId, Rank>,
+    paths: BTreeMap<NodeId, Path>,
+}
+
+impl Scheduler {
+    pub(in crate::node) fn new(now: Instant, limit: ResyncLimit) -> Scheduler {
+        Scheduler {
+            limit,
+            allowance: (0, now),
+            window: Window::new(512 << 10..=16 << 20, Duration::from_millis(25)),
+            queue: BTreeSet::new(),
+            ranks: BTreeMap::new(),
+            paths: BTreeMap::new(),
+        }
+    }
+
+    pub(in crate::node) fn set_limit(&mut self, limit: ResyncLimit) {
+        self.limit = limit;
+    }
+
+    pub(super) fn ask_turn(&mut self, group: GroupId, rank: Rank) {
+        if let Some(old) = self.ranks.insert(group, rank) {
+            self.queue.remove(&(old, group));
+        }
+        self.queue.insert((rank, group));
+    }
+
+    pub(in crate::node) fn next_turn(&mut self, now: Instant) -> Option<GroupId> {
+        let (rank, group) = *self.queue.first()?;
+        self.may_read(now, rank).then(|| {
+            self.queue.pop_first();
+            self.ranks.remove(&group);
+            group
+        })
+    }
+
+    pub(super) fn may_read(&mut self, now: Instant, rank: Rank) -> bool {
+        let (allowed, as_of) = &mut self.allowance;
+        *allowed = self.limit.bytes_per_second.map_or(i64::MAX / 2, |rate| {
+            let worth = |span: Duration| (rate as f64 * span.as_secs_f64()).ceil() as i64;
+            allowed.saturating_add(worth(now.since(*as_of))).min(worth(SAVINGS))
+        });
+        *as_of = now;
+        self.window.has_room() && (*allowed > 0 || rank == Rank::Frozen)
+    }
+
+    /// Counts bytes against the cap, or gives them back if negative.
+    pub(super) fn charge(&mut self, bytes: i64) {
+        self.allowance.0 = self.allowance.0.saturating_sub(bytes);
+    }
+
+    pub(super) fn path(&mut self, joiner: NodeId) -> &mut Path {
+        self.paths.entry(joiner).or_default()
+    }
+
+    pub(in crate::node) fn handle_receipt(&mut self, now: Instant, from: NodeId) {
+        self.paths.entry(from).and_modify(|path| path.handle_receipt(now));
+    }
+
+    pub(in crate::node) fn lose(&mut self, node: NodeId) {
+        self.paths.remove(&node);
+    }
+
+    pub(in crate::node) fn send(&mut self, now: Instant, sessions: &mut Sessions) {
+        for (joiner, path) in &mut self.paths {
+            path.send(now, Peer::Node(*joiner), sessions);
+        }
+    }
+}

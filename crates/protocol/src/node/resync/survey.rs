@@ -1,0 +1,44 @@
+//! Building a dirty map by comparing fingerprints, when source and joiner have none in common.
+
+use std::collections::BTreeMap;
+
+use super::MissedStep;
+use crate::extent::{BLOCK, Extent};
+use crate::ids::VolumeId;
+use crate::store::{Digests, Query};
+use crate::time::Instant;
+
+/// Source and joiner both ask their stores this.
+pub(super) fn query(volume: VolumeId, from: u64) -> Query {
+    Query::Digest { volume, from, limit: 512 }
+}
+
+/// One step of the comparison.
+pub(super) struct Survey {
+    pub(super) volume: VolumeId,
+    pub(super) began: Instant,
+    pub(super) ours: Option<Digests>,
+    pub(super) theirs: Option<Digests>,
+}
+
+impl Survey {
+    /// The blocks that are not known to be the same at both, once both have answered.
+    pub(super) fn result(&self) -> Option<MissedStep> {
+        let (ours, theirs) = (self.ours.as_ref()?, self.theirs.as_ref()?);
+        let next = ours.next.min(theirs.next);
+        let mut blocks: BTreeMap<_, _> = ours.blocks.iter().copied().collect();
+        for (block, fingerprint) in &theirs.blocks {
+            if blocks.insert(*block, None) == Some(*fingerprint) && fingerprint.is_some() {
+                blocks.remove(block);
+            }
+        }
+        let mut differing: Vec<Extent> = Vec::new();
+        for block in blocks.range(..next).map(|(block, _)| Extent::of_blocks(*block..block + 1)) {
+            match differing.last_mut() {
+                Some(run) if run.end() == block.offset => run.len += BLOCK,
+                _ => differing.push(block),
+            }
+        }
+        Some(MissedStep::Compared { volume: self.volume, differing, next })
+    }
+}
