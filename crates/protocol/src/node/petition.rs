@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use super::host::Cx;
 use super::ledger::Step;
-use crate::config::Config;
+use crate::config::{Config, Era};
 use crate::ids::{Lsn, Peer, WitnessId};
+use crate::log::Index;
 use crate::membership::{Pledge, Poll, Report, Ruling};
 use crate::message::{Note, Progress};
 use crate::time::Instant;
@@ -26,6 +27,8 @@ pub(super) struct Petition {
     ruling: Option<Ruling>,
     /// Whether a witness that can decide has told this run what is in force.
     confirmed: bool,
+    /// The furthest that such a witness has said the log reached. It outlasts the connection.
+    voucher: Option<(Era, Option<Index>)>,
     undecided_since: Option<Instant>,
     answered: Poll,
     /// A report speaks only of what is durable, so none goes out before this is.
@@ -40,6 +43,7 @@ impl Petition {
         Petition {
             ruling: None,
             confirmed: false,
+            voucher: None,
             undecided_since: None,
             answered: Poll(0),
             pledged: Lsn(0),
@@ -61,6 +65,11 @@ impl Petition {
 
     pub(super) fn is_confirmed(&self) -> bool {
         self.confirmed
+    }
+
+    /// What the witnesses know of how far the log got in `era`, once one of them has spoken.
+    pub(super) fn voucher(&self, era: Era) -> Option<Option<Index>> {
+        self.voucher.filter(|(theirs, _)| *theirs == era).map(|(_, reached)| reached)
     }
 
     pub(super) fn answered(&self) -> Poll {
@@ -91,8 +100,11 @@ impl Petition {
         }
         let sworn = cx.copy.allegiance.sworn.filter(|sworn| sworn.witness == from)?;
         self.ruling = Some(ruling).filter(|ruling| ruling.term == sworn);
-        let Ruling { decides, poll, in_force, .. } = self.ruling.clone()?;
-        self.confirmed |= decides;
+        let Ruling { decides, poll, in_force, voucher, .. } = self.ruling.clone()?;
+        if let Some(config) = in_force.as_ref().filter(|_| decides) {
+            self.confirmed = true;
+            self.voucher = self.voucher.max(Some((config.id.era, voucher)));
+        }
         if poll > self.answered {
             self.answered = poll;
             self.probe(cx);

@@ -57,22 +57,20 @@ impl Replica {
         let wanting = self.trust != Fitness::Trusted && self.petition.is_confirmed();
         let Some(config) = cx.membership().filter(|_| wanting) else { return };
         let evidence = self.mates.evidence(cx, config);
-        let ruling = self.petition.ruling_on(config);
-        let voucher = ruling.map(|ruling| ruling.voucher);
-        let reaches_voucher = voucher.map(|voucher| Some(cx.copy.log.end().index) >= voucher);
-        self.trust = match (evidence, reaches_voucher) {
+        let Some(voucher) = self.petition.voucher(config.id.era) else { return };
+        let long_enough = Some(cx.copy.log.end().index) >= voucher;
+        self.trust = match evidence {
             _ if sabotage::active(Bug::TrustOwnDisk) => Fitness::Trusted,
-            (Evidence::Vouched, _) | (Evidence::Corroborated, None | Some(true)) => {
-                Fitness::Trusted
-            }
-            (Evidence::Unrivalled { .. }, Some(true)) if !cx.copy.damaged => Fitness::Trusted,
-            (Evidence::Unrivalled { alone: true }, Some(_)) => Fitness::Doubtful,
-            (Evidence::Corroborated, Some(false)) => Fitness::Doubtful,
-            (Evidence::Unrivalled { .. } | Evidence::Lacking, _) => Fitness::Unvouched,
+            Evidence::Vouched => Fitness::Trusted,
+            Evidence::Lacking => Fitness::Unvouched,
+            _ if !long_enough => Fitness::Doubtful,
+            Evidence::Unrivalled { alone: true } if cx.copy.damaged => Fitness::Doubtful,
+            Evidence::Unrivalled { alone: false } if cx.copy.damaged => Fitness::Unvouched,
+            Evidence::Corroborated | Evidence::Unrivalled { .. } => Fitness::Trusted,
         };
         let promoted = self.promotion.is_some_and(|(id, _)| id.era == config.id.era);
         self.self_vouched = self.trust == Fitness::Trusted
-            && matches!((evidence, voucher), (Evidence::Unrivalled { .. }, Some(None)))
+            && matches!((evidence, voucher), (Evidence::Unrivalled { .. }, None))
             && !promoted;
         if self.trust == Fitness::Trusted && cx.copy.damaged {
             cx.record(Step::Vouched);
