@@ -181,7 +181,7 @@ pub enum ViewNote {
     Expired,
     Append(Index, Entry),
     /// From each member to all the others.
-    Durable(Index),
+    Reached(Reached),
     /// Asks for a good copy of what failed its checksum.
     Fetch {
         volume: VolumeId,
@@ -190,6 +190,14 @@ pub enum ViewNote {
     Fetched(Vec<Piece>),
     /// A member's answer to the [`Entry::Compare`] at this index.
     Digests(Index, Digests),
+}
+
+/// How far a member's log has got.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reached {
+    pub durable: Index,
+    /// It keeps the tail short at a member that does not hear from some third one.
+    pub committed: Index,
 }
 
 newtype! {

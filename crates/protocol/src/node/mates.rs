@@ -6,8 +6,8 @@ use super::host::Cx;
 use crate::config::Config;
 use crate::ids::{Boot, NodeId, Peer};
 use crate::layout::Seat;
-use crate::log::{Index, Position, View};
-use crate::message::{Credit, Readiness, Stance, Standing, Ticket};
+use crate::log::View;
+use crate::message::{Credit, Reached, Readiness, Stance, Standing, Ticket};
 use crate::time::{Instant, LEASE, with_drift};
 
 /// How long a member may be silent, or unsure of itself, before it is complained of.
@@ -20,7 +20,7 @@ pub(super) struct Mate {
     pub(super) seat: Seat,
     /// What it has said on the present connection.
     pub(super) standing: Option<Standing>,
-    pub(super) durable: Option<Position>,
+    pub(super) reached: Option<(View, Reached)>,
     /// Its ticket to the last view that we heard of.
     pub(super) spent: Option<Ticket>,
     /// The run of it that we last heard from as a member.
@@ -48,8 +48,8 @@ impl Mate {
         self.spent.is_none_or(|spent| ticket.supersedes(spent)).then_some(ticket)
     }
 
-    pub(super) fn durable_in(&self, view: View) -> Option<Index> {
-        self.durable.filter(|durable| durable.view == view).map(|durable| durable.index)
+    pub(super) fn reached_in(&self, view: View) -> Option<Reached> {
+        self.reached.filter(|(theirs, _)| *theirs == view).map(|(_, reached)| reached)
     }
 
     pub(super) fn hear(&mut self, standing: Standing) {
@@ -60,7 +60,7 @@ impl Mate {
     }
 
     pub(super) fn lose(&mut self) {
-        (self.standing, self.durable, self.spent) = (None, None, None);
+        (self.standing, self.reached, self.spent) = (None, None, None);
     }
 
     fn is_suspect(&mut self, cx: &mut Cx, config: &Config) -> bool {
@@ -106,7 +106,7 @@ impl Mates {
         let mate = |seat| Mate {
             seat,
             standing: None,
-            durable: None,
+            reached: None,
             spent: None,
             met: None,
             // For all we know, our last run gave a lease just before it ended.

@@ -12,7 +12,7 @@ use super::resync::{Joiner, SourceQuery, Sources};
 use super::view::{OpenView, Verifier, ViewQuery};
 use crate::config::ConfigId;
 use crate::ids::{Lsn, NodeId, Peer, VolumeId};
-use crate::log::{Position, View};
+use crate::log::View;
 use crate::membership::Fitness;
 use crate::message::{Attempt, Note, Reply, ResyncNote, Route, Standing, Ticket, ViewNote};
 use crate::session::Change;
@@ -214,9 +214,9 @@ impl Replica {
             Note::Standing(standing) => self.handle_standing(cx, from, *standing),
             Note::Open(opening) => self.handle_opening(cx, *opening),
             // This may overtake the opening of its view, which comes from a third member.
-            Note::InView(view, ViewNote::Durable(index)) => {
+            Note::InView(view, ViewNote::Reached(reached)) => {
                 if let Some(mate) = self.mates.get_mut(from) {
-                    mate.durable = Some(Position { view, index });
+                    mate.reached = Some((view, reached));
                 }
             }
             Note::InView(view, note) => {

@@ -22,7 +22,7 @@ use super::mates::Mates;
 use super::replica::Purpose;
 use crate::ids::{Lsn, NodeId, Peer, VolumeId};
 use crate::log::{Entry, Index, Tail, View, Write};
-use crate::message::{Note, ViewNote};
+use crate::message::{Note, Reached, ViewNote};
 use crate::sabotage::{self, Bug};
 use crate::store::{Answer, Digests};
 use crate::time::Instant;
@@ -166,21 +166,25 @@ impl OpenView {
     pub(super) fn commit(&mut self, cx: &mut Cx, mates: &Mates) {
         let synced = |lsn| cx.is_synced(lsn) || sabotage::active(Bug::AckBeforeSync);
         let durable = std::iter::from_fn(|| self.unsynced.pop_front_if(|(lsn, _)| synced(*lsn)));
-        if let Some((_, index)) = durable.last() {
-            self.durable = Some(index);
-            for node in &self.others {
-                self.send(cx, *node, ViewNote::Durable(index));
-            }
+        let newly_durable = durable.last().map(|(_, index)| index);
+        self.durable = newly_durable.or(self.durable);
+        let Some(ours) = self.durable else { return };
+
+        let theirs = || self.others.iter().map(|node| mates.get(*node)?.reached_in(self.id));
+        let everywhere = theirs().try_fold(ours, |least, it| Some(least.min(it?.durable)));
+        let hearsay = theirs().flatten().map(|it| it.committed.min(ours)).max();
+        self.established |= everywhere.is_some();
+        let mut limit = everywhere.max(hearsay).unwrap_or_default();
+        if sabotage::active(Bug::CommitAlone) {
+            limit = ours;
+        }
+        while cx.copy.log.committed().index < limit {
+            self.settle(cx, limit);
         }
 
-        let theirs = self.others.iter().map(|node| mates.get(*node)?.durable_in(self.id));
-        let Some(mut everywhere) = theirs.fold(self.durable, Option::min) else { return };
-        if sabotage::active(Bug::CommitAlone) {
-            everywhere = self.durable.unwrap_or_default();
-        }
-        self.established = true;
-        while cx.copy.log.committed().index < everywhere {
-            self.settle(cx, everywhere);
+        if let Some(durable) = newly_durable {
+            let reached = Reached { durable, committed: cx.copy.log.committed().index };
+            self.others.iter().for_each(|node| self.send(cx, *node, ViewNote::Reached(reached)));
         }
     }
 
