@@ -43,6 +43,7 @@ pub(super) struct Replica {
     /// What the mates were last told.
     standing: Option<Standing>,
     view: Option<OpenView>,
+    left_view_unannounced: bool,
     /// A promotion that we have been granted, and when we heard of it.
     promotion: Option<(ConfigId, Instant)>,
     /// Since when it has had neither its mates nor a witness.
@@ -71,6 +72,7 @@ impl Replica {
             ticket: Ticket { boot: host.boot, serial: 0 },
             standing: None,
             view: None,
+            left_view_unannounced: false,
             promotion: None,
             isolated_since: None,
             routes: [Route::Soon; 2],

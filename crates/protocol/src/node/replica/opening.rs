@@ -23,7 +23,7 @@ impl Replica {
     /// Also gives up a ticket that has not been used.
     pub(super) fn leave_view(&mut self, cx: &mut Cx) {
         if let Some(view) = self.view.take() {
-            self.mates.close_leases(cx);
+            self.left_view_unannounced = true;
             self.verifier.interrupt();
             view.close(cx);
         }
@@ -43,6 +43,10 @@ impl Replica {
         });
         if unready || deserted {
             self.leave_view(cx);
+        }
+        // Beats go on granting leases for the view until its end is announced, which is next.
+        if std::mem::take(&mut self.left_view_unannounced) {
+            self.mates.close_leases(cx);
         }
     }
 
