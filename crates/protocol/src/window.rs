@@ -3,6 +3,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+const OVERDRAFT: u64 = 4 << 20;
+
 /// It grows while it is in use and answers are prompt, and shrinks while they are late, so that a
 /// slow link or disk gets a short queue instead of requests that expire in a long one.
 pub(crate) struct Window {
@@ -24,6 +26,12 @@ impl Window {
 
     pub(crate) fn has_room(&self) -> bool {
         self.in_flight < self.limit
+    }
+
+    /// A `favoured` user may go a little beyond the limit, so that one which is stuck with the whole
+    /// window does not stop the others.
+    pub(crate) fn has_room_for(&self, favoured: bool) -> bool {
+        self.in_flight < self.limit + if favoured { OVERDRAFT } else { 0 }
     }
 
     pub(crate) fn take(&mut self, bytes: u64) {

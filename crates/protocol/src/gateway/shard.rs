@@ -168,7 +168,7 @@ impl Shard {
             let pending = &self.pending[&id];
             if now.since(pending.arrived) > LAST_CALL || !jobs.is_wanted(pending.part.tag) {
                 self.fail(now, jobs, id, Failure::Unavailable);
-            } else if !links.window(target).has_room() {
+            } else if !links.window(target).has_room_for(self.unsent.len() == self.pending.len()) {
                 return Turn::NoRoom;
             } else if sent >= PART_MAX {
                 return Turn::More;

@@ -17,7 +17,7 @@ use crate::membership::Fitness;
 use crate::message::{Attempt, Note, Reply, ResyncNote, Route, Standing, Ticket, ViewNote};
 use crate::session::Change;
 use crate::store::Answer;
-use crate::time::Instant;
+use crate::time::{Instant, TICK};
 
 /// Why the store was asked something.
 pub(super) enum Purpose {
@@ -126,12 +126,17 @@ impl Replica {
             view.follow_layout(cx);
         }
         self.verifier.advance(cx, view, may_serve);
+        if may_serve && view.has_nothing_in_flight() && !cx.host.write_window.has_room() {
+            self.admit_writes(cx);
+        }
     }
 
     /// Takes this shard's turn at the node's write window.
     pub(super) fn admit_writes(&mut self, cx: &mut Cx) {
-        let allowed = self.may_serve(cx) && !self.sources.holds_writes_back(cx);
-        if let Some(view) = self.view.as_mut().filter(|_| allowed) {
+        if !self.may_serve(cx) {
+            return cx.wake_at(cx.now + TICK);
+        }
+        if let Some(view) = self.view.as_mut().filter(|_| !self.sources.holds_writes_back(cx)) {
             view.admit_writes(cx);
         }
     }

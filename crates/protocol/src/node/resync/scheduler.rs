@@ -74,7 +74,8 @@ impl Scheduler {
             allowed.saturating_add(worth(now.since(*as_of))).min(worth(SAVINGS))
         });
         *as_of = now;
-        self.window.has_room() && (*allowed > 0 || rank == Rank::Frozen)
+        let frozen = rank == Rank::Frozen;
+        self.window.has_room_for(frozen) && (*allowed > 0 || frozen)
     }
 
     /// Counts bytes against the cap, or gives them back if negative.

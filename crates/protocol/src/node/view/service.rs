@@ -165,11 +165,16 @@ impl OpenView {
         }
     }
 
+    pub(in crate::node) fn has_nothing_in_flight(&self) -> bool {
+        self.service.uncommitted == 0
+    }
+
     /// Admits a part's worth of writes, and then lets other shards have a turn.
     pub(in crate::node) fn admit_writes(&mut self, cx: &mut Cx) {
         let mut admitted_bytes = 0;
         while self.service.uncommitted < SHARD_WINDOW && !self.service.new_writes.is_empty() {
-            if admitted_bytes >= PART_MAX || !cx.host.write_window.has_room() {
+            let room = cx.host.write_window.has_room_for(self.has_nothing_in_flight());
+            if admitted_bytes >= PART_MAX || !room {
                 return cx.host.writers.push(cx.group);
             }
             let Some((caller, write, expires)) = self.service.new_writes.pop_front() else { break };
