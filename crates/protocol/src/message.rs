@@ -60,6 +60,8 @@ pub enum Note {
 
     // Between a node and a witness.
     Report(Box<Report>),
+    /// For every witness, so that a standby is never far behind.
+    InForce(Box<Config>),
     Progress(Progress),
     Ruling(Box<Ruling>),
 

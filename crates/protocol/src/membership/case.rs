@@ -58,6 +58,7 @@ pub struct Case {
     familiar: bool,
     pub(super) term: Option<Term>,
     pub(super) phase: Phase,
+    admissions_held: bool,
     poll: Poll,
     /// The last epoch granted in this term.
     epoch: u32,
@@ -70,11 +71,21 @@ impl Case {
         Case { in_force: Some(in_force), familiar: true, ..Case::default() }
     }
 
+    /// Reopens a case that this witness has only been told about.
+    pub fn overheard(in_force: Config) -> Case {
+        Case { in_force: Some(in_force), ..Case::default() }
+    }
+
+    /// Holds admissions back, or lets them go on. One that cannot be saved would stop the group.
+    pub fn hold_admissions(&mut self, held: bool) {
+        self.admissions_held = held;
+    }
+
     pub fn in_force(&self) -> Option<&Config> {
         self.in_force.as_ref()
     }
 
-    /// What the witness's disk should hold before any ruling goes out.
+    /// The configuration in force, once this witness has been able to decide for the group.
     pub fn to_remember(&self) -> Option<&Config> {
         self.in_force.as_ref().filter(|_| self.familiar)
     }
@@ -85,11 +96,16 @@ impl Case {
         self.term.filter(|_| waiting).map(|term| (term, self.poll, self.epoch))
     }
 
-    pub fn hear(&mut self, node: NodeId, report: Report) {
-        if report.in_force_id() > self.in_force.as_ref().map(|config| config.id) {
-            self.in_force.clone_from(&report.in_force);
+    /// Takes a copy's word that `config` came into force, perhaps at another witness.
+    pub fn learn(&mut self, config: &Config) {
+        if Some(config.id) > self.in_force.as_ref().map(|known| known.id) {
+            self.in_force = Some(config.clone());
             self.phase = Phase::Swearing;
         }
+    }
+
+    pub fn hear(&mut self, node: NodeId, report: Report) {
+        report.in_force.iter().for_each(|config| self.learn(config));
         let mut oaths = self.testimonies.remove(&node).map(|old| old.oaths).unwrap_or_default();
         if report.sworn.is_some() && report.sworn == self.term && !oaths.contains(&report.boot) {
             oaths.insert(0, report.boot);
@@ -374,7 +390,8 @@ impl Case {
         let Some(in_force) = self.in_force.as_ref().filter(|c| !c.absent.is_empty()) else {
             return Vec::new();
         };
-        let open = matches!(self.phase, Phase::Calm | Phase::Granted(_, Rule::Admission));
+        let open = matches!(self.phase, Phase::Calm | Phase::Granted(_, Rule::Admission))
+            && !self.admissions_held;
         let current = |(_, report): &(NodeId, &Report)| report.in_force_id() == Some(in_force.id);
         if !open || self.members_present().filter(current).count() < in_force.members.len() {
             return Vec::new();

@@ -94,7 +94,6 @@ impl Petition {
 
     /// Takes in a ruling, and returns what it says is in force if we are bound to listen.
     pub(super) fn hear(&mut self, cx: &mut Cx, from: WitnessId, ruling: Ruling) -> Option<Config> {
-        self.repeat_progress();
         if let Some(oath) = cx.copy.allegiance.swear(&ruling) {
             self.pledge(cx, oath);
         }
@@ -144,24 +143,27 @@ impl Petition {
             || cx.has_passed(since + INDECISION)
     }
 
-    /// A witness has connected, or may only now have heard of the configuration.
+    /// A witness has connected.
     pub(super) fn repeat_progress(&mut self) {
         self.progress = None;
     }
 
     /// Tells every witness, so that a standby's figures stay true as well.
     pub(super) fn report_progress(&mut self, cx: &mut Cx) {
-        let Some(config) = cx.membership().filter(|_| self.confirmed) else { return };
+        let Some(config) = cx.membership() else { return };
         let period = config.sole_site().map_or(PROGRESS_PERIOD, |_| PROGRESS_PERIOD_EXPOSED);
         let committed = cx.copy.log.committed().index;
         let progress = Progress { config: config.id, committed, at_risk: cx.copy.at_risk.total };
         let urgent = self.progress.is_none_or(|last| last.config != progress.config);
+        let news = urgent.then(|| Note::InForce(Box::new(config.clone())));
         if self.progress != Some(progress) && (urgent || cx.has_passed(self.next_progress)) {
             // The first write after a change is worth telling of at once.
             self.next_progress = if urgent { cx.now } else { cx.now + period };
             self.progress = Some(progress);
             for witness in &cx.host.witnesses {
-                cx.host.sessions.send(Peer::Witness(*witness), cx.group, Note::Progress(progress));
+                for note in news.iter().cloned().chain([Note::Progress(progress)]) {
+                    cx.host.sessions.send(Peer::Witness(*witness), cx.group, note);
+                }
             }
         }
     }

@@ -7,12 +7,15 @@ use serde::{Deserialize, Serialize};
 use crate::config::Config;
 use crate::ids::{NodeId, ShardIndex};
 use crate::log::Index;
+use crate::membership::Case;
 use crate::message::Progress;
 use crate::status::Exposure;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Docket {
     in_force: Config,
+    /// Whether this witness has decided for the group, or has only been told about it.
+    familiar: bool,
     shards: BTreeMap<ShardIndex, Reached>,
 }
 
@@ -23,22 +26,34 @@ struct Reached {
 }
 
 impl Docket {
-    pub(super) fn new(in_force: Config) -> Docket {
-        Docket { in_force, shards: BTreeMap::new() }
+    /// What the disk should hold before any ruling on `case` goes out, if that is not `old`.
+    pub(super) fn updated(old: Option<&Docket>, case: &Case) -> Option<Docket> {
+        let (in_force, familiar) = (case.in_force()?, case.to_remember().is_some());
+        match old {
+            Some(old) if (old.in_force.id, old.familiar) == (in_force.id, familiar) => None,
+            Some(old) => Some(Docket { familiar, ..old.under(in_force) }),
+            None => Some(Docket { in_force: in_force.clone(), familiar, shards: BTreeMap::new() }),
+        }
+    }
+
+    pub(super) fn reopen(&self) -> Case {
+        let reopen = if self.familiar { Case::remembered } else { Case::overheard };
+        reopen(self.in_force.clone())
     }
 
     pub fn in_force(&self) -> &Config {
         &self.in_force
     }
 
-    pub(super) fn enact(&mut self, config: Config) {
+    fn under(&self, config: &Config) -> Docket {
+        let mut next = Docket { in_force: config.clone(), ..self.clone() };
         if config.id.era != self.in_force.id.era {
-            self.shards.clear();
+            next.shards.clear();
         }
         if !config.continues_exposure_of(&self.in_force) {
-            self.shards.values_mut().for_each(|shard| shard.at_risk = Exposure::default());
+            next.shards.values_mut().for_each(|shard| shard.at_risk = Exposure::default());
         }
-        self.in_force = config;
+        next
     }
 
     /// Takes a member's word on its shard's progress, and says whether it counted.

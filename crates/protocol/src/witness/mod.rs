@@ -3,13 +3,15 @@
 //! The rules are in [`crate::membership`]. This adds connections, timers and the disk.
 
 mod docket;
+mod saves;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use self::docket::Docket;
+use self::saves::Saves;
 use crate::alarms::Alarms;
-use crate::config::{Config, Term};
+use crate::config::Term;
 use crate::dice::Dice;
 use crate::ids::{GroupId, NodeId, Peer, Site, WitnessId, newtype};
 pub use crate::membership::PromotionRefused;
@@ -17,8 +19,8 @@ use crate::membership::{Case, Circumstances, Patience, Poll, Ruling};
 use crate::message::Note;
 use crate::sabotage::{self, Bug};
 use crate::session::{Change, Heard, Sessions};
-use crate::status::{Arbitration, GroupStatus};
-use crate::time::{Instant, WallTime};
+use crate::status::{Arbitration, GroupStatus, Rule};
+use crate::time::{DISK_PATIENCE, Instant, WallTime};
 use crate::{Effect, Event, Machine};
 
 /// How long the preferred site has to answer a poll once the other has complained of it.
@@ -27,6 +29,9 @@ const HEAD_START: Duration = Duration::from_millis(700);
 /// How long a poll or a grant may wait for a member that is connected. A hung disk falls silent
 /// sooner, so a slow one is never taken for it.
 const PATIENCE: Duration = Duration::from_secs(5);
+
+/// While a save takes this long, no admission is begun.
+const SLOW_SAVE: Duration = Duration::from_secs(1);
 
 /// How often the shards' progress is saved.
 const SAVE_PERIOD: Duration = Duration::from_millis(250);
@@ -65,10 +70,10 @@ pub enum WitnessOutput {
 struct File {
     case: Case,
     docket: Option<Docket>,
-    /// No ruling goes out before this is durable.
+    /// The last save of something that a ruling would tell.
     save: SaveId,
-    /// What status shows until then.
-    replaced: Option<Docket>,
+    /// Until that is durable no ruling goes out, and status shows this older docket.
+    shown: Option<Option<Docket>>,
     /// The poll or grant that is being timed, and when it began.
     timed: Option<((Term, Poll, u32), Instant)>,
     /// The last ruling sent on each open connection.
@@ -86,17 +91,15 @@ pub struct Witness {
     /// Groups whose progress has not been saved, and when it next will be.
     progressed: BTreeSet<GroupId>,
     next_progress_save: Instant,
-    last_save: SaveId,
-    saved: SaveId,
-    awaiting_save: VecDeque<(SaveId, GroupId, Option<Arbitration>)>,
-    outputs: Vec<WitnessOutput>,
+    disk: Saves,
+    disk_is_slow: bool,
 }
 
 impl Witness {
     /// `seed` is fresh at every start. The dockets may be old or missing.
     pub fn new(id: WitnessId, seed: u64, dockets: Vec<(GroupId, Docket)>, now: Instant) -> Witness {
         let reopen = |docket: Docket| File {
-            case: Case::remembered(docket.in_force().clone()),
+            case: docket.reopen(),
             docket: Some(docket),
             ..File::default()
         };
@@ -110,28 +113,31 @@ impl Witness {
             alarms: Alarms::default(),
             progressed: BTreeSet::new(),
             next_progress_save: now,
-            last_save: SaveId(0),
-            saved: SaveId(0),
-            awaiting_save: VecDeque::new(),
-            outputs: Vec::new(),
+            disk: Saves::default(),
+            disk_is_slow: false,
         }
     }
 
     pub fn status(&self, _now: Instant) -> Vec<GroupStatus> {
         let status = |(group, file): (&GroupId, &File)| {
-            let docket = if file.save <= self.saved { &file.docket } else { &file.replaced };
-            let hearsay = file.case.in_force().filter(|_| file.docket.is_none());
-            let config = docket.as_ref().map(Docket::in_force).or(hearsay)?.clone();
+            let docket = file.shown.as_ref().unwrap_or(&file.docket).as_ref()?;
+            let config = docket.in_force().clone();
             let members = config.members.iter().map(|seat| seat.node);
             Some(GroupStatus {
                 group: *group,
                 waiting_for: file.case.waiting_for(),
                 heard: members.filter(|node| self.sessions.is_up(Peer::Node(*node))).collect(),
-                at_risk: docket.as_ref().map(Docket::at_risk).unwrap_or_default(),
+                at_risk: docket.at_risk(),
                 config,
             })
         };
         self.files.iter().filter_map(status).collect()
+    }
+
+    fn handle_changes(&mut self) {
+        for change in self.sessions.take_changes() {
+            self.handle_change(change);
+        }
     }
 
     fn handle_change(&mut self, change: Change) {
@@ -147,7 +153,7 @@ impl Witness {
         }
     }
 
-    fn handle_note(&mut self, node: NodeId, group: GroupId, note: Note) {
+    fn handle_note(&mut self, now: Instant, node: NodeId, group: GroupId, note: Note) {
         match note {
             Note::Report(report) => {
                 let file = self.files.entry(group).or_default();
@@ -156,6 +162,11 @@ impl Witness {
                     file.told.remove(&node);
                 }
                 file.case.hear(node, *report);
+                self.stirred.insert(group);
+            }
+            Note::InForce(config) => {
+                self.files.entry(group).or_default().case.learn(&config);
+                self.file_docket(now, group, None);
                 self.stirred.insert(group);
             }
             Note::Progress(progress) => {
@@ -170,23 +181,39 @@ impl Witness {
 
     fn handle_tick(&mut self, now: Instant) {
         self.stirred.extend(std::iter::from_fn(|| self.alarms.pop_due(now)));
-        if now >= self.next_progress_save && self.saved == self.last_save {
+        if now >= self.next_progress_save && self.disk.is_idle() {
             self.next_progress_save = now + SAVE_PERIOD;
             for group in std::mem::take(&mut self.progressed) {
-                self.save(group);
+                self.disk.save(now, group, self.files.get(&group).and_then(|it| it.docket.clone()));
             }
+        }
+        self.mind_disk(now);
+    }
+
+    /// A lone site's lease needs no disk, so the witness falls silent, and makes way for a standby,
+    /// only when a ruling is stuck.
+    fn mind_disk(&mut self, now: Instant) {
+        let awake_since = self.sessions.awake_since();
+        let slow = self.disk.busy_since().is_some_and(|since| now.since(since) > SLOW_SAVE);
+        if std::mem::replace(&mut self.disk_is_slow, slow) != slow {
+            self.stirred.extend(self.files.keys());
+        }
+        let stuck = |since: Instant| now.since(since.max(awake_since)) > DISK_PATIENCE;
+        let held = self.disk.ruling_held_since();
+        if held.is_some_and(stuck) || (held.is_none() && self.sessions.is_withdrawn()) {
+            self.sessions.withdraw(now, held.is_some());
+            self.handle_changes();
         }
     }
 
-    fn handle_input(&mut self, input: WitnessInput) {
+    fn handle_input(&mut self, now: Instant, input: WitnessInput) {
         match input {
             WitnessInput::Saved(saved) => {
-                self.saved = saved;
-                while let Some((_, group, news)) =
-                    self.awaiting_save.pop_front_if(|(save, ..)| *save <= saved)
-                {
+                for group in self.disk.handle_saved(now, saved) {
                     self.stirred.insert(group);
-                    self.outputs.extend(news.map(WitnessOutput::Arbitration));
+                    if let Some(file) = self.files.get_mut(&group).filter(|it| it.save <= saved) {
+                        file.shown = None;
+                    }
                 }
             }
             WitnessInput::WallTime(wall) => self.wall = wall,
@@ -194,22 +221,15 @@ impl Witness {
                 let promote = |case: &mut Case, it: &Circumstances| case.promote(site, it);
                 let verdict = self.consider(group, Patience::Fresh, promote);
                 let verdict = verdict.unwrap_or(Err(PromotionRefused::UnknownGroup));
-                self.outputs.push(WitnessOutput::Promotion(group, verdict));
+                self.disk.outputs.push(WitnessOutput::Promotion(group, verdict));
                 self.stirred.insert(group);
             }
             WitnessInput::DeleteGroup(group) => {
                 if self.files.remove(&group).is_some() {
-                    self.save(group);
+                    self.disk.save(now, group, None);
                 }
             }
         }
-    }
-
-    fn save(&mut self, group: GroupId) -> SaveId {
-        self.last_save.0 += 1;
-        let docket = self.files.get(&group).and_then(|file| file.docket.clone());
-        self.outputs.push(WitnessOutput::Save(self.last_save, group, docket));
-        self.last_save
     }
 
     fn consider<T>(
@@ -225,6 +245,7 @@ impl Witness {
     }
 
     fn advance(&mut self, now: Instant, group: GroupId) -> Option<()> {
+        self.files.get_mut(&group)?.case.hold_admissions(self.disk_is_slow);
         let patience = self.files.get(&group)?.patience(now, self.sessions.awake_since());
         if sabotage::active(Bug::JoinerClaims) {
             self.consider(group, patience, |case, circumstances| {
@@ -237,14 +258,21 @@ impl Witness {
         if let Some(alarm) = file.time(now, self.sessions.awake_since()) {
             self.alarms.set(group, alarm);
         }
-        if let Some(config) = file.update_docket(self.saved) {
-            let news = rule.map(|rule| Arbitration { group, at: self.wall, config, rule });
-            let save = self.save(group);
-            self.awaiting_save.push_back((save, group, news));
-            self.files.get_mut(&group)?.save = save;
-        } else if file.save <= self.saved {
-            file.announce(group, &mut self.sessions);
-        }
+        self.file_docket(now, group, rule);
+        let file = self.files.get_mut(&group).filter(|file| file.shown.is_none())?;
+        file.announce(group, &mut self.sessions);
+        Some(())
+    }
+
+    /// Saves whatever the case has learnt or decided, and holds its rulings until that is durable.
+    fn file_docket(&mut self, now: Instant, group: GroupId, rule: Option<Rule>) -> Option<()> {
+        let file = self.files.get_mut(&group)?;
+        let docket = Docket::updated(file.docket.as_ref(), &file.case)?;
+        let config = docket.in_force().clone();
+        let news = rule.map(|rule| Arbitration { group, at: self.wall, config, rule });
+        file.save = self.disk.save_ruling(now, group, docket.clone(), news);
+        let replaced = file.docket.replace(docket);
+        file.shown.get_or_insert(replaced);
         Some(())
     }
 }
@@ -271,22 +299,6 @@ impl File {
         [since + HEAD_START, since + PATIENCE].into_iter().find(|alarm| *alarm > now)
     }
 
-    /// Returns the configuration if it is new to the docket.
-    fn update_docket(&mut self, saved: SaveId) -> Option<Config> {
-        let config = self.case.to_remember()?;
-        match &mut self.docket {
-            Some(docket) if docket.in_force().id == config.id => return None,
-            Some(docket) => {
-                if self.save <= saved {
-                    self.replaced = Some(docket.clone());
-                }
-                docket.enact(config.clone());
-            }
-            None => self.docket = Some(Docket::new(config.clone())),
-        }
-        Some(config.clone())
-    }
-
     fn announce(&mut self, group: GroupId, sessions: &mut Sessions) {
         for node in self.case.audience() {
             let connected = &|node| sessions.is_up(Peer::Node(node));
@@ -308,13 +320,13 @@ impl Machine for Witness {
 
     fn handle(&mut self, now: Instant, event: Event<WitnessInput>) {
         let heard = self.sessions.handle(now, event);
-        for change in self.sessions.take_changes() {
-            self.handle_change(change);
-        }
+        self.handle_changes();
         match heard {
-            Some(Heard::Note(Peer::Node(node), group, note)) => self.handle_note(node, group, note),
+            Some(Heard::Note(Peer::Node(node), group, note)) => {
+                self.handle_note(now, node, group, note)
+            }
             Some(Heard::Tick) => self.handle_tick(now),
-            Some(Heard::Local(input)) => self.handle_input(input),
+            Some(Heard::Local(input)) => self.handle_input(now, input),
             Some(Heard::Note(..)) | None => {}
         }
     }
@@ -323,7 +335,7 @@ impl Machine for Witness {
         while let Some(group) = self.stirred.pop_first() {
             self.advance(now, group);
         }
-        effects.extend(self.outputs.drain(..).map(Effect::Local));
+        effects.extend(self.disk.outputs.drain(..).map(Effect::Local));
         self.sessions.flush(effects);
     }
 }

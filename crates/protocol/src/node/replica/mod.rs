@@ -100,7 +100,9 @@ impl Replica {
             }
         }
         self.joiner.advance(cx);
-        self.petition.report_progress(cx);
+        if self.trust == Fitness::Trusted {
+            self.petition.report_progress(cx);
+        }
     }
 
     /// Works out afresh where the copy stands, and tells whoever needs to know.

@@ -1,0 +1,74 @@
+//! The witness's writes that are on their way to its disk.
+
+use std::collections::VecDeque;
+
+use super::{Docket, SaveId, WitnessOutput};
+use crate::ids::GroupId;
+use crate::status::Arbitration;
+use crate::time::Instant;
+
+/// A save that a group's rulings wait for.
+struct Held {
+    save: SaveId,
+    since: Instant,
+    group: GroupId,
+    news: Option<Arbitration>,
+}
+
+#[derive(Default)]
+pub(super) struct Saves {
+    last: SaveId,
+    /// When the disk last finished something, if it has more to do.
+    busy_since: Option<Instant>,
+    held: VecDeque<Held>,
+    pub(super) outputs: Vec<WitnessOutput>,
+}
+
+impl Saves {
+    pub(super) fn save(&mut self, now: Instant, group: GroupId, docket: Option<Docket>) {
+        self.last.0 += 1;
+        self.busy_since.get_or_insert(now);
+        self.outputs.push(WitnessOutput::Save(self.last, group, docket));
+    }
+
+    /// Saves a docket, and tells the `news` only once it is durable.
+    pub(super) fn save_ruling(
+        &mut self,
+        now: Instant,
+        group: GroupId,
+        docket: Docket,
+        news: Option<Arbitration>,
+    ) -> SaveId {
+        self.save(now, group, Some(docket));
+        self.held.push_back(Held { save: self.last, since: now, group, news });
+        self.last
+    }
+
+    /// Returns the groups whose rulings were waiting.
+    pub(super) fn handle_saved(&mut self, now: Instant, saved: SaveId) -> Vec<GroupId> {
+        self.busy_since = (saved < self.last).then_some(now);
+        let mut groups = Vec::new();
+        while let Some(held) = self.held.pop_front_if(|held| held.save <= saved) {
+            groups.push(held.group);
+            self.outputs.extend(held.news.map(WitnessOutput::Arbitration));
+        }
+        groups
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.busy_since.is_none()
+    }
+
+    pub(super) fn busy_since(&self) -> Option<Instant> {
+        self.busy_since
+    }
+
+    /// Since when a ruling has waited with nothing getting done.
+    pub(super) fn ruling_held_since(&self) -> Option<Instant> {
+        self.held
+            .front()
+            .map(|held| held.since)
+            .max(self.busy_since)
+            .filter(|_| !self.held.is_empty())
+    }
+}
