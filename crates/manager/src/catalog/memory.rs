@@ -33,8 +33,7 @@ impl Memory {
     /// Whether counts made under `config` belong to the exposure that is going on. One exposure may
     /// last through several configurations.
     pub(crate) fn is_exposure_of(&self, config: &Config) -> bool {
-        let exposure =
-            |config: &Config| config.sole_site().map(|site| (site, config.id.era, config.losses));
+        let exposure = |config: &Config| config.sole_site().map(|site| (site, config.losses));
         exposure(config).is_some() && exposure(config) == exposure(&self.config)
     }
 }

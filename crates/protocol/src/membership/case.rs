@@ -357,7 +357,11 @@ impl Case {
         });
         match (choice, &self.in_force) {
             (Some(choice), Some(base)) => {
-                let kept = base.keeping(choice.members);
+                let mut kept = base.keeping(choice.members);
+                // An image that was rolled back does not go with those of the other shards.
+                let sharded = base.members.iter().any(|seat| seat.shard != base.members[0].shard);
+                let unfit = |node| base.has(node) && self.oath(node).is_some_and(Report::is_out);
+                kept.fallback.retain(|node| !(sharded && unfit(*node)));
                 self.grant(kept, choice.rule, circumstances);
             }
             // Waiting out the poll keeps a hopeless case from being polled without pause.

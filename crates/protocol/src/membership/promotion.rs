@@ -53,7 +53,8 @@ impl Case {
         let mut promoted = base.keeping(members);
         let promotions = base.id.era.promotions.saturating_add(1);
         promoted.id.era = Era { promotions, nonce: circumstances.nonce };
-        promoted.exposed_since = None;
+        // If the survivor's own site goes on, the other's image is no newer than it was.
+        promoted.exposed_since = base.exposed_since.filter(|_| base.has_site(site));
         self.start_term(circumstances);
         self.grant(promoted, Rule::Promotion, circumstances);
         Ok(())

@@ -173,10 +173,15 @@ fn only_writes_that_one_site_holds_are_at_risk() {
 #[test]
 fn counts_last_as_long_as_their_exposure() {
     type Change = fn(&mut Config);
-    let changes: [(&str, Change, u64); 4] = [
+    let changes: [(&str, Change, u64); 5] = [
         ("the same members again", |_| (), 7),
         ("a later split", |config| config.losses[1] += 1, 0),
-        ("a promotion", |config| config.id.era.promotions += 1, 0),
+        ("the survivor's own promotion", |config| config.id.era.promotions += 1, 7),
+        (
+            "the other site's promotion",
+            |config| config.members = pair("b0").memory.config.members,
+            0,
+        ),
         ("an admission", |config| config.members = pair("a0 b0").memory.config.members, 0),
     ];
     for (what, change, writes) in changes {
