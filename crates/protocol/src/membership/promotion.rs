@@ -33,7 +33,9 @@ impl Case {
         let trusted = |seat| fitness(seat) == Some(Fitness::Trusted);
         let current = |seat| trusted(seat) || fitness(seat) == Some(Fitness::Unvouched);
 
-        let needless = self.decides() && base.is_covered_by(&base.members, trusted);
+        let can_go_on =
+            |site| base.is_covered_by(&base.members, |it| it.site == site && trusted(it));
+        let needless = self.decides() && Site::BOTH.into_iter().any(can_go_on);
         let wrong_site = !base.has_site(site) && base.is_covered_by(&base.members, current);
         if let Some(seat) = base.members.iter().find(|s| current(**s) && (needless || wrong_site)) {
             return Err(PromotionRefused::CurrentCopyReachable(seat.node));
@@ -45,7 +47,11 @@ impl Case {
         };
         let has_image = |seat: &Seat| fitness(*seat).is_some_and(|f| f != Fitness::Blank);
         let at_site = base.seats().filter(|seat| seat.site == site);
-        let members: Vec<_> = at_site.filter(eligible).filter(has_image).collect();
+        let mut members: Vec<_> = at_site.filter(eligible).filter(has_image).collect();
+        // A view makes logs alike but not stores, so a damaged copy is taken alone or not at all.
+        let damaged = |seat: &Seat| self.testimonies[&seat.node].report.damaged;
+        members.sort_by_key(|seat| (seat.shard, damaged(seat)));
+        members.dedup_by(|seat, better| seat.shard == better.shard && damaged(seat));
         if !base.is_covered_by(&members, |_| true) {
             return Err(PromotionRefused::NoImage);
         }

@@ -6,7 +6,7 @@ use super::host::Cx;
 use crate::config::Config;
 use crate::ids::{Boot, NodeId, Peer};
 use crate::layout::Seat;
-use crate::log::View;
+use crate::log::{Index, View};
 use crate::message::{Credit, Reached, Readiness, Stance, Standing, Ticket};
 use crate::time::{Instant, LEASE, with_drift};
 
@@ -90,7 +90,7 @@ pub(super) enum Evidence {
     Vouched,
     /// It is as new as one in the other site, which would not have been rolled back with it.
     Corroborated,
-    /// It is the newest, but the others prove nothing. `alone` if all are out or damaged.
+    /// It is the newest, but the others prove nothing. `alone` if all are out, damaged or rolled back.
     Unrivalled {
         alone: bool,
     },
@@ -179,7 +179,7 @@ impl Mates {
 
     /// Every member holds every committed entry, so a log is complete if it is as new as any
     /// member's that has not been rolled back.
-    pub(super) fn evidence(&self, cx: &Cx, config: &Config) -> Evidence {
+    pub(super) fn evidence(&self, cx: &Cx, config: &Config, voucher: Option<Index>) -> Evidence {
         let (mut corroborated, mut unrivalled, mut alone) = (false, true, true);
         for mate in self.members(config) {
             match mate.stance(config) {
@@ -187,6 +187,7 @@ impl Mates {
                 Some(Stance::Member { credit, log_end, .. }) if log_end <= cx.copy.log.end() => {
                     match credit {
                         Credit::Trusted => return Evidence::Vouched,
+                        Credit::Unvouched if Some(log_end.index) < voucher => {}
                         Credit::Unvouched if mate.seat.site != cx.copy.seat.site => {
                             corroborated = true
                         }

@@ -56,8 +56,8 @@ impl Replica {
     pub(super) fn seek_trust(&mut self, cx: &mut Cx) {
         let wanting = self.trust != Fitness::Trusted && self.petition.is_confirmed();
         let Some(config) = cx.membership().filter(|_| wanting) else { return };
-        let evidence = self.mates.evidence(cx, config);
         let Some(voucher) = self.petition.voucher(config.id.era) else { return };
+        let evidence = self.mates.evidence(cx, config, voucher);
         let long_enough = Some(cx.copy.log.end().index) >= voucher;
         self.trust = match evidence {
             _ if sabotage::active(Bug::TrustOwnDisk) => Fitness::Trusted,
@@ -186,6 +186,7 @@ impl Replica {
                 Image::Stale => Fitness::Stale,
                 Image::Current => self.trust,
             },
+            damaged: cx.copy.damaged,
             answered: self.petition.answered(),
             suspects,
             met,
