@@ -2,20 +2,32 @@
 
 **Problem.** Requests to a stalled group stay in the gateway for seconds. With one limit for the
 whole gateway they would use it up and stop every other group. With none, a burst of large writes
-would pass the 256 MiB at which a connection to a node is closed. All of this is reasoned, not
-measured.
+would pass the 256 MiB at which a connection to a node is closed.
 
-**Options.**
+**Who gets how much.** Reasoned, not measured.
 - *A fixed limit for each group.* It is either too small for one busy group or no bound for
   thousands.
-- *A group gets more only while it holds less than remains free*, as switches share their buffers.
-  One busy group gets half of a 128 MiB pool, and each stalled one takes half of what is left.
+- *A group borrows only while it has borrowed less than remains*, as switches share their buffers.
+  One busy group gets half of a 64 MiB pool, and each stalled one takes half of what is left.
   **Chosen**, with 256 KiB that every group has regardless, for the day they all stall at once.
 
-A request that finds no room waits in its volume's line. The same line holds writes back while
-writes of a dropped connection are unanswered. That applies to every connection to the volume, not
-only to new ones, because Linux's NBD client retries on whichever connection is still open.
+**Where the rest wait.** Measured with 100 connections that each wrote 16 MiB at once over a
+1 Gb/s link, one run each.
 
-**Limits of this.** A waiting write has been read from its socket already. Each connection stops
-being read at 32 MiB, but for all of them together the only bound is `EIO` beyond 4 GiB waiting.
-A request that waited is given up 7 seconds after it came, to be answered within 10.
+| | Failed | Gateway's peak memory |
+|---|---|---|
+| In the gateway, with `EIO` after 7 s so that each is answered within 10 | 42 | 1,441 MiB |
+| In their sockets: a payload is read only with a permit. **Chosen** | 0 | 93 MiB |
+
+The second also needs no queue and no deadlines of its own: what is read goes straight to the
+machine, which answers within 10 seconds. The same wait holds writes back while writes of a dropped
+connection are unanswered. That applies to every connection to the volume, not only to new ones,
+because Linux's NBD client retries on whichever connection is still open.
+
+**Limits of this.**
+- The 10 seconds count from when a request is read. Under overload a host waits longer.
+- A client that stops for a second in the middle of a payload loses its permit, or a few paused
+  hosts could keep the pool. What it has sent is then bounded only by its connection's 32 MiB, as
+  are replies that a client does not take.
+- Two or more stalled groups with requests of many MiB can use up the pool. Other groups then go
+  on within their 256 KiB, and their larger requests wait until the stall ends.

@@ -18,8 +18,8 @@ all its own socket work: to grow, run more threads, each with its own backend.
 **Details that mattered.**
 - A request counts against the limits until its reply is in the socket, not until it is answered.
   Otherwise a client that asks for reads and takes none makes the server buffer without bound.
-- Payloads are slices of a 128 KiB read buffer. One that straddles the end of the buffer has its
-  first part copied. A backend that keeps a payload for long keeps the whole buffer, so it should copy.
+- Payloads of 32 KiB and more are slices of the read buffer. Smaller ones are copied: as slices, each
+  could keep 128 KiB alive, 32 times what the gateway's budget counts for it.
 - The payload of a refused write is read and dropped, so even an oversized write leaves the
   connection in step.
 

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use twinsite_bench::{BenchArgs, FloorServer, Report};
 use twinsite_nbd::memory::Volume;
-use twinsite_nbd::{Answer, Backend, Command, ConnectionId, Export, Failure, Limits, Reply};
+use twinsite_nbd::{Answer, Backend, Command, ConnectionId, Export, Failure, Limits, Need, Reply};
 
 /// What a server does with a command, given the volume that it is meant for.
 type Conduct = fn(&Volume, Command) -> Result<Answer, Failure>;
@@ -33,6 +33,7 @@ struct Server {
 
 impl Backend for Server {
     type Volume = Volume;
+    type Permit = ();
 
     fn list(&self) -> Vec<String> {
         Vec::new()
@@ -43,7 +44,9 @@ impl Backend for Server {
         Some(Export { size: 1 << 20, volume: self.disks[index].clone() })
     }
 
-    fn submit(&self, volume: &Volume, command: Command, reply: Reply) {
+    async fn permit(&self, _: &Volume, _: Need) {}
+
+    fn submit(&self, volume: &Volume, command: Command, reply: Reply, (): ()) {
         self.held.borrow_mut().push((volume.clone(), command, reply));
     }
 

@@ -9,15 +9,21 @@ pub trait Backend {
     /// Whatever the backend needs to find an export's data again.
     type Volume;
 
+    /// Room for one request, which dropping it gives back.
+    type Permit;
+
     /// The names of all exports.
     fn list(&self) -> Vec<String>;
 
     /// Looks an export up during the handshake, which may wait a few seconds for the answer.
     fn find(&self, name: &str) -> impl Future<Output = Option<Export<Self::Volume>>>;
 
+    /// Waits until there is room for a request. Its connection is not read from meanwhile.
+    fn permit(&self, volume: &Self::Volume, need: Need) -> impl Future<Output = Self::Permit>;
+
     /// Starts a command, which is aligned, not empty and inside the export. The reply may be sent
     /// at once or later, in any order.
-    fn submit(&self, volume: &Self::Volume, command: Command, reply: Reply);
+    fn submit(&self, volume: &Self::Volume, command: Command, reply: Reply, permit: Self::Permit);
 
     /// The connection has ended while the backend still holds some of its replies, which nobody
     /// will read. See [`Reply::connection`].
@@ -29,6 +35,14 @@ pub struct Export<V> {
     /// In bytes. A connection keeps the size that it was told at first.
     pub size: u64,
     pub volume: V,
+}
+
+/// What is known of a request before its payload is read.
+#[derive(Clone, Copy, Debug)]
+pub struct Need {
+    /// The data that it reads or writes.
+    pub bytes: u64,
+    pub writes: bool,
 }
 
 /// Names a connection among all that one server has had.

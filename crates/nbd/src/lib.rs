@@ -16,7 +16,7 @@ mod server;
 mod transmission;
 pub mod wire;
 
-pub use backend::{Answer, Backend, Chunk, Command, ConnectionId, Export, Failure, Run};
+pub use backend::{Answer, Backend, Chunk, Command, ConnectionId, Export, Failure, Need, Run};
 pub use error::ConnectionError;
 pub use server::{Limits, serve, serve_connection};
 pub use transmission::Reply;

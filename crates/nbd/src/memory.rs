@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 
-use crate::{Answer, BLOCK_MIN, Backend, Chunk, Command, ConnectionId, Export, Reply, Run};
+use crate::{Answer, BLOCK_MIN, Backend, Chunk, Command, ConnectionId, Export, Need, Reply, Run};
 
 const SECTOR: u64 = BLOCK_MIN as u64;
 
@@ -24,6 +24,7 @@ impl Memory {
 
 impl Backend for Memory {
     type Volume = Volume;
+    type Permit = ();
 
     fn list(&self) -> Vec<String> {
         self.exports.keys().cloned().collect()
@@ -33,7 +34,9 @@ impl Backend for Memory {
         self.exports.get(name).cloned()
     }
 
-    fn submit(&self, volume: &Volume, command: Command, reply: Reply) {
+    async fn permit(&self, _: &Volume, _: Need) {}
+
+    fn submit(&self, volume: &Volume, command: Command, reply: Reply, (): ()) {
         reply.send(Ok(volume.apply(command)));
     }
 

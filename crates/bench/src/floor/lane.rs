@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, mpsc};
 use twinsite_nbd::{
-    Answer, Backend, Command, ConnectionId, Export, Failure, Limits, Reply, serve_connection,
+    Answer, Backend, Command, ConnectionId, Export, Failure, Limits, Need, Reply, serve_connection,
 };
 
 use super::ring::Ring;
@@ -67,6 +67,7 @@ impl Lane {
 
 impl Backend for Lane {
     type Volume = ();
+    type Permit = ();
 
     fn list(&self) -> Vec<String> {
         vec!["floor".to_owned()]
@@ -76,7 +77,9 @@ impl Backend for Lane {
         Some(Export { size: EXPORT_SIZE, volume: () })
     }
 
-    fn submit(&self, (): &(), command: Command, reply: Reply) {
+    async fn permit(&self, _: &(), _: Need) {}
+
+    fn submit(&self, (): &(), command: Command, reply: Reply, (): ()) {
         let Command::Write { data, .. } = command else {
             return reply.send(Err(Failure::Invalid("the floor takes only writes")));
         };

@@ -1,21 +1,21 @@
-//! How many bytes of requests the machine may have at once.
+//! How many bytes of requests the gateway may hold at once.
 //!
-//! A group gets more only while it holds less than remains free. So a stalled group takes half the
-//! pool at most, a second half of the rest, and so on. Beside that, each has a small share of its
-//! own, so that ordinary requests go on however many groups are stalled.
+//! Each group has a small share of its own, so that ordinary requests go on however many groups are
+//! stalled. Beyond that it borrows from a pool, but only while it has borrowed less than remains.
+//! So a stalled group takes about half the pool, a second half of the rest, and so on.
 
 use std::collections::HashMap;
 
 use twinsite_protocol::ids::GroupId;
 
-/// With one largest request on top, still well below what a connection lets pile up.
-const POOL: u64 = 128 << 20;
+/// It keeps 10 Gb/s busy for 50 ms, and 100 Mb/s can clear it before any request expires.
+const POOL: u64 = 64 << 20;
 
 const OWN_SHARE: u64 = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct Budget {
-    total: u64,
+    lent: u64,
     held: HashMap<GroupId, u64>,
 }
 
@@ -23,22 +23,27 @@ impl Budget {
     /// The pool does not ask how large a request is, so that small ones cannot starve a large one.
     pub(super) fn has_room(&self, group: GroupId, bytes: u64) -> bool {
         let held = self.held.get(&group).copied().unwrap_or(0);
-        held + bytes <= OWN_SHARE || held + self.total < POOL
+        held + bytes <= OWN_SHARE || borrowed(held) + self.lent < POOL
     }
 
     pub(super) fn take(&mut self, group: GroupId, bytes: u64) {
-        self.total += bytes;
-        *self.held.entry(group).or_default() += bytes;
+        let held = self.held.entry(group).or_default();
+        self.lent += borrowed(*held + bytes) - borrowed(*held);
+        *held += bytes;
     }
 
     pub(super) fn release(&mut self, group: GroupId, bytes: u64) {
-        self.total -= bytes;
         let held = self.held.get_mut(&group).expect("only what was taken is released");
+        self.lent -= borrowed(*held) - borrowed(*held - bytes);
         *held -= bytes;
         if *held == 0 {
             self.held.remove(&group);
         }
     }
+}
+
+fn borrowed(held: u64) -> u64 {
+    held.saturating_sub(OWN_SHARE)
 }
 
 #[cfg(test)]
@@ -52,9 +57,20 @@ mod tests {
             while budget.has_room(stalled, 1 << 20) {
                 budget.take(stalled, 1 << 20);
             }
-            assert!(budget.total <= POOL);
+            assert!(budget.lent <= POOL + (1 << 20));
             assert!(budget.has_room(GroupId(0), if stalled.0 < 4 { 32 << 20 } else { OWN_SHARE }));
         }
-        assert_eq!(budget.held[&GroupId(1)], POOL / 2);
+        assert_eq!(budget.held[&GroupId(1)], POOL / 2 + (1 << 20));
+    }
+
+    #[test]
+    fn one_stalled_group_leaves_room_whatever_the_size_of_its_requests() {
+        for bytes in (1..=64).map(|halves| halves << 19) {
+            let mut budget = Budget::default();
+            while budget.has_room(GroupId(1), bytes) {
+                budget.take(GroupId(1), bytes);
+            }
+            assert!(budget.has_room(GroupId(2), 32 << 20));
+        }
     }
 }

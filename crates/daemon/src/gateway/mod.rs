@@ -1,14 +1,14 @@
 //! `twinsite gateway`.
 //!
-//! The NBD server hands requests to the `desk`, whose `queue` feeds them to the machine as the
-//! `budget` allows. The `directory` says where each volume is.
+//! The NBD server reads a request once the `turnstile` finds room for it in the `budget`, and the
+//! `desk` hands it to the machine. The `directory` says where each volume is.
 
 mod budget;
 mod cache;
 mod desk;
 mod directory;
-mod queue;
 mod translate;
+mod turnstile;
 
 use std::convert::Infallible;
 use std::rc::Rc;

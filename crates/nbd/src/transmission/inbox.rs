@@ -1,15 +1,23 @@
-//! Reads many requests with one system call, and hands out payloads without copying them.
+//! Reads many requests with one system call, and hands out large payloads without copying them.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::time::timeout;
 
 use crate::ConnectionError;
 use crate::wire::{RequestHeader, command};
 
-/// Small payloads share an allocation of this size, which lives as long as any of them.
+/// Payloads share an allocation of this size, which lives as long as any of them.
 const SLAB: usize = 128 << 10;
+
+/// Shorter payloads are copied out, so that none keeps more than four times its size alive.
+const SHARED_MIN: usize = SLAB / 4;
+
+/// A client that sends nothing of a payload for this long has stalled.
+const STALL: Duration = Duration::from_secs(1);
 
 /// After this many bytes the other connections of the thread get their turn.
 const TURN: usize = 256 << 10;
@@ -35,9 +43,23 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
         RequestHeader::decode(&bytes)
     }
 
+    /// Waits for the next `len` bytes. Returns false if the client stalls before they are all here.
+    pub(super) async fn arrives_steadily(&mut self, len: usize) -> io::Result<bool> {
+        while self.buffer.len() < len {
+            let before = self.buffer.len();
+            match timeout(STALL, self.fill(len)).await {
+                Ok(filled) => filled?,
+                Err(_) if self.buffer.len() == before => return Ok(false),
+                Err(_) => {}
+            }
+        }
+        Ok(true)
+    }
+
     pub(super) async fn payload(&mut self, len: usize) -> io::Result<Bytes> {
         self.fill(len).await?;
-        Ok(self.buffer.split_to(len).freeze())
+        let payload = self.buffer.split_to(len);
+        Ok(if len < SHARED_MIN { Bytes::copy_from_slice(&payload) } else { payload.freeze() })
     }
 
     /// Skips the payload of a refused write, however long it is.

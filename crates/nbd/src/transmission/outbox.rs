@@ -13,6 +13,10 @@ use super::frames::Frames;
 use super::request::Ticket;
 use crate::{Answer, ConnectionId, Failure, Limits};
 
+/// A client that leaves this much of its replies untaken is not read from. The backend has stopped
+/// counting those bytes, so nothing else bounds them for all connections together.
+const UNTAKEN_MAX: u64 = 4 << 20;
+
 /// The duty to answer one request. Dropping it answers with `EIO`, so the reply to a write must be
 /// kept for as long as that write might still land.
 pub struct Reply {
@@ -70,6 +74,8 @@ struct State {
     /// Every request whose reply has not reached the socket. So a client that does not read its
     /// replies is not read from either.
     in_flight: Load,
+    /// The bytes of those in `in_flight` that have been answered.
+    untaken: u64,
     unanswered: usize,
     /// Replies cannot be sent any more.
     broken: bool,
@@ -102,16 +108,19 @@ impl Outbox {
 
     pub(super) async fn room_for(&self, weight: u64) {
         let Limits { requests, bytes, .. } = self.limits;
-        let fits = |load: Load| load.requests < requests && load.bytes + weight <= bytes;
-        self.until(|load| load.requests == 0 || fits(load)).await;
+        self.until(|State { in_flight, untaken, .. }| {
+            let fits = in_flight.requests < requests && in_flight.bytes + weight <= bytes;
+            in_flight.requests == 0 || fits && *untaken <= UNTAKEN_MAX
+        })
+        .await;
     }
 
     pub(super) async fn drained(&self) {
-        self.until(|load| load.requests == 0).await;
+        self.until(|state| state.in_flight.requests == 0).await;
     }
 
-    async fn until(&self, holds: impl Fn(Load) -> bool) {
-        while !holds(self.state.borrow().in_flight) {
+    async fn until(&self, holds: impl Fn(&State) -> bool) {
+        while !holds(&self.state.borrow()) {
             self.delivered.notified().await;
         }
     }
@@ -130,6 +139,7 @@ impl Outbox {
         }
         encode::reply(&mut state.frames, ticket, result);
         state.unanswered -= 1;
+        state.untaken += ticket.weight;
         state.posted.add(ticket);
         if state.posted.requests == 1 {
             self.posted.notify_one();
@@ -148,7 +158,9 @@ impl Outbox {
                 frames = Frames::default();
                 self.state.borrow_mut().broken = true;
             }
-            self.state.borrow_mut().in_flight.remove(batch);
+            let mut state = self.state.borrow_mut();
+            state.in_flight.remove(batch);
+            state.untaken -= batch.bytes;
             self.delivered.notify_one();
         }
     }

@@ -4,15 +4,16 @@ use std::future::{pending, ready};
 use std::pin::pin;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use tokio::io::AsyncRead;
 
 use super::inbox::Inbox;
 use super::outbox::Outbox;
-use super::request::{Action, Request};
+use super::request::{Action, Request, Ticket};
 use crate::handshake::Session;
 use crate::line::{Elder, Line};
 use crate::wire::{RequestHeader, command};
-use crate::{Answer, Backend, Command, ConnectionError, ConnectionId};
+use crate::{Answer, Backend, Command, ConnectionError, ConnectionId, Need};
 
 /// Who is at the other end.
 pub(crate) struct Caller<'a> {
@@ -62,9 +63,7 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
             // A flush covers only acknowledged writes, and those are durable already.
             Ok(Action::Flush) => Ok(Answer::Written),
             Ok(action) => {
-                let command = self.command(action, header).await?;
-                self.backend.submit(&self.session.volume, command, outbox.admit(ticket));
-                return Ok(());
+                return self.submit(action, ticket).await;
             }
             Err(failure) => {
                 self.intake.inbox.discard(header.payload()).await?;
@@ -75,29 +74,51 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
         Ok(())
     }
 
-    async fn command(
-        &mut self,
-        action: Action,
-        header: RequestHeader,
-    ) -> Result<Command, ConnectionError> {
-        while action.writes()
+    async fn submit(&mut self, action: Action, ticket: Ticket) -> Result<(), ConnectionError> {
+        let header = ticket.header;
+        let need = Need { bytes: ticket.weight, writes: action.writes() };
+        while need.writes
             && let Some(elder) = self.elders.pop()
         {
             self.intake.wait(header.payload(), elder.settled()).await?;
         }
+        let permit = self.permit(header.payload(), need).await?;
         let (offset, len) = (header.offset, u64::from(header.len));
-        Ok(match action {
-            Action::Read => Command::Read { offset, len },
+        let (command, permit) = match action {
+            Action::Read => (Command::Read { offset, len }, permit),
             Action::Write => {
-                let data = self.intake.inbox.payload(header.payload()).await?;
-                // The client may have gone while that was being read.
-                self.intake.wait(0, ready(())).await?;
-                Command::Write { offset, data }
+                let (data, permit) = self.payload(header.payload(), need, permit).await?;
+                (Command::Write { offset, data }, permit)
             }
-            Action::Zero => Command::Zero { offset, len },
-            Action::Map => Command::Map { offset, len },
+            Action::Zero => (Command::Zero { offset, len }, permit),
+            Action::Map => (Command::Map { offset, len }, permit),
             Action::Flush => unreachable!("a flush is answered on the spot"),
-        })
+        };
+        let reply = self.intake.outbox.admit(ticket);
+        self.backend.submit(&self.session.volume, command, reply, permit);
+        Ok(())
+    }
+
+    async fn permit(&mut self, unread: usize, need: Need) -> Result<B::Permit, ConnectionError> {
+        self.intake.wait(unread, self.backend.permit(&self.session.volume, need)).await
+    }
+
+    /// A client that stalls in the middle of a payload gives its permit up, so that others can go on.
+    async fn payload(
+        &mut self,
+        len: usize,
+        need: Need,
+        permit: B::Permit,
+    ) -> Result<(Bytes, B::Permit), ConnectionError> {
+        let inbox = &mut self.intake.inbox;
+        let permit = inbox.arrives_steadily(len).await?.then_some(permit);
+        let data = inbox.payload(len).await?;
+        // Either way this notices a client that has gone meanwhile.
+        let permit = match permit {
+            Some(permit) => self.intake.wait(0, ready(permit)).await?,
+            None => self.permit(0, need).await?,
+        };
+        Ok((data, permit))
     }
 }
 

@@ -2,11 +2,17 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::io::AsyncWriteExt;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use twinsite_nbd::wire::command::*;
 use twinsite_nbd::wire::errno;
-use twinsite_nbd::{Answer, Backend, Chunk, Command, ConnectionId, Export, Failure, Limits, Reply};
+use twinsite_nbd::{
+    Answer, Backend, Chunk, Command, ConnectionId, Export, Failure, Limits, Need, Reply,
+};
 
 use crate::client::*;
 
@@ -14,11 +20,15 @@ use crate::client::*;
 #[derive(Default)]
 struct Holder {
     held: RefCell<Vec<Reply>>,
+    payloads: RefCell<Vec<Bytes>>,
+    /// None if there is always room.
+    room: Option<Arc<Semaphore>>,
     abandoned: RefCell<Vec<ConnectionId>>,
 }
 
 impl Backend for Holder {
     type Volume = ();
+    type Permit = Option<OwnedSemaphorePermit>;
 
     fn list(&self) -> Vec<String> {
         Vec::new()
@@ -28,7 +38,15 @@ impl Backend for Holder {
         Some(Export { size: SIZE, volume: () })
     }
 
-    fn submit(&self, (): &(), _: Command, reply: Reply) {
+    async fn permit(&self, (): &(), _: Need) -> Self::Permit {
+        self.room.clone()?.acquire_owned().await.ok()
+    }
+
+    fn submit(&self, (): &(), command: Command, reply: Reply, permit: Self::Permit) {
+        permit.into_iter().for_each(OwnedSemaphorePermit::forget);
+        if let Command::Write { data, .. } = command {
+            self.payloads.borrow_mut().push(data);
+        }
         self.held.borrow_mut().push(reply);
     }
 
@@ -127,5 +145,51 @@ fn the_backend_hears_of_a_client_that_vanishes() {
         let reply = holder.latest();
         assert_eq!(holder.abandoned.take(), [reply.connection()]);
         reply.send(Ok(Answer::Written));
+    });
+}
+
+#[test]
+fn a_client_that_stalls_in_a_payload_lets_another_have_its_room() {
+    run(async {
+        let room = Arc::new(Semaphore::new(1));
+        let holder = Rc::new(Holder { room: Some(room.clone()), ..Holder::default() });
+        let mut stalled = Client::new(holder.clone()).open(false).await;
+        let mut half = Vec::new();
+        header(WRITE, 0, 4096).encode(&mut half);
+        stalled.put(&[half, vec![1; 2048]].concat()).await;
+        let mut other = Client::new(holder.clone()).open(false).await;
+        other.send(header(WRITE, 0, 512), 2).await;
+        assert_eq!(holder.count().await, 0);
+
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        stalled.put(&[1; 2048]).await;
+        assert_eq!(holder.count().await, 1);
+        room.add_permits(1);
+        assert_eq!(holder.count().await, 2);
+        assert_eq!(holder.payloads.take(), [vec![2; 512], vec![1; 4096]]);
+    });
+}
+
+#[test]
+fn replies_that_are_not_taken_do_not_pile_up() {
+    run(async {
+        let (holder, mut client) = busy(Limits::default(), READ, 0).await;
+        let read = header(READ, 0, 8 << 20);
+        client.send(read, 0).await;
+        settle().await;
+        holder.latest().send(Ok(Answer::Read(vec![Chunk::Zero(8 << 20)])));
+        client.send(read, 0).await;
+        assert_eq!(holder.count().await, 0);
+        client.receive(read).await;
+        assert_eq!(holder.count().await, 1);
+    });
+}
+
+#[test]
+fn a_small_payload_keeps_no_buffer_alive() {
+    run(async {
+        let (holder, _client) = busy(Limits::default(), WRITE, 3).await;
+        assert_eq!(holder.count().await, 3);
+        assert!(holder.payloads.borrow().iter().all(Bytes::is_unique));
     });
 }

@@ -9,7 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{LocalSet, spawn_local};
 use twinsite_nbd::wire::command::*;
-use twinsite_nbd::{Answer, Backend, Command, ConnectionId, Export, Limits, Reply, serve};
+use twinsite_nbd::{Answer, Backend, Command, ConnectionId, Export, Limits, Need, Reply, serve};
 
 use crate::client::{SIZE, header, settle};
 
@@ -26,6 +26,7 @@ struct Recorder {
 
 impl Backend for Recorder {
     type Volume = ();
+    type Permit = ();
 
     fn list(&self) -> Vec<String> {
         Vec::new()
@@ -35,7 +36,9 @@ impl Backend for Recorder {
         Some(Export { size: SIZE, volume: () })
     }
 
-    fn submit(&self, (): &(), command: Command, reply: Reply) {
+    async fn permit(&self, _: &(), _: Need) {}
+
+    fn submit(&self, (): &(), command: Command, reply: Reply, (): ()) {
         let Command::Write { data, .. } = command else { panic!("{command:?}") };
         self.writes.borrow_mut().push(data[0]);
         self.held.borrow_mut().push(reply);

@@ -4,6 +4,7 @@ mod bad_input;
 mod clients;
 mod harness;
 mod lab_commands;
+mod overload;
 mod splits;
 mod try_script;
 mod volumes;

@@ -7,23 +7,35 @@ use std::rc::{Rc, Weak};
 use std::task::{Context, Waker};
 
 use twinsite_api::sync::Listing;
-use twinsite_nbd::{self as nbd, Backend, ConnectionId, Export, Reply};
-use twinsite_net::{Host, clock};
-use twinsite_protocol::gateway::{Failure, Gateway, GatewayInput, GatewayOutput, VolumeAddress};
+use twinsite_nbd::{self as nbd, Backend, ConnectionId, Export, Need, Reply};
+use twinsite_net::Host;
+use twinsite_protocol::gateway::{
+    Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
+};
 use twinsite_protocol::ids::{GroupId, VolumeId};
 use twinsite_protocol::layout::Seat;
 
 use super::directory::Volumes;
-use super::queue::{Queue, Request};
 use super::translate;
+use super::turnstile::{Permit, Turnstile};
 
 pub(super) struct Desk {
     volumes: Volumes,
     attached: RefCell<HashMap<VolumeId, Weak<Attachment>>>,
     /// What the machine has been told. It hears only of groups that hosts have used.
     seats: RefCell<HashMap<GroupId, Vec<Seat>>>,
-    queue: RefCell<Queue<Reply>>,
+    turnstile: Turnstile,
+    last_tag: Cell<u64>,
+    running: RefCell<HashMap<Tag, Running>>,
+    inputs: RefCell<Vec<GatewayInput>>,
     driver: Cell<Option<Waker>>,
+}
+
+/// A request that the machine has. Only the machine knows when a write can no longer land, so
+/// nothing but its answer ends one.
+struct Running {
+    reply: Reply,
+    permit: Permit,
 }
 
 /// A volume that has connections.
@@ -35,8 +47,8 @@ pub(super) struct Attachment {
 
 impl Desk {
     pub(super) fn new(volumes: Volumes) -> Desk {
-        let (attached, seats, driver) = Default::default();
-        Desk { volumes, attached, seats, queue: RefCell::new(Queue::new()), driver }
+        let (attached, seats, turnstile, last_tag, running, inputs, driver) = Default::default();
+        Desk { volumes, attached, seats, turnstile, last_tag, running, inputs, driver }
     }
 
     /// Applies each change of the directory to the volumes that have connections.
@@ -68,12 +80,12 @@ impl Desk {
 
     fn seat(&self, Listing { address, seats, .. }: &Listing) {
         if self.seats.borrow_mut().insert(address.group, seats.clone()).as_ref() != Some(seats) {
-            self.queue.borrow_mut().inputs.push(GatewayInput::Seats(address.group, seats.clone()));
-            self.wake_driver();
+            self.tell(GatewayInput::Seats(address.group, seats.clone()));
         }
     }
 
-    fn wake_driver(&self) {
+    fn tell(&self, input: GatewayInput) {
+        self.inputs.borrow_mut().push(input);
         if let Some(driver) = self.driver.take() {
             driver.wake();
         }
@@ -82,6 +94,7 @@ impl Desk {
 
 impl Backend for Desk {
     type Volume = Rc<Attachment>;
+    type Permit = Permit;
 
     fn list(&self) -> Vec<String> {
         self.volumes.current().volumes.keys().map(ToString::to_string).collect()
@@ -93,23 +106,27 @@ impl Backend for Desk {
         Some(Export { size: listing.size, volume: self.attach(name, listing.address) })
     }
 
-    fn submit(&self, volume: &Rc<Attachment>, command: nbd::Command, reply: Reply) {
+    fn permit(&self, volume: &Rc<Attachment>, need: Need) -> impl Future<Output = Permit> {
+        self.turnstile.pass(volume.address, need)
+    }
+
+    fn submit(&self, volume: &Rc<Attachment>, command: nbd::Command, reply: Reply, permit: Permit) {
         if volume.deleted.get() {
             return reply.send(translate::answer(Err(Failure::OutOfRange)));
         }
-        self.queue.borrow_mut().submit(Request {
-            connection: reply.connection(),
-            address: volume.address,
-            command: translate::command(command),
-            came: clock::now(),
-            reply,
-        });
-        self.wake_driver();
+        self.last_tag.update(|last| last + 1);
+        let tag = Tag(self.last_tag.get());
+        self.running.borrow_mut().insert(tag, Running { reply, permit });
+        self.tell(GatewayInput::Request(tag, volume.address, translate::command(command)));
     }
 
     fn abandon(&self, connection: ConnectionId) {
-        self.queue.borrow_mut().abandon(connection);
-        self.wake_driver();
+        for (&tag, running) in self.running.borrow_mut().iter_mut() {
+            if running.reply.connection() == connection {
+                running.permit.disown();
+                self.tell(GatewayInput::Abandon(tag));
+            }
+        }
     }
 }
 
@@ -123,24 +140,17 @@ impl Host<Gateway> for &Desk {
         inputs: &mut Vec<GatewayInput>,
     ) -> Result<(), Infallible> {
         self.driver.set(Some(cx.waker().clone()));
-        inputs.append(&mut self.queue.borrow_mut().inputs);
+        inputs.append(&mut self.inputs.borrow_mut());
         Ok(())
     }
 
-    fn tick(&mut self, inputs: &mut Vec<GatewayInput>) {
-        let mut queue = self.queue.borrow_mut();
-        queue.expire(clock::now());
-        inputs.append(&mut queue.inputs);
-    }
-
     fn output(&mut self, GatewayOutput::Done(tag, result): GatewayOutput) {
-        if let Some(reply) = self.queue.borrow_mut().finish(tag) {
-            reply.send(translate::answer(result));
-        }
+        let running = self.running.borrow_mut().remove(&tag).expect("a request is answered once");
+        running.reply.send(translate::answer(result));
     }
 
     fn end_turn(&mut self) {
-        self.queue.borrow_mut().advance();
+        self.turnstile.advance();
     }
 }
 

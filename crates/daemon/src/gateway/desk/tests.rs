@@ -8,8 +8,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::sync::watch;
 use tokio::task::{LocalSet, spawn_local};
 use twinsite_api::sync::Directory;
+use twinsite_net::clock;
 use twinsite_protocol::extent::{Content, Piece};
-use twinsite_protocol::gateway::{Outcome, Tag};
+use twinsite_protocol::gateway::Outcome;
 use twinsite_protocol::ids::{GatewayId, Site};
 
 use super::*;

@@ -1,0 +1,163 @@
+//! When a request may be read from its socket. Once it is read, it goes straight to the machine.
+//!
+//! A request waits for two reasons: the [`Budget`] has no room, or it is a write and its volume has
+//! **orphans**. Those are writes still in the machine whose connection has dropped. The host will
+//! reconnect and write those blocks again, and an orphan must not land on top of that.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use tokio::sync::oneshot;
+use twinsite_nbd::Need;
+use twinsite_protocol::extent::BLOCK;
+use twinsite_protocol::gateway::VolumeAddress;
+use twinsite_protocol::ids::VolumeId;
+
+use super::budget::Budget;
+
+#[derive(Default)]
+pub(super) struct Turnstile {
+    books: Rc<RefCell<Books>>,
+    /// Oldest first. A connection has one request here at most, so connections take turns.
+    waiting: RefCell<Vec<(Claim, oneshot::Sender<Permit>)>>,
+}
+
+#[derive(Default)]
+struct Books {
+    budget: Budget,
+    orphans: HashMap<VolumeId, usize>,
+}
+
+#[derive(Clone, Copy)]
+struct Claim {
+    address: VolumeAddress,
+    bytes: u64,
+    writes: bool,
+}
+
+/// A request's part of the budget, which is given back when this is dropped.
+pub(super) struct Permit {
+    books: Rc<RefCell<Books>>,
+    claim: Claim,
+    orphan: bool,
+}
+
+impl Turnstile {
+    pub(super) async fn pass(&self, address: VolumeAddress, need: Need) -> Permit {
+        // At least a block, so that a limit on bytes limits the number of requests too.
+        let claim = Claim { address, bytes: need.bytes.max(BLOCK), writes: need.writes };
+        if self.allows(claim) {
+            return self.issue(claim);
+        }
+        let (grant, granted) = oneshot::channel();
+        self.waiting.borrow_mut().push((claim, grant));
+        granted.await.expect("a waiter is dropped only once it has left")
+    }
+
+    /// Lets through the waiting requests that can go now.
+    pub(super) fn advance(&self) {
+        let mut waiting = self.waiting.borrow_mut();
+        let due = waiting.extract_if(.., |(claim, grant)| grant.is_closed() || self.allows(*claim));
+        due.for_each(|(claim, grant)| drop(grant.send(self.issue(claim))));
+    }
+
+    fn allows(&self, Claim { address, bytes, writes }: Claim) -> bool {
+        let books = self.books.borrow();
+        !(writes && books.orphans.contains_key(&address.volume))
+            && books.budget.has_room(address.group, bytes)
+    }
+
+    fn issue(&self, claim: Claim) -> Permit {
+        self.books.borrow_mut().budget.take(claim.address.group, claim.bytes);
+        Permit { books: self.books.clone(), claim, orphan: false }
+    }
+}
+
+impl Permit {
+    /// The request's connection has dropped. If it writes, its volume's other writes now wait.
+    pub(super) fn disown(&mut self) {
+        if self.claim.writes && !std::mem::replace(&mut self.orphan, true) {
+            *self.books.borrow_mut().orphans.entry(self.claim.address.volume).or_default() += 1;
+        }
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let (mut books, address) = (self.books.borrow_mut(), self.claim.address);
+        books.budget.release(address.group, self.claim.bytes);
+        if self.orphan {
+            match books.orphans.remove(&address.volume).expect("every orphan is counted") {
+                1 => {}
+                count => _ = books.orphans.insert(address.volume, count - 1),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::Pin;
+    use std::task::{Context, Poll, Waker};
+
+    use twinsite_protocol::ids::{GroupId, ShardIndex};
+
+    use super::*;
+
+    const WRITE: Need = Need { bytes: BLOCK, writes: true };
+    const READ: Need = Need { bytes: BLOCK, writes: false };
+    const LARGE: Need = Need { bytes: 32 << 20, writes: false };
+
+    struct Asker<'a>(Pin<Box<dyn Future<Output = Permit> + 'a>>);
+
+    impl Asker<'_> {
+        fn permit(&mut self) -> Option<Permit> {
+            match self.0.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+                Poll::Ready(permit) => Some(permit),
+                Poll::Pending => None,
+            }
+        }
+    }
+
+    /// Volume 23 is in group 2.
+    fn ask(turnstile: &Turnstile, volume: u64, need: Need) -> Asker<'_> {
+        let (group, volume) = (GroupId(volume / 10), VolumeId(volume));
+        Asker(Box::pin(turnstile.pass(VolumeAddress { group, shard: ShardIndex(0), volume }, need)))
+    }
+
+    #[test]
+    fn writes_wait_until_every_orphan_of_their_volume_is_answered() {
+        let turnstile = Turnstile::default();
+        let mut orphans =
+            [WRITE, WRITE, READ].map(|need| ask(&turnstile, 10, need).permit().unwrap());
+        orphans.iter_mut().for_each(Permit::disown);
+        assert!(ask(&turnstile, 10, READ).permit().is_some());
+        assert!(ask(&turnstile, 11, WRITE).permit().is_some());
+
+        let ([first, second, _read], mut rewrite) = (orphans, ask(&turnstile, 10, WRITE));
+        for orphan in [first, second] {
+            assert!(rewrite.permit().is_none());
+            drop(orphan);
+            turnstile.advance();
+        }
+        assert!(rewrite.permit().is_some());
+    }
+
+    #[test]
+    fn a_stalled_group_delays_only_itself_and_its_waiters_go_in_order() {
+        let turnstile = Turnstile::default();
+        let [first, _second] = [10, 10].map(|v| ask(&turnstile, v, LARGE).permit().unwrap());
+        let mut waiters = [10, 10, 11].map(|volume| ask(&turnstile, volume, LARGE));
+        assert!(waiters.iter_mut().all(|waiter| waiter.permit().is_none()));
+        assert!(ask(&turnstile, 20, LARGE).permit().is_some());
+
+        let [leaver, mut next, mut last] = waiters;
+        drop((leaver, first));
+        turnstile.advance();
+        assert!(last.permit().is_none());
+        assert!(next.permit().is_some());
+        turnstile.advance();
+        assert!(last.permit().is_some());
+    }
+}
