@@ -47,7 +47,7 @@ pub struct Config {
     pub prefer: Site,
     /// The in-sync copies, sorted. A site has members for every shard or for none.
     pub members: Vec<Seat>,
-    /// The other copies, sorted.
+    /// Copies that have been members, sorted.
     pub absent: Vec<Seat>,
     /// While a site is out, the copies that it had when it dropped out. Only together do their
     /// images keep the order of writes.
@@ -83,6 +83,10 @@ impl Config {
 
     pub fn has_site(&self, site: Site) -> bool {
         self.members.iter().any(|seat| seat.site == site)
+    }
+
+    pub fn has_shard(&self, shard: ShardIndex) -> bool {
+        self.members_of(shard).next().is_some()
     }
 
     /// The site that holds all the members, if one does.
@@ -132,7 +136,7 @@ impl Config {
 
     /// The copies that this configuration adds to `base` and that `source` caught up.
     pub(crate) fn joiners_of(&self, source: NodeId, base: &Config) -> impl Iterator<Item = NodeId> {
-        let added = base.absent.iter().filter(|seat| self.has(seat.node));
+        let added = self.members.iter().filter(|seat| !base.has(seat.node));
         added.filter(move |seat| base.source_of(**seat) == Some(source)).map(|seat| seat.node)
     }
 
@@ -146,7 +150,8 @@ impl Config {
     /// The successor with these members. It still has to be given an id.
     pub(crate) fn keeping(&self, mut members: Vec<Seat>) -> Config {
         members.sort();
-        let mut absent: Vec<_> = self.seats().filter(|seat| !members.contains(seat)).collect();
+        let mut absent: Vec<_> =
+            self.seats().filter(|seat| members.iter().all(|it| it.node != seat.node)).collect();
         absent.sort();
         let mut next = Config { members, absent, ..self.clone() };
         match next.sole_site().map(Site::other) {
@@ -162,12 +167,13 @@ impl Config {
     }
 
     /// The successor that adds these sealed copies.
-    pub(crate) fn admitting(&self, sealed: &[(NodeId, Seal)]) -> Config {
-        let joins = |node| sealed.iter().any(|(joiner, _)| *joiner == node);
-        let members = self.seats().filter(|seat| self.has(seat.node) || joins(seat.node));
-        let mut next = self.keeping(members.collect());
-        next.admissions.retain(|(node, _)| !joins(*node));
-        next.admissions.extend(sealed);
+    pub(crate) fn admitting(&self, sealed: &[(Seat, Seal)]) -> Config {
+        let joiners = sealed.iter().map(|(seat, _)| *seat);
+        let mut next = self.keeping(self.members.iter().copied().chain(joiners).collect());
+        let still_known = |node| self.seats().any(|seat| seat.node == node);
+        let joins = |node| sealed.iter().any(|(seat, _)| seat.node == node);
+        next.admissions.retain(|(node, _)| still_known(*node) && !joins(*node));
+        next.admissions.extend(sealed.iter().map(|(seat, seal)| (seat.node, *seal)));
         next
     }
 }

@@ -20,8 +20,12 @@ pub struct Layout {
     pub prefer: Site,
     pub when_stale: WhenStale,
     pub resume: Resume,
-    /// Every shard has at least one seat in each site.
+    /// Every shard has at least one seat in each site. Seats may be replaced and shards added at
+    /// any time. A member gives up its seat only when all who replace it have been admitted.
     pub seats: Vec<Seat>,
+    /// Seats that are no longer wanted but may still be members. A node drops its copy once it is
+    /// in neither list and the group no longer needs it.
+    pub vacating: Vec<Seat>,
     /// False only until every seat has reported the first configuration. Until then the group has
     /// no volumes. Afterwards, a node that does not know the group has lost its disk.
     pub founded: bool,
@@ -79,7 +83,12 @@ pub enum Resume {
 
 impl Layout {
     pub fn seat_of(&self, node: NodeId) -> Option<Seat> {
-        self.seats.iter().copied().find(|seat| seat.node == node)
+        self.seats.iter().chain(&self.vacating).copied().find(|seat| seat.node == node)
+    }
+
+    /// Whether `node` is meant to hold a copy.
+    pub fn wants(&self, node: NodeId) -> bool {
+        self.seats.iter().any(|seat| seat.node == node)
     }
 
     pub fn seats_in(&self, shard: ShardIndex) -> impl Iterator<Item = Seat> + '_ {

@@ -9,6 +9,7 @@ use crate::config::{Config, ConfigId, Era, Seal, Term};
 use crate::extent::{Extent, Piece};
 use crate::gateway::{Failure, Outcome};
 use crate::ids::{Boot, GroupId, NodeId, Site, VolumeId, newtype};
+use crate::layout::Seat;
 use crate::log::{Entry, Index, Position, RequestId, Tail, View, Write};
 use crate::membership::{Report, Ruling};
 use crate::node::Handover;
@@ -66,7 +67,11 @@ pub enum Note {
     Ruling(Box<Ruling>),
 
     // Between the copies of a shard.
-    Standing(Box<Standing>),
+    /// `asks` for the receiver's in return.
+    Standing {
+        standing: Box<Standing>,
+        asks: bool,
+    },
     Open(Box<Opening>),
     InView(View, ViewNote),
     Resync(Attempt, Box<ResyncNote>),
@@ -113,6 +118,7 @@ pub struct Progress {
 /// Where a copy stands, as told to the other copies of its shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
+    pub seat: Seat,
     pub ticket: Ticket,
     pub sworn: Option<Term>,
     pub in_force: Option<Config>,
@@ -123,7 +129,7 @@ pub struct Standing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
     pub boot: Boot,
-    pub serial: u32,
+    pub serial: u64,
 }
 
 impl Ticket {

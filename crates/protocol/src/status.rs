@@ -141,6 +141,12 @@ pub enum Rule {
     LocalCut,
     /// Copies that had caught up were added.
     Admission,
+    /// The copies removed were on a node that was shutting down.
+    Handover,
+    /// Copies that had been replaced were retired, or the preferred site was changed.
+    Rearranged,
+    /// An empty shard was added.
+    NewShard,
     /// The same members again, because a change did not go through.
     Reissue,
     /// Every member had adopted it under an earlier term.

@@ -156,6 +156,7 @@ fn draw_layout(dice: &mut Dice, group: u32, topology: Topology, shards: u32) -> 
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
         verify: 0,
+        vacating: Vec::new(),
         resync: Default::default(),
     }
 }

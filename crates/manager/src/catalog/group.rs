@@ -102,6 +102,7 @@ impl Group {
             volumes: kept.iter().map(|volume| volume.spec).collect(),
             deleted_volumes: deleted.chain(deleting.iter().map(|volume| volume.spec.id)).collect(),
             verify: self.verify,
+            vacating: Vec::new(),
             resync: Default::default(),
         }
     }

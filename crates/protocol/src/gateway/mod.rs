@@ -8,6 +8,7 @@ mod job;
 mod shard;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -67,7 +68,8 @@ pub enum Failure {
 
 #[derive(Debug)]
 pub enum GatewayInput {
-    /// Where a group's copies are. It comes before the group's first request.
+    /// Where a group's copies are, vacating ones included. It comes before the group's first
+    /// request, and again whenever they change.
     Seats(GroupId, Vec<Seat>),
     /// Answered by one [`GatewayOutput::Done`] within 10 seconds. The driver bounds how many are
     /// outstanding.
@@ -83,6 +85,14 @@ pub enum GatewayOutput {
 }
 
 type ShardId = (GroupId, ShardIndex);
+
+fn shards_of(group: GroupId) -> RangeInclusive<ShardId> {
+    (group, ShardIndex(0))..=(group, ShardIndex(u16::MAX))
+}
+
+fn seats_in(seats: &[Seat], shard: ShardIndex) -> Vec<Seat> {
+    seats.iter().copied().filter(|seat| seat.shard == shard).collect()
+}
 
 pub struct Gateway {
     links: Links,
@@ -136,8 +146,7 @@ impl Gateway {
     }
 
     fn handle_note(&mut self, now: Instant, node: NodeId, group: GroupId, note: Note) {
-        let mut shards =
-            self.shards.range_mut((group, ShardIndex(0))..=(group, ShardIndex(u16::MAX)));
+        let mut shards = self.shards.range_mut(shards_of(group));
         let Some((id, shard)) = shards.find(|(_, shard)| shard.has_copy_on(node)) else { return };
         match note {
             Note::Route(route) => shard.reroute(now, node, Some(route)),
@@ -151,13 +160,19 @@ impl Gateway {
 
     fn handle_input(&mut self, now: Instant, input: GatewayInput) {
         match input {
-            GatewayInput::Seats(group, seats) => _ = self.seats.insert(group, seats),
+            GatewayInput::Seats(group, seats) => {
+                for (id, shard) in self.shards.range_mut(shards_of(group)) {
+                    shard.reseat(now, &mut self.links, seats_in(&seats, id.1));
+                }
+                self.seats.insert(group, seats);
+            }
             GatewayInput::Request(tag, address, command) => {
                 let id = (address.group, address.shard);
                 let shard = self.shards.entry(id).or_insert_with(|| {
-                    let seats = self.seats.get(&address.group).into_iter().flatten().copied();
-                    let seats = seats.filter(|seat| seat.shard == address.shard);
-                    Shard::new(now, address.group, seats, &mut self.links)
+                    let seats = self.seats.get(&address.group).map_or(&[][..], Vec::as_slice);
+                    let mut shard = Shard::new(now, address.group);
+                    shard.reseat(now, &mut self.links, seats_in(seats, address.shard));
+                    shard
                 });
                 for part in self.jobs.start(tag, command) {
                     shard.enqueue(now, address.volume, part);

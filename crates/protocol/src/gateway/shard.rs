@@ -78,27 +78,32 @@ pub(super) struct Shard {
 }
 
 impl Shard {
-    pub(super) fn new(
-        now: Instant,
-        group: GroupId,
-        seats: impl Iterator<Item = Seat>,
-        links: &mut Links,
-    ) -> Shard {
-        let mut seats: Vec<_> = seats.collect();
-        seats.sort_by_key(|seat| seat.site != links.site);
-        let shard = Shard {
+    pub(super) fn new(now: Instant, group: GroupId) -> Shard {
+        Shard {
             group,
-            routes: seats.iter().map(|seat| (seat.node, None)).collect(),
+            routes: Vec::new(),
             routed_until: now,
             last_id: RequestId(0),
             pending: BTreeMap::new(),
             unsent: BTreeSet::new(),
-        };
-        for seat in seats {
-            links.sessions.dial(now, Peer::Node(seat.node));
-            shard.watch(links, seat.node);
         }
-        shard
+    }
+
+    pub(super) fn reseat(&mut self, now: Instant, links: &mut Links, mut seats: Vec<Seat>) {
+        seats.sort_by_key(|seat| seat.site != links.site);
+        for (node, _) in self.routes.clone() {
+            if seats.iter().all(|seat| seat.node != node) {
+                self.lose(now, links, node);
+            }
+        }
+        let known: BTreeMap<_, _> = std::mem::take(&mut self.routes).into_iter().collect();
+        for Seat { node, .. } in seats {
+            self.routes.push((node, known.get(&node).copied().flatten()));
+            if !known.contains_key(&node) {
+                links.sessions.dial(now, Peer::Node(node));
+                self.watch(links, node);
+            }
+        }
     }
 
     pub(super) fn has_copy_on(&self, node: NodeId) -> bool {

@@ -75,7 +75,7 @@ impl Allegiance {
         let qualified = match self.image {
             Image::Current => true,
             Image::Stale if self.is_promotion(grant) => true,
-            Image::Stale | Image::Blank => self.is_admitted_by(grant),
+            Image::Stale | Image::Blank => self.is_admitted_by(grant) || self.is_founded_by(grant),
         };
         let new = self.adopted.as_ref() != Some(grant);
         (self.sworn == Some(ruling.term) && same_base && qualified && new).then_some(grant)
@@ -88,6 +88,13 @@ impl Allegiance {
     /// Whether `config`, once in force, makes the staged layer part of the image.
     pub fn is_admitted_by(&self, config: &Config) -> bool {
         self.seal.is_some() && self.seal == config.admission_of(self.node)
+    }
+
+    /// Whether `config` gives this empty copy a shard that has never had any contents.
+    pub fn is_founded_by(&self, config: &Config) -> bool {
+        let seat = config.members.iter().find(|seat| seat.node == self.node);
+        let known = self.in_force.as_ref().filter(|_| self.image == Image::Blank);
+        known.zip(seat).is_some_and(|(known, seat)| !known.has_shard(seat.shard))
     }
 
     pub fn apply(&mut self, pledge: &Pledge) {
@@ -104,7 +111,10 @@ impl Allegiance {
         // A configuration that names us cannot be in force unless we adopted it. If we do not
         // remember doing so, the disk has been rolled back.
         let adopted = self.adopted.as_ref() == Some(config);
-        let complete = self.image == Image::Current || admitted || self.is_promotion(config);
+        let complete = self.image == Image::Current
+            || admitted
+            || self.is_promotion(config)
+            || self.is_founded_by(config);
         self.image = match self.image {
             _ if adopted && complete => Image::Current,
             Image::Blank if !admitted => Image::Blank,

@@ -6,6 +6,7 @@ use super::choice::{self, Choice};
 use super::{Fitness, Poll, Report, Ruling};
 use crate::config::{Config, ConfigId, Seal, Term};
 use crate::ids::{Boot, NodeId, WitnessId};
+use crate::layout::Seat;
 use crate::sabotage::{self, Bug};
 use crate::status::Rule;
 use crate::time::WallTime;
@@ -153,7 +154,7 @@ impl Case {
             in_force: self.in_force.clone(),
             decides: self.decides() && self.present(node).is_some(),
             poll: self.poll,
-            sealing: self.sealing().into_iter().map(|(joiner, _)| joiner).collect(),
+            sealing: self.sealing().into_iter().map(|(joiner, _)| joiner.node).collect(),
             voucher: None,
             grant,
         })
@@ -200,7 +201,7 @@ impl Case {
     /// only by a witness with a memory of its own.
     fn oath(&self, node: NodeId) -> Option<&Report> {
         let report = &self.testimonies.get(&node)?.report;
-        let counts = self.familiar || report.fitness != Fitness::Blank;
+        let counts = self.familiar || report.fitness != Fitness::Blank || report.adopted.is_some();
         (report.sworn.is_some() && report.sworn == self.term && counts).then_some(report)
     }
 
@@ -309,15 +310,30 @@ impl Case {
             }
             return;
         }
-        let sealed = self.sealing().into_iter().map(|(node, seal)| Some((node, seal?)));
+        let sealed = self.sealing().into_iter().map(|(seat, seal)| Some((seat, seal?)));
         let (Some(base), Some(sealed)) = (&self.in_force, sealed.collect::<Option<Vec<_>>>())
         else {
             return;
         };
-        if !sealed.is_empty() {
-            let admitted = base.admitting(&sealed);
-            self.grant(admitted, Rule::Admission, circumstances);
+        let next = match sealed.is_empty() {
+            false => Some((base.admitting(&sealed), Rule::Admission)),
+            true => self.rearrangement(base),
+        };
+        if let Some((config, rule)) = next {
+            self.grant(config, rule, circumstances);
         }
+    }
+
+    /// A step towards the layout, if every member is well and has the same one.
+    fn rearrangement(&self, base: &Config) -> Option<(Config, Rule)> {
+        let wish = self.present(base.members.first()?.node)?.wish.as_ref()?;
+        let current = |node| self.present(node).filter(|it| it.in_force_id() == Some(base.id));
+        let agrees = |it: &Report| it.fitness == Fitness::Trusted && it.wish.as_ref() == Some(wish);
+        let agreed = base.members.iter().all(|seat| current(seat.node).is_some_and(agrees));
+        let founds = |seat, it: &Report| it.seat == seat && it.fitness == Fitness::Blank;
+        let founder =
+            |seat: Seat| current(seat.node).is_some_and(|it| founds(seat, it) && it.is_sociable());
+        wish.next_step(base, founder).filter(|_| agreed && !self.admissions_held)
     }
 
     fn members_present(&self) -> impl Iterator<Item = (NodeId, &Report)> {
@@ -329,7 +345,7 @@ impl Case {
         let Some(in_force) = &self.in_force else { return false };
         self.members_present().any(|(_, report)| {
             report.in_force_id() == Some(in_force.id)
-                && (report.is_out() || !report.suspects.is_empty() || report.adopted.is_some())
+                && (report.is_out() || !report.is_sociable() || report.adopted.is_some())
         })
     }
 
@@ -390,8 +406,8 @@ impl Case {
     }
 
     /// The joiners that could be admitted together, with the seals that they have so far.
-    fn sealing(&self) -> Vec<(NodeId, Option<Seal>)> {
-        let Some(in_force) = self.in_force.as_ref().filter(|c| !c.absent.is_empty()) else {
+    fn sealing(&self) -> Vec<(Seat, Option<Seal>)> {
+        let Some(in_force) = self.in_force.as_ref() else {
             return Vec::new();
         };
         let open = matches!(self.phase, Phase::Calm | Phase::Granted(_, Rule::Admission))
@@ -400,10 +416,14 @@ impl Case {
         if !open || self.members_present().filter(current).count() < in_force.members.len() {
             return Vec::new();
         }
-        let offers = self.members_present().flat_map(|(_, report)| report.joiners.iter().copied());
-        // A joiner that cannot reach every member would only start a dispute.
-        let sociable = |node| self.present(node).is_some_and(|report| report.suspects.is_empty());
-        choice::admissible(in_force, offers.filter(|(node, _)| sociable(*node)))
+        let offers = self.members_present().flat_map(|(source, report)| {
+            report.joiners.iter().filter_map(move |(joiner, seal)| {
+                let seat = self.present(*joiner).filter(|it| it.is_sociable())?.seat;
+                let fed = !in_force.has(*joiner) && in_force.source_of(seat) == Some(source);
+                fed.then_some((seat, *seal))
+            })
+        });
+        choice::admissible(in_force, offers.collect())
     }
 
     pub(super) fn grant(&mut self, mut config: Config, rule: Rule, circumstances: &Circumstances) {

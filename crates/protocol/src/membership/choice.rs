@@ -24,8 +24,15 @@ pub(super) fn choose<'a>(
         count if count > able.len() => Rule::Unfit,
         _ => Rule::Reissue,
     };
+    let staying: Vec<_> = able.iter().copied().filter(|(_, report)| !report.departing).collect();
+    let handover =
+        (staying.len() < able.len()).then(|| pick_winner(config, &staying, Rule::Handover));
+    handover.flatten().or_else(|| pick_winner(config, &able, lesser_rule))
+}
+
+fn pick_winner(config: &Config, able: &[(Seat, &Report)], lesser_rule: Rule) -> Option<Choice> {
     [config.prefer, config.prefer.other()].into_iter().find_map(|winner| {
-        let (members, dispute) = settle_disputes(config, &able, winner)?;
+        let (members, dispute) = settle_disputes(config, able, winner)?;
         // The other site wins a dispute only when the preferred one could not carry on alone.
         let rule = match dispute {
             Some(_) if winner != config.prefer && lesser_rule == Rule::Reissue => Rule::Unfit,
@@ -67,11 +74,10 @@ fn settle_disputes(
 /// The joiners on offer that may be added: a site that is out returns whole or not at all.
 pub(super) fn admissible(
     config: &Config,
-    offers: impl Iterator<Item = (NodeId, Option<Seal>)>,
-) -> Vec<(NodeId, Option<Seal>)> {
-    let seat_of = |node| config.absent.iter().copied().find(|seat| seat.node == node);
-    let offers: Vec<_> = offers.filter_map(|offer| Some((seat_of(offer.0)?, offer))).collect();
+    mut offers: Vec<(Seat, Option<Seal>)>,
+) -> Vec<(Seat, Option<Seal>)> {
     let seats: Vec<_> = offers.iter().map(|(seat, _)| *seat).collect();
-    let welcome = |site| config.has_site(site) || config.is_covered_by(&seats, |s| s.site == site);
-    offers.iter().filter(|(seat, _)| welcome(seat.site)).map(|(_, offer)| *offer).collect()
+    let whole = |site| config.is_covered_by(&seats, |seat| seat.site == site);
+    offers.retain(|(seat, _)| config.has_site(seat.site) || whole(seat.site));
+    offers
 }

@@ -16,14 +16,17 @@ mod allegiance;
 mod case;
 mod choice;
 mod promotion;
+mod rearrange;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::allegiance::{Allegiance, Image, Pledge};
 pub use self::case::{Case, Circumstances, Patience};
 pub use self::promotion::PromotionRefused;
+pub use self::rearrange::Wish;
 use crate::config::{Config, ConfigId, Seal, Term};
 use crate::ids::{Boot, NodeId, newtype};
+use crate::layout::Seat;
 use crate::log::Index;
 
 newtype! {
@@ -34,6 +37,7 @@ newtype! {
 /// A copy's durable position, as told to a witness.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
+    pub seat: Seat,
     pub boot: Boot,
     pub sworn: Option<Term>,
     pub in_force: Option<Config>,
@@ -48,6 +52,9 @@ pub struct Report {
     pub met: Vec<(NodeId, Boot)>,
     /// Copies that it has all but caught up, or has sealed.
     pub joiners: Vec<(NodeId, Option<Seal>)>,
+    /// Whether its node is shutting down, and would like the others to go on without it.
+    pub departing: bool,
+    pub wish: Option<Wish>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -87,6 +94,11 @@ impl Report {
 
     fn adopted_id(&self) -> Option<ConfigId> {
         self.adopted.as_ref().map(|config| config.id)
+    }
+
+    /// Whether it is staying, and reaches every member. Any other would only start a dispute.
+    fn is_sociable(&self) -> bool {
+        self.suspects.is_empty() && !self.departing
     }
 
     fn is_out(&self) -> bool {

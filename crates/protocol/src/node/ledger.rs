@@ -27,6 +27,8 @@ pub enum Record {
     Flush,
     Layout(NodeId, Box<Layout>),
     DeleteGroup(GroupId),
+    /// The group goes on elsewhere.
+    DropCopy(GroupId),
     Step(GroupId, Step),
     ResyncLimit(ResyncLimit),
 }
@@ -77,11 +79,18 @@ impl Ledger {
             Record::Flush => {}
             Record::ResyncLimit(limit) => self.resync_limit = *limit,
             Record::Layout(node, layout) => match self.copies.get_mut(&layout.group) {
-                Some(copy) => copy.layout.clone_from(layout),
+                Some(copy) => {
+                    copy.layout.clone_from(layout);
+                    copy.missed.retain(|node, _| {
+                        layout.seats_in(copy.seat.shard).any(|seat| seat.node == *node)
+                    });
+                }
                 None => self.copies.extend(Copy::new(*node, layout).map(|c| (layout.group, c))),
             },
-            Record::DeleteGroup(group) => {
-                self.deleted.insert(*group);
+            Record::DeleteGroup(group) | Record::DropCopy(group) => {
+                if matches!(record, Record::DeleteGroup(_)) {
+                    self.deleted.insert(*group);
+                }
                 let volumes = self.copies.remove(group).map(|copy| copy.log.volumes().clone());
                 changes.push(Change::DiscardStaged { group: *group });
                 let volumes = volumes.unwrap_or_default().into_keys();
@@ -243,7 +252,8 @@ impl Copy {
         // Whatever is committed here is durable at those who have just been removed.
         let basis = Basis::Log(self.era, self.log.committed());
         let former = before.iter().flat_map(|before| before.members_of(self.seat.shard));
-        for removed in former.filter(|seat| !config.has(seat.node)) {
+        for removed in former.filter(|seat| !config.has(seat.node) && self.layout.wants(seat.node))
+        {
             self.missed.insert(removed.node, Missed::since(basis));
         }
     }

@@ -32,6 +32,20 @@ pub(super) struct Mate {
 }
 
 impl Mate {
+    fn new(now: Instant, seat: Seat) -> Mate {
+        Mate {
+            seat,
+            standing: None,
+            reached: None,
+            spent: None,
+            met: None,
+            // For all we know, our last run gave a lease just before it ended.
+            leased_until: now + with_drift(LEASE),
+            fellow_since: now,
+            troubled_since: None,
+        }
+    }
+
     pub(super) fn peer(&self) -> Peer {
         Peer::Node(self.seat.node)
     }
@@ -97,24 +111,31 @@ pub(super) enum Evidence {
     Lacking,
 }
 
+#[derive(Default)]
 pub(super) struct Mates {
     all: Vec<Mate>,
 }
 
 impl Mates {
-    pub(super) fn new(now: Instant, seats: impl Iterator<Item = Seat>) -> Mates {
-        let mate = |seat| Mate {
-            seat,
-            standing: None,
-            reached: None,
-            spent: None,
-            met: None,
-            // For all we know, our last run gave a lease just before it ended.
-            leased_until: now + with_drift(LEASE),
-            fellow_since: now,
-            troubled_since: None,
-        };
-        Mates { all: seats.map(mate).collect() }
+    /// Brings the list into line with the configuration and the layout, and returns the newcomers.
+    pub(super) fn refresh(&mut self, cx: &mut Cx) -> Vec<NodeId> {
+        let (me, config) = (cx.copy.seat, cx.copy.allegiance.in_force.as_ref());
+        let members = config.into_iter().flat_map(|config| config.members_of(me.shard));
+        let wanted = cx.copy.layout.seats_in(me.shard);
+        let others = wanted.filter(|seat| !config.is_some_and(|config| config.has(seat.node)));
+        let seats: Vec<_> = members.chain(others).filter(|seat| seat.node != me.node).collect();
+
+        self.all.retain(|mate| seats.contains(&mate.seat));
+        let known = self.all.len();
+        for seat in seats {
+            if self.get(seat.node).is_none() {
+                self.all.push(Mate::new(cx.now, seat));
+            }
+            if seat.node > me.node {
+                cx.host.sessions.dial(cx.now, Peer::Node(seat.node));
+            }
+        }
+        self.all[known..].iter().map(|mate| mate.seat.node).collect()
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &Mate> {
@@ -143,7 +164,9 @@ impl Mates {
     /// When the members that `grant` removes from `config` can no longer serve.
     pub(super) fn fenced_at(&self, config: &Config, grant: &Config) -> Instant {
         let removed = self.members(config).filter(|mate| !grant.has(mate.seat.node));
-        removed.map(|mate| mate.leased_until).max().unwrap_or_default()
+        // One that has sent a new ticket has left the view, and so handed its leases back.
+        let holders = removed.filter(|mate| mate.fresh_ticket().is_none());
+        holders.map(|mate| mate.leased_until).max().unwrap_or_default()
     }
 
     pub(super) fn met(&self, config: &Config) -> Vec<(NodeId, Boot)> {

@@ -57,6 +57,9 @@ pub enum NodeInput {
     CheckpointDue,
     /// Whether the disk is full or has been stuck for [`crate::time::DISK_PATIENCE`].
     DiskStalled(bool),
+    /// The process is about to stop. The other copies take over without waiting out any lease:
+    /// see [`Node::has_departed`].
+    Depart,
     /// From the manager. It too is journaled.
     ResyncLimit(ResyncLimit),
     /// How many more bytes staging may take. Until it is told, the node assumes plenty.
@@ -108,10 +111,21 @@ impl Node {
         self.replicas.iter().filter_map(status).collect()
     }
 
+    /// After [`NodeInput::Depart`]: whether every group that can go on without this node does.
+    /// The driver waits for that only briefly, since the others may be departing too.
+    pub fn has_departed(&self) -> bool {
+        let awaits = |(group, replica): (&GroupId, &Replica)| {
+            self.ledger.copy(*group).is_some_and(|copy| replica.awaits_handover(copy))
+        };
+        self.host.departing && !self.replicas.iter().any(awaits)
+    }
+
     /// Gives a copy its replica if it has none, and has the replica look at everything afresh.
     fn wake(&mut self, now: Instant, group: GroupId) {
-        let Some(copy) = self.ledger.copy(group) else { return };
-        self.replicas.entry(group).or_insert_with(|| Replica::new(now, copy, &mut self.host));
+        if self.ledger.copy(group).is_some() && !self.replicas.contains_key(&group) {
+            self.replicas.insert(group, Replica::new(&mut self.host));
+            self.with(now, group, Replica::meet_mates);
+        }
         self.touch(now, group, |replica, _| replica.stir());
     }
 
@@ -194,14 +208,7 @@ impl Node {
 
     fn handle_input(&mut self, now: Instant, input: NodeInput) {
         match input {
-            NodeInput::Layout(layout) => {
-                if self.ledger.is_news(self.host.id, &layout) {
-                    let group = layout.group;
-                    self.record(Record::Layout(self.host.id, Box::new(layout)));
-                    self.wake(now, group);
-                    self.with(now, group, Replica::handle_layout);
-                }
-            }
+            NodeInput::Layout(layout) => self.follow(now, layout),
             NodeInput::DeleteGroup(group) => {
                 if self.with(now, group, Replica::dissolve).is_some() {
                     self.replicas.remove(&group);
@@ -220,6 +227,12 @@ impl Node {
             // Silence is the one failure that the others already know how to deal with.
             NodeInput::DiskStalled(stalled) => self.host.sessions.withdraw(now, stalled),
             NodeInput::ResyncLimit(limit) => self.limit_resync(limit),
+            NodeInput::Depart => {
+                self.host.departing = true;
+                for group in self.ledger.groups().collect::<Vec<_>>() {
+                    self.wake(now, group);
+                }
+            }
             NodeInput::FreeSpace(bytes) => self.host.room = bytes,
             NodeInput::GivenUpSaved(saved) => {
                 while let Some((_, group, attempt)) =
@@ -228,6 +241,29 @@ impl Node {
                     self.touch(now, group, |replica, _| replica.handle_given_up_saved(attempt));
                 }
             }
+        }
+    }
+
+    fn follow(&mut self, now: Instant, layout: Layout) {
+        if self.ledger.is_news(self.host.id, &layout) {
+            let group = layout.group;
+            self.record(Record::Layout(self.host.id, Box::new(layout)));
+            self.wake(now, group);
+            self.with(now, group, Replica::handle_layout);
+        }
+    }
+
+    fn advance(&mut self, now: Instant, group: GroupId) {
+        let redundant = self.with(now, group, |replica, cx| {
+            replica.advance(cx);
+            replica.is_redundant(cx.copy).then(|| cx.copy.layout.clone())
+        });
+        if let Some(layout) = redundant.flatten() {
+            self.with(now, group, Replica::dissolve);
+            self.replicas.remove(&group);
+            self.record(Record::DropCopy(group));
+            // It may have been given another seat in the same group.
+            self.follow(now, layout);
         }
     }
 
@@ -269,7 +305,7 @@ impl Machine for Node {
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<NodeOutput>>) {
         while let Some(group) = self.host.touched.pop() {
-            self.with(now, group, Replica::advance);
+            self.advance(now, group);
         }
         while let Some(group) = self.host.next_to_write() {
             self.with(now, group, Replica::admit_writes);

@@ -176,6 +176,9 @@ impl Node {
         let members = self.allegiance().membership().into_iter().flat_map(|it| &it.members);
         let mates = members.map(|seat| seat.node).filter(|node| *node != self.id());
         Report {
+            seat: self.seat,
+            departing: false,
+            wish: None,
             damaged: false,
             boot: self.run.boot,
             sworn,

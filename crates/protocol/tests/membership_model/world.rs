@@ -57,6 +57,7 @@ impl World {
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
             verify: 0,
+            vacating: Vec::new(),
             resync: Default::default(),
         });
         let founder = |seat: &_| Shared::new(Node::founder(*seat, &first, scenario.flaw));

@@ -16,7 +16,7 @@ use crate::config::Config;
 use crate::dice::Dice;
 use crate::ids::{Boot, GroupId, Lsn, NodeId, Peer, Site, WitnessId};
 use crate::layout::ResyncLimit;
-use crate::message::{Attempt, Note, Reply, Route};
+use crate::message::{Attempt, Note, Reply, Route, Ticket};
 use crate::session::Sessions;
 use crate::store::{Change, Query, QueryId};
 use crate::time::Instant;
@@ -27,6 +27,8 @@ pub(super) struct Host {
     pub(super) id: NodeId,
     pub(super) boot: Boot,
     pub(super) witnesses: Vec<WitnessId>,
+    /// Whether the node is shutting down.
+    pub(super) departing: bool,
     pub(super) dice: Dice,
     pub(super) sessions: Sessions,
     pub(super) journal: Journal,
@@ -46,6 +48,7 @@ pub(super) struct Host {
     pub(super) outputs: Vec<NodeOutput>,
     pub(super) queries: BTreeMap<QueryId, (GroupId, Purpose)>,
     last_query: QueryId,
+    tickets: u64,
     after_sync: VecDeque<(Lsn, GroupId)>,
     changes: Vec<Change>,
 }
@@ -63,6 +66,7 @@ impl Host {
             id: options.id,
             boot: Boot(dice.narrow()),
             witnesses,
+            departing: false,
             dice,
             sessions,
             journal: Journal::new(last),
@@ -78,9 +82,15 @@ impl Host {
             outputs: Vec::new(),
             queries: BTreeMap::new(),
             last_query: QueryId(0),
+            tickets: 0,
             after_sync: VecDeque::new(),
             changes: Vec::new(),
         }
+    }
+
+    pub(super) fn new_ticket(&mut self) -> Ticket {
+        self.tickets += 1;
+        Ticket { boot: self.boot, serial: self.tickets }
     }
 
     pub(super) fn handle_synced(&mut self, lsn: Lsn) {

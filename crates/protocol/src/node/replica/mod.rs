@@ -6,15 +6,15 @@ mod standing;
 
 use super::host::{Caller, Cx, Host};
 use super::ledger::Copy;
-use super::mates::Mates;
+use super::mates::{Mate, Mates};
 use super::petition::Petition;
 use super::resync::{Joiner, SourceQuery, Sources};
 use super::view::{OpenView, Verifier, ViewQuery};
-use crate::config::ConfigId;
+use crate::config::{Config, ConfigId};
 use crate::ids::{Lsn, NodeId, Peer, VolumeId};
 use crate::log::View;
 use crate::membership::Fitness;
-use crate::message::{Attempt, Note, Reply, ResyncNote, Route, Standing, Ticket, ViewNote};
+use crate::message::{Attempt, Note, Reply, ResyncNote, Route, Stance, Standing, Ticket, ViewNote};
 use crate::session::Change;
 use crate::store::Answer;
 use crate::time::{Instant, TICK};
@@ -46,6 +46,8 @@ pub(super) struct Replica {
     left_view_unannounced: bool,
     /// A promotion that we have been granted, and when we heard of it.
     promotion: Option<(ConfigId, Instant)>,
+    /// The last grant adopted in this run. The disk cannot have been swapped since.
+    adopted: Option<ConfigId>,
     /// Since when it has had neither its mates nor a witness.
     isolated_since: Option<Instant>,
     /// For the gateways of each site.
@@ -57,23 +59,20 @@ pub(super) struct Replica {
 }
 
 impl Replica {
-    pub(super) fn new(now: Instant, copy: &Copy, host: &mut Host) -> Replica {
-        let seats = || copy.layout.seats_in(copy.seat.shard).filter(|seat| *seat != copy.seat);
-        for seat in seats().filter(|seat| seat.node > host.id) {
-            host.sessions.dial(now, Peer::Node(seat.node));
-        }
+    pub(super) fn new(host: &mut Host) -> Replica {
         Replica {
             stirred: true,
             report_due: None,
-            mates: Mates::new(now, seats()),
+            mates: Mates::default(),
             petition: Petition::new(),
             trust: Fitness::Unvouched,
             self_vouched: false,
-            ticket: Ticket { boot: host.boot, serial: 0 },
+            ticket: host.new_ticket(),
             standing: None,
             view: None,
             left_view_unannounced: false,
             promotion: None,
+            adopted: None,
             isolated_since: None,
             routes: [Route::Soon; 2],
             sources: Sources::default(),
@@ -161,12 +160,40 @@ impl Replica {
     pub(super) fn handle_layout(&mut self, cx: &mut Cx) {
         // The manager is told of a founder only once it is durable.
         self.petition.probe(cx);
+        self.meet_mates(cx);
+        self.sources.drop_unwanted(cx);
         if let Some(view) = &mut self.view {
             view.layout_changed();
         }
     }
 
-    /// The group has been deleted.
+    pub(super) fn meet_mates(&mut self, cx: &mut Cx) {
+        for newcomer in self.mates.refresh(cx) {
+            self.repeat_standing(cx, newcomer);
+        }
+    }
+
+    /// Whether the copy has lost its seat, and the witness agrees that the group has no use for it.
+    pub(super) fn is_redundant(&self, copy: &Copy) -> bool {
+        let (me, in_force) = (copy.seat, copy.allegiance.in_force.as_ref());
+        let unneeded = |config: &Config| {
+            let grant = self.petition.ruling_on(config).map(|ruling| ruling.grant.as_ref());
+            !config.has(me.node)
+                && !config.fallback.contains(&me.node)
+                && grant.is_some_and(|grant| !grant.is_some_and(|grant| grant.has(me.node)))
+        };
+        copy.layout.seat_of(me.node) != Some(me) && in_force.is_some_and(unneeded)
+    }
+
+    /// Whether there is any point in a node that is shutting down waiting for this copy's sake.
+    pub(super) fn awaits_handover(&self, copy: &Copy) -> bool {
+        copy.allegiance.membership().is_some_and(|config| {
+            let staying = |mate: &Mate| matches!(mate.stance(config), Some(Stance::Member { .. }));
+            self.petition.ruling_on(config).is_some() && self.mates.members(config).any(staying)
+        })
+    }
+
+    /// The copy is about to be dropped.
     pub(super) fn dissolve(&mut self, cx: &mut Cx) {
         self.leave_view(cx);
         self.sources.stop(cx);
@@ -220,7 +247,7 @@ impl Replica {
 
     fn handle_mate(&mut self, cx: &mut Cx, from: NodeId, note: Note) {
         match note {
-            Note::Standing(standing) => self.handle_standing(cx, from, *standing),
+            Note::Standing { standing, asks } => self.handle_standing(cx, from, *standing, asks),
             Note::Open(opening) => self.handle_opening(cx, *opening),
             // This may overtake the opening of its view, which comes from a third member.
             Note::InView(view, ViewNote::Reached(reached)) => {

@@ -27,7 +27,7 @@ impl Replica {
             self.verifier.interrupt();
             view.close(cx);
         }
-        self.ticket.serial += 1;
+        self.ticket = cx.host.new_ticket();
         self.stir();
     }
 

@@ -3,7 +3,7 @@
 use super::Replica;
 use crate::config::Config;
 use crate::ids::{NodeId, Peer};
-use crate::membership::{Fitness, Image, Pledge, Report};
+use crate::membership::{Fitness, Image, Pledge, Report, Wish};
 use crate::message::{Credit, Note, Readiness, Stance, Standing};
 use crate::node::Step;
 use crate::node::host::Cx;
@@ -19,19 +19,24 @@ impl Replica {
         self.sources.stop(cx);
         let allegiance = &cx.copy.allegiance;
         if allegiance.image != Image::Current {
-            // A joiner's log is its source's, unless its disk has had a chance to be swapped.
-            let complete = allegiance.is_admitted_by(config)
-                && !allegiance.is_promotion(config)
-                && allegiance.seal == self.joiner.sealed_in_this_run();
+            // Nothing has been committed since it adopted, and what it had then was complete.
+            let complete = self.adopted == Some(config.id) && !allegiance.is_promotion(config);
             self.trust = if complete { Fitness::Trusted } else { Fitness::Unvouched };
         }
         self.self_vouched &= config.sole_site().is_some();
         self.joiner.stop();
         self.mates.turn_over(cx);
         self.petition.pledge(cx, pledge);
+        self.meet_mates(cx);
     }
 
-    pub(super) fn handle_standing(&mut self, cx: &mut Cx, from: NodeId, standing: Standing) {
+    pub(super) fn handle_standing(
+        &mut self,
+        cx: &mut Cx,
+        from: NodeId,
+        standing: Standing,
+        asks: bool,
+    ) {
         if let Some(config) = &standing.in_force {
             self.learn(cx, config);
         }
@@ -42,11 +47,11 @@ impl Replica {
         {
             self.petition.pledge(cx, Pledge::Swear(term));
         }
-        let Some(mate) = self.mates.get_mut(from) else { return };
-        let first = mate.standing.is_none();
+        let Some(mate) = self.mates.get_mut(from).filter(|mate| mate.seat == standing.seat) else {
+            return;
+        };
         mate.hear(standing);
-        // It may not have known the group yet when we spoke.
-        if first {
+        if asks {
             self.repeat_standing(cx, from);
         }
         self.stir();
@@ -98,6 +103,7 @@ impl Replica {
             fenced_at = fenced_at.max(Some(heard + with_drift(LEASE)));
         }
         if cx.has_passed(fenced_at.unwrap_or_default()) || sabotage::active(Bug::SkipLeaseWait) {
+            self.adopted = Some(grant.id);
             self.petition.pledge(cx, Pledge::Adopt(grant));
             self.sources.stop(cx);
         }
@@ -144,6 +150,7 @@ impl Replica {
 
     pub(super) fn publish_standing(&mut self, cx: &mut Cx) {
         let standing = Standing {
+            seat: cx.copy.seat,
             ticket: self.ticket,
             sworn: cx.copy.allegiance.sworn,
             in_force: cx.copy.allegiance.in_force.clone(),
@@ -159,7 +166,10 @@ impl Replica {
 
     pub(super) fn repeat_standing(&self, cx: &mut Cx, to: NodeId) {
         if let Some(standing) = self.standing.clone().filter(|last| last.ticket == self.ticket) {
-            cx.host.sessions.revoke(Peer::Node(to), cx.group, Note::Standing(Box::new(standing)));
+            // It may have spoken before we knew of the group, or of its seat.
+            let asks = self.mates.get(to).is_some_and(|mate| mate.standing.is_none());
+            let note = Note::Standing { standing: Box::new(standing), asks };
+            cx.host.sessions.revoke(Peer::Node(to), cx.group, note);
         }
     }
 
@@ -177,6 +187,7 @@ impl Replica {
         };
         let allegiance = &cx.copy.allegiance;
         let report = Report {
+            seat: cx.copy.seat,
             boot: cx.host.boot,
             sworn: allegiance.sworn,
             in_force: allegiance.in_force.clone(),
@@ -191,6 +202,8 @@ impl Replica {
             suspects,
             met,
             joiners: self.sources.offers(),
+            departing: cx.host.departing,
+            wish: cx.membership().and_then(|config| Wish::unmet(&cx.copy.layout, config)),
         };
         self.petition.report(cx, &report);
     }

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 
 use super::farewell::Farewell;
 use super::{StagingStep, survey};
-use crate::config::Seal;
 use crate::ids::{Lsn, NodeId};
 use crate::log::Index;
 use crate::membership::Image;
@@ -26,7 +25,6 @@ struct Intake {
 #[derive(Default)]
 pub(in crate::node) struct Joiner {
     intake: Option<Intake>,
-    sealed: Option<Seal>,
 }
 
 fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, note: ResyncNote) {
@@ -34,10 +32,6 @@ fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, note: ResyncNote) {
 }
 
 impl Joiner {
-    pub(in crate::node) fn sealed_in_this_run(&self) -> Option<Seal> {
-        self.sealed
-    }
-
     pub(in crate::node) fn stop(&mut self) {
         self.intake = None;
     }
@@ -96,7 +90,6 @@ impl Joiner {
                 (StagingStep::Chunk { id, volume, pieces }, ResyncNote::Staged { id, room })
             }
             ResyncNote::Seal(seal, handover) => {
-                self.sealed = Some(seal);
                 (StagingStep::Seal(seal, handover), ResyncNote::Sealed(seal))
             }
             _ => return,

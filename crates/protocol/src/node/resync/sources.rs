@@ -56,6 +56,14 @@ impl Sources {
         }
     }
 
+    /// The layout has changed, and the maps of those that it no longer wants have gone.
+    pub(in crate::node) fn drop_unwanted(&mut self, cx: &mut Cx) {
+        let unwanted = self.running.keys().filter(|joiner| !cx.copy.missed.contains_key(joiner));
+        for joiner in unwanted.copied().collect::<Vec<_>>() {
+            self.lose(cx, joiner);
+        }
+    }
+
     /// Starts and stops attempts, and freezes or thaws the shard.
     pub(in crate::node) fn plan(
         &mut self,
@@ -65,7 +73,10 @@ impl Sources {
         fit: bool,
     ) {
         let fit = fit && petition.is_confirmed() && cx.copy.allegiance.adopted.is_none();
-        let Some(config) = cx.membership().filter(|it| fit && !it.absent.is_empty()).cloned()
+        let Some(config) = cx
+            .membership()
+            .filter(|it| fit && mates.iter().any(|mate| !it.has(mate.seat.node)))
+            .cloned()
         else {
             return self.stop(cx);
         };
@@ -164,7 +175,7 @@ impl Sources {
 
     pub(in crate::node) fn status(&self, now: Instant, copy: &Copy) -> Vec<ResyncStatus> {
         let Some(config) = copy.allegiance.membership() else { return Vec::new() };
-        let absent = config.absent.iter();
+        let absent = copy.layout.seats.iter().filter(|seat| !config.has(seat.node));
         let fed = absent.filter(|seat| config.source_of(**seat) == Some(copy.seat.node));
         let status = |joiner| {
             let missed = copy.missed.get(&joiner);

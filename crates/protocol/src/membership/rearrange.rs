@@ -1,0 +1,61 @@
+//! The changes that the manager wishes for while all is well: moving copies, adding shards and
+//! changing the preferred site. Copies that replace others come in by resync like any joiner.
+
+use serde::{Deserialize, Serialize};
+
+use crate::config::Config;
+use crate::ids::Site;
+use crate::layout::{Layout, Seat};
+use crate::status::Rule;
+
+/// A layout, as far as membership is concerned.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Wish {
+    prefer: Site,
+    seats: Vec<Seat>,
+}
+
+impl Wish {
+    /// What `layout` asks for, unless admissions alone can turn `config` into it.
+    pub fn unmet(layout: &Layout, config: &Config) -> Option<Wish> {
+        let met = layout.prefer == config.prefer
+            && config.members.iter().all(|seat| layout.seats.contains(seat))
+            && layout.seats.iter().all(|seat| config.has_shard(seat.shard));
+        (!met).then(|| Wish { prefer: layout.prefer, seats: layout.seats.clone() })
+    }
+
+    /// The next step from `base`, if one can be taken. `founder` says whether the copy in a seat
+    /// is at hand and empty.
+    pub(super) fn next_step(
+        &self,
+        base: &Config,
+        founder: impl Fn(Seat) -> bool,
+    ) -> Option<(Config, Rule)> {
+        let kept: Vec<_> =
+            base.members.iter().copied().filter(|it| !self.spares(base, *it)).collect();
+        if kept.len() < base.members.len() || self.prefer != base.prefer {
+            let mut next = Config { prefer: self.prefer, ..base.keeping(kept) };
+            next.absent
+                .retain(|seat| self.seats.contains(seat) || base.fallback.contains(&seat.node));
+            return Some((next, Rule::Rearranged));
+        }
+
+        // A site that is out could not be promoted if it lacked a shard, so both must be in.
+        let new: Vec<_> =
+            self.seats.iter().copied().filter(|it| !base.has_shard(it.shard)).collect();
+        let twinned =
+            |seat: &Seat| new.iter().any(|it| it.shard == seat.shard && it.site != seat.site);
+        let ready = |seat: &Seat| twinned(seat) && !base.has(seat.node) && founder(*seat);
+        (!new.is_empty() && base.sole_site().is_none() && new.iter().all(ready))
+            .then(|| (base.keeping([&base.members[..], &new].concat()), Rule::NewShard))
+    }
+
+    /// Whether `member` is unwanted, and every copy that is wanted in its place is in.
+    fn spares(&self, base: &Config, member: Seat) -> bool {
+        let beside = |seat: &&Seat| (seat.shard, seat.site) == (member.shard, member.site);
+        let mut heirs = self.seats.iter().filter(beside).peekable();
+        !self.seats.contains(&member)
+            && heirs.peek().is_some()
+            && heirs.all(|heir| base.members.contains(heir))
+    }
+}
