@@ -5,6 +5,8 @@
 //! in the order given. They need not be durable until the next checkpoint, because recovery
 //! replays the journal and so repeats every [`Change`] made since the last one.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -21,12 +23,32 @@ pub enum StoreOp {
     Change(Change),
     Query(QueryId, Query),
     /// The changes so far are exactly those of the records up to `lsn`, which are durable, and
-    /// `state` is the encoded [`crate::node::Ledger`] at that point. Once both are saved, the
+    /// `state` is the [`crate::node::Ledger`] at that point. Once both are saved, the
     /// journal up to `lsn` may be reused.
     Checkpoint {
         lsn: Lsn,
-        state: Bytes,
+        state: Unencoded,
     },
+}
+
+/// Bytes that take long enough to make that the node's own thread must not.
+#[derive(Clone)]
+pub struct Unencoded(Arc<dyn Fn() -> Bytes + Send + Sync>);
+
+impl Unencoded {
+    pub fn new(encode: impl Fn() -> Bytes + Send + Sync + 'static) -> Unencoded {
+        Unencoded(Arc::new(encode))
+    }
+
+    pub fn encode(&self) -> Bytes {
+        self.0()
+    }
+}
+
+impl std::fmt::Debug for Unencoded {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Unencoded")
+    }
 }
 
 #[derive(Clone, Debug)]

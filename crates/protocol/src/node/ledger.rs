@@ -3,8 +3,8 @@
 //! The running node and recovery both get here by [`Ledger::apply`], so they cannot disagree.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::resync::{Missed, MissedStep, Staging, StagingStep};
@@ -16,7 +16,7 @@ use crate::log::{Entry, Index, Log, Settled, Tail, View};
 use crate::membership::{Allegiance, Image, Pledge};
 use crate::message::Basis;
 use crate::status::Exposure;
-use crate::store::Change;
+use crate::store::{Change, Unencoded};
 
 /// One record of the journal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,7 +65,8 @@ impl Record {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
-    copies: BTreeMap<GroupId, Copy>,
+    /// Each is shared with a checkpoint's snapshot until it next changes.
+    copies: BTreeMap<GroupId, Arc<Copy>>,
     /// Kept so that an old catalog cannot bring a group back.
     deleted: BTreeSet<GroupId>,
     pub(super) resync_limit: ResyncLimit,
@@ -75,17 +76,21 @@ impl Ledger {
     /// Takes one step, and appends what it means for the store to `changes`.
     pub fn apply(&mut self, record: &Record, changes: &mut Vec<Change>) {
         match record {
-            Record::Damaged => self.copies.values_mut().for_each(|copy| copy.damaged = true),
+            Record::Damaged => {
+                self.copies.values_mut().for_each(|copy| Arc::make_mut(copy).damaged = true)
+            }
             Record::Flush => {}
             Record::ResyncLimit(limit) => self.resync_limit = *limit,
-            Record::Layout(node, layout) => match self.copies.get_mut(&layout.group) {
+            Record::Layout(node, layout) => match self.copy_mut(layout.group) {
                 Some(copy) => {
                     copy.layout.clone_from(layout);
                     copy.missed.retain(|node, _| {
                         layout.seats_in(copy.seat.shard).any(|seat| seat.node == *node)
                     });
                 }
-                None => self.copies.extend(Copy::new(*node, layout).map(|c| (layout.group, c))),
+                None => self
+                    .copies
+                    .extend(Copy::new(*node, layout).map(|c| (layout.group, Arc::new(c)))),
             },
             Record::DeleteGroup(group) | Record::DropCopy(group) => {
                 if matches!(record, Record::DeleteGroup(_)) {
@@ -97,7 +102,7 @@ impl Ledger {
                 changes.extend(volumes.map(|volume| Change::DropVolume { volume }));
             }
             Record::Step(group, step) => {
-                if let Some(copy) = self.copies.get_mut(group) {
+                if let Some(copy) = self.copy_mut(*group) {
                     copy.apply(step, changes);
                 }
             }
@@ -107,7 +112,7 @@ impl Ledger {
     /// The writes that a copy's image has on top of the store: those of its unsettled log.
     pub fn unsettled(&self, group: GroupId) -> Vec<Change> {
         let mut changes = Vec::new();
-        if let Some(mut copy) = self.copies.get(&group).cloned() {
+        if let Some(mut copy) = self.copy(group).cloned() {
             copy.commit(copy.log.end().index, &mut changes);
         }
         changes
@@ -118,8 +123,11 @@ impl Ledger {
         postcard::from_bytes(state)
     }
 
-    pub(super) fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("a ledger can be encoded").into()
+    pub(super) fn snapshot(&self) -> Unencoded {
+        let ledger = self.clone();
+        Unencoded::new(move || {
+            postcard::to_stdvec(&ledger).expect("a ledger can be encoded").into()
+        })
     }
 
     pub(super) fn is_news(&self, node: NodeId, layout: &Layout) -> bool {
@@ -134,11 +142,11 @@ impl Ledger {
     }
 
     pub(super) fn copy(&self, group: GroupId) -> Option<&Copy> {
-        self.copies.get(&group)
+        self.copies.get(&group).map(Arc::as_ref)
     }
 
     pub(super) fn copy_mut(&mut self, group: GroupId) -> Option<&mut Copy> {
-        self.copies.get_mut(&group)
+        self.copies.get_mut(&group).map(Arc::make_mut)
     }
 }
 

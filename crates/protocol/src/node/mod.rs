@@ -223,7 +223,7 @@ impl Node {
                     });
                 }
             }
-            NodeInput::CheckpointDue => self.host.journal.checkpoint(self.ledger.encode()),
+            NodeInput::CheckpointDue => self.host.journal.checkpoint(self.ledger.snapshot()),
             // Silence is the one failure that the others already know how to deal with.
             NodeInput::DiskStalled(stalled) => self.host.sessions.withdraw(now, stalled),
             NodeInput::ResyncLimit(limit) => self.limit_resync(limit),

@@ -125,7 +125,7 @@ impl Engine {
             }
             Some(StoreOp::Checkpoint { lsn, state }) => {
                 let begun =
-                    Checkpoint::begin(&mut self.journal, &mut self.store, *lsn, state.clone());
+                    Checkpoint::begin(&mut self.journal, &mut self.store, *lsn, state.encode());
                 self.checkpoint = Some((begun, false));
             }
             None => {}

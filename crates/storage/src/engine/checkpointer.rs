@@ -2,7 +2,7 @@
 
 use std::sync::mpsc::{Receiver, Sender};
 
-use bytes::Bytes;
+use twinsite_protocol::store::Unencoded;
 
 use super::journaler::JournalJob;
 use super::storekeeper::StoreJob;
@@ -14,7 +14,7 @@ use crate::store::Snapshot;
 
 pub(super) struct Checkpointer {
     pub(super) marks: Receiver<Mark>,
-    pub(super) snapshots: Receiver<(Snapshot, Bytes)>,
+    pub(super) snapshots: Receiver<(Snapshot, Unencoded)>,
     pub(super) journal: Sender<JournalJob>,
     pub(super) store: Sender<StoreJob>,
 }
@@ -22,7 +22,7 @@ pub(super) struct Checkpointer {
 impl Checkpointer {
     pub(super) fn run(self, mut context: Context) -> Result<(), DiskError> {
         for (mark, (snapshot, state)) in self.marks.iter().zip(&self.snapshots) {
-            Checkpoint { mark, snapshot, state }.save(&mut context.cache)?;
+            Checkpoint { mark, snapshot, state: state.encode() }.save(&mut context.cache)?;
             // The store hears first, because the journal may ask for the next one at once.
             self.store.send(StoreJob::FinishCheckpoint).ok();
             self.journal.send(JournalJob::FinishCheckpoint).ok();

@@ -5,10 +5,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use twinsite_protocol::extent::Piece;
 use twinsite_protocol::node::NodeInput;
-use twinsite_protocol::store::{Change, StoreOp};
+use twinsite_protocol::store::{Change, StoreOp, Unencoded};
 
 use super::journaler::JournalJob;
 use super::threads::Context;
@@ -33,7 +32,7 @@ pub(super) enum StoreJob {
 pub(super) struct Storekeeper {
     pub(super) store: Store,
     pub(super) jobs: Receiver<StoreJob>,
-    pub(super) snapshots: Sender<(Snapshot, Bytes)>,
+    pub(super) snapshots: Sender<(Snapshot, Unencoded)>,
     pub(super) journal: Sender<JournalJob>,
     pub(super) queue: Arc<AtomicU64>,
 }

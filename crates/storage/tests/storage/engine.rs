@@ -8,7 +8,7 @@ use std::time::Duration;
 use twinsite_protocol::extent::{Extent, SECTOR};
 use twinsite_protocol::ids::{Lsn, NodeId, VolumeId};
 use twinsite_protocol::node::{Ledger, NodeInput, NodeOutput, Record};
-use twinsite_protocol::store::{Answer, Query, QueryId, StoreOp};
+use twinsite_protocol::store::{Answer, Query, QueryId, StoreOp, Unencoded};
 use twinsite_settings::DiskFaults;
 use twinsite_storage::{DiskError, Engine, EngineOptions};
 
@@ -71,7 +71,10 @@ impl Node {
         self.append();
         self.await_synced();
         let state = postcard::to_stdvec(&Ledger::default()).unwrap().into();
-        self.engine.submit([NodeOutput::Store(StoreOp::Checkpoint { lsn: self.last, state })]);
+        self.engine.submit([NodeOutput::Store(StoreOp::Checkpoint {
+            lsn: self.last,
+            state: Unencoded::new(move || bytes::Bytes::clone(&state)),
+        })]);
         self.append_until(is_due).unwrap();
     }
 

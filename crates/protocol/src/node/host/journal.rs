@@ -2,12 +2,10 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-
 use crate::Effect;
 use crate::ids::Lsn;
 use crate::node::{NodeOutput, Record};
-use crate::store::{Change, Query, QueryId, StoreOp};
+use crate::store::{Change, Query, QueryId, StoreOp, Unencoded};
 
 pub(in crate::node) struct Journal {
     last: Lsn,
@@ -42,7 +40,7 @@ impl Journal {
         self.store_ops.push_back((Lsn(0), StoreOp::Query(id, query)));
     }
 
-    pub(in crate::node) fn checkpoint(&mut self, state: Bytes) {
+    pub(in crate::node) fn checkpoint(&mut self, state: Unencoded) {
         let lsn = self.push(Record::Flush);
         self.store_ops.push_back((lsn, StoreOp::Checkpoint { lsn, state }));
     }

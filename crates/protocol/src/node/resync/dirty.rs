@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -12,12 +13,13 @@ use crate::ids::VolumeId;
 /// A volume and a block in it.
 pub(super) type Address = (VolumeId, u64);
 
-/// One bitmap covers this many blocks.
-const SPAN: u64 = 1 << 31;
+/// One bitmap covers this many blocks: 8 GiB in at most 256 KiB, which is all that a write may have
+/// to copy while a checkpoint still shares it.
+const SPAN: u64 = 1 << 21;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DirtyMap {
-    spans: BTreeMap<(VolumeId, u64), RoaringBitmap>,
+    spans: BTreeMap<(VolumeId, u64), Arc<RoaringBitmap>>,
     blocks: u64,
 }
 
@@ -40,7 +42,7 @@ impl DirtyMap {
 
     pub fn insert(&mut self, volume: VolumeId, extent: Extent) {
         for (span, blocks) in by_span(extent.blocks()) {
-            let bitmap = self.spans.entry((volume, span)).or_default();
+            let bitmap = Arc::make_mut(self.spans.entry((volume, span)).or_default());
             self.blocks += match blocks.len() {
                 1 => u64::from(bitmap.insert(blocks.start)),
                 _ => bitmap.insert_range(blocks),
@@ -50,7 +52,9 @@ impl DirtyMap {
 
     pub(super) fn remove(&mut self, volume: VolumeId, extent: Extent) {
         for (span, blocks) in by_span(extent.blocks()) {
-            let Some(bitmap) = self.spans.get_mut(&(volume, span)) else { continue };
+            let Some(bitmap) = self.spans.get_mut(&(volume, span)).map(Arc::make_mut) else {
+                continue;
+            };
             self.blocks -= match blocks.len() {
                 1 => u64::from(bitmap.remove(blocks.start)),
                 _ => bitmap.remove_range(blocks),
