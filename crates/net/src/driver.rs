@@ -78,7 +78,7 @@ impl<M: Machine, H: Host<M>> Driver<M, H> {
         self.events.extend(self.inputs.drain(..).map(Event::Local));
         // The tick comes last, so that no peer is judged silent while its beat is in the batch.
         self.events.extend(ticked.then_some(Event::Tick));
-        if self.events.is_empty() {
+        if self.events.is_empty() && !self.machine.has_backlog() {
             self.network.flush();
             return Poll::Pending;
         }

@@ -4,6 +4,9 @@ use crate::ids::Peer;
 use crate::message::Message;
 use crate::time::Instant;
 
+/// The most groups that one poll advances.
+pub(crate) const GROUPS_PER_POLL: usize = 256;
+
 /// A state machine with no I/O of its own.
 ///
 /// A driver calls [`handle`](Machine::handle) for a batch of events, then
@@ -23,6 +26,12 @@ pub trait Machine {
 
     /// Does the work that the last events made possible and appends the effects to `effects`.
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<Self::Output>>);
+
+    /// Whether it should be polled again even if nothing happens. One poll advances a bounded
+    /// number of groups, so that heartbeats keep flowing through a stampede.
+    fn has_backlog(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Debug)]

@@ -20,6 +20,10 @@ impl<T: Copy + Ord> Turns<T> {
         }
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.order.is_empty()
+    }
+
     pub(crate) fn pop(&mut self) -> Option<T> {
         let item = self.order.pop_front()?;
         self.queued.remove(&item);

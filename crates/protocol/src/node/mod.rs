@@ -23,6 +23,7 @@ use self::replica::Replica;
 pub use self::resync::{DirtyMap, GivenUp, Handover, MissedStep, StagingStep};
 use crate::ids::{GroupId, Lsn, NodeId, Peer, WitnessId, newtype};
 use crate::layout::{Layout, ResyncLimit};
+use crate::machine::GROUPS_PER_POLL;
 use crate::message::{Note, Reply, ResyncNote, Route};
 use crate::session::{Change, Heard};
 use crate::status::CopyStatus;
@@ -304,7 +305,8 @@ impl Machine for Node {
     }
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<NodeOutput>>) {
-        while let Some(group) = self.host.touched.pop() {
+        for _ in 0..GROUPS_PER_POLL {
+            let Some(group) = self.host.touched.pop() else { break };
             self.advance(now, group);
         }
         while let Some(group) = self.host.next_to_write() {
@@ -318,5 +320,9 @@ impl Machine for Node {
         self.host.sessions.flush(effects);
         self.host.journal.flush(effects);
         effects.extend(self.host.outputs.drain(..).map(Effect::Local));
+    }
+
+    fn has_backlog(&self) -> bool {
+        !self.host.touched.is_empty()
     }
 }

@@ -14,6 +14,7 @@ use crate::alarms::Alarms;
 use crate::config::Term;
 use crate::dice::Dice;
 use crate::ids::{GroupId, NodeId, Peer, Site, WitnessId, newtype};
+use crate::machine::GROUPS_PER_POLL;
 pub use crate::membership::PromotionRefused;
 use crate::membership::{Case, Circumstances, Patience, Poll, Ruling};
 use crate::message::Note;
@@ -21,6 +22,7 @@ use crate::sabotage::{self, Bug};
 use crate::session::{Change, Heard, Sessions};
 use crate::status::{Arbitration, GroupStatus, Rule};
 use crate::time::{DISK_PATIENCE, Instant, WallTime};
+use crate::turns::Turns;
 use crate::{Effect, Event, Machine};
 
 /// How long the preferred site has to answer a poll once the other has complained of it.
@@ -86,7 +88,7 @@ pub struct Witness {
     wall: WallTime,
     sessions: Sessions,
     files: BTreeMap<GroupId, File>,
-    stirred: BTreeSet<GroupId>,
+    stirred: Turns<GroupId>,
     alarms: Alarms,
     /// Groups whose progress has not been saved, and when it next will be.
     progressed: BTreeSet<GroupId>,
@@ -109,7 +111,7 @@ impl Witness {
             wall: WallTime::default(),
             sessions: Sessions::new(now),
             files: dockets.into_iter().map(|(group, docket)| (group, reopen(docket))).collect(),
-            stirred: BTreeSet::new(),
+            stirred: Turns::default(),
             alarms: Alarms::default(),
             progressed: BTreeSet::new(),
             next_progress_save: now,
@@ -148,7 +150,7 @@ impl Witness {
             if file.case.concerns(node) {
                 file.case.lose(node);
                 file.told.remove(&node);
-                self.stirred.insert(*group);
+                self.stirred.push(*group);
             }
         }
     }
@@ -162,12 +164,12 @@ impl Witness {
                     file.told.remove(&node);
                 }
                 file.case.hear(node, *report);
-                self.stirred.insert(group);
+                self.stirred.push(group);
             }
             Note::InForce(config) => {
                 self.files.entry(group).or_default().case.learn(&config);
                 self.file_docket(now, group, None);
-                self.stirred.insert(group);
+                self.stirred.push(group);
             }
             Note::Progress(progress) => {
                 let docket = self.files.get_mut(&group).and_then(|file| file.docket.as_mut());
@@ -180,7 +182,9 @@ impl Witness {
     }
 
     fn handle_tick(&mut self, now: Instant) {
-        self.stirred.extend(std::iter::from_fn(|| self.alarms.pop_due(now)));
+        while let Some(group) = self.alarms.pop_due(now) {
+            self.stirred.push(group);
+        }
         if now >= self.next_progress_save && self.disk.is_idle() {
             self.next_progress_save = now + SAVE_PERIOD;
             for group in std::mem::take(&mut self.progressed) {
@@ -196,7 +200,7 @@ impl Witness {
         let awake_since = self.sessions.awake_since();
         let slow = self.disk.busy_since().is_some_and(|since| now.since(since) > SLOW_SAVE);
         if std::mem::replace(&mut self.disk_is_slow, slow) != slow {
-            self.stirred.extend(self.files.keys());
+            self.files.keys().for_each(|group| self.stirred.push(*group));
         }
         let stuck = |since: Instant| now.since(since.max(awake_since)) > DISK_PATIENCE;
         let held = self.disk.ruling_held_since();
@@ -210,7 +214,7 @@ impl Witness {
         match input {
             WitnessInput::Saved(saved) => {
                 for group in self.disk.handle_saved(now, saved) {
-                    self.stirred.insert(group);
+                    self.stirred.push(group);
                     if let Some(file) = self.files.get_mut(&group).filter(|it| it.save <= saved) {
                         file.shown = None;
                     }
@@ -222,7 +226,7 @@ impl Witness {
                 let verdict = self.consider(group, Patience::Fresh, promote);
                 let verdict = verdict.unwrap_or(Err(PromotionRefused::UnknownGroup));
                 self.disk.outputs.push(WitnessOutput::Promotion(group, verdict));
-                self.stirred.insert(group);
+                self.stirred.push(group);
             }
             WitnessInput::DeleteGroup(group) => {
                 if self.files.remove(&group).is_some() {
@@ -332,10 +336,15 @@ impl Machine for Witness {
     }
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<WitnessOutput>>) {
-        while let Some(group) = self.stirred.pop_first() {
+        for _ in 0..GROUPS_PER_POLL {
+            let Some(group) = self.stirred.pop() else { break };
             self.advance(now, group);
         }
         effects.extend(self.disk.outputs.drain(..).map(Effect::Local));
         self.sessions.flush(effects);
+    }
+
+    fn has_backlog(&self) -> bool {
+        !self.stirred.is_empty()
     }
 }

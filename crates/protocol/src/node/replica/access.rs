@@ -24,7 +24,8 @@ impl Replica {
         let sessions = &cx.host.sessions;
         let ignore = sabotage::active(Bug::IgnoreLeases);
         let leased = |peer| sessions.holds_lease(cx.now, peer) || ignore;
-        cx.membership().is_some_and(|config| self.is_backed(config, leased))
+        // A note that has not been considered yet may have taken a lease back.
+        !self.stirred && cx.membership().is_some_and(|config| self.is_backed(config, leased))
     }
 
     /// Whether the view is in order, and everyone whose lease it takes is `behind` us.
