@@ -7,6 +7,28 @@ use crate::ids::{GroupId, NodeId, VolumeId};
 use crate::layout::Seat;
 use crate::time::WallTime;
 
+/// How a set of statuses, one for each group, has changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes<Status> {
+    pub changed: Vec<Status>,
+    pub gone: Vec<GroupId>,
+}
+
+impl<Status> Default for Changes<Status> {
+    fn default() -> Self {
+        Changes { changed: Vec::new(), gone: Vec::new() }
+    }
+}
+
+impl<Status> Changes<Status> {
+    pub fn note(&mut self, group: GroupId, status: Option<Status>) {
+        match status {
+            Some(status) => self.changed.push(status),
+            None => self.gone.push(group),
+        }
+    }
+}
+
 /// A node's account of one of its copies.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyStatus {

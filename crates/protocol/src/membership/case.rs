@@ -63,7 +63,7 @@ pub struct Case {
     poll: Poll,
     /// The last epoch granted in this term.
     epoch: u32,
-    pub(super) testimonies: BTreeMap<NodeId, Testimony>,
+    pub(super) testimonies: BTreeMap<NodeId, Box<Testimony>>,
 }
 
 impl Case {
@@ -112,7 +112,7 @@ impl Case {
             oaths.insert(0, report.boot);
             oaths.truncate(OATHS_KEPT);
         }
-        self.testimonies.insert(node, Testimony { report, live: true, oaths });
+        self.testimonies.insert(node, Box::new(Testimony { report, live: true, oaths }));
     }
 
     /// The connection to `node` has closed. Its oath stands.

@@ -13,7 +13,7 @@ mod replica;
 mod resync;
 mod view;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ use crate::layout::{Layout, ResyncLimit};
 use crate::machine::GROUPS_PER_POLL;
 use crate::message::{Note, Reply, ResyncNote, Route};
 use crate::session::{Change, Heard};
-use crate::status::CopyStatus;
+use crate::status::{Changes, CopyState, CopyStatus, ResyncState};
 use crate::store::{Answer, QueryId, StoreOp};
 use crate::time::Instant;
 use crate::{Effect, Event, Machine};
@@ -80,9 +80,11 @@ pub enum NodeOutput {
 
 pub struct Node {
     ledger: Ledger,
-    replicas: BTreeMap<GroupId, Replica>,
+    replicas: BTreeMap<GroupId, Box<Replica>>,
     host: Host,
     scrub: Scrub,
+    /// The groups whose status may have changed.
+    changed: BTreeSet<GroupId>,
 }
 
 /// Where the background scrub has got to. It visits one group at a time.
@@ -98,7 +100,8 @@ impl Node {
         let mut host = Host::new(&options, ledger.resync_limit, last, now);
         let pause = options.scrub_pause;
         let scrub = Scrub { group: GroupId(host.dice.wide()), next_step: now + pause, pause };
-        let mut node = Node { ledger, replicas: BTreeMap::new(), host, scrub };
+        let mut node =
+            Node { ledger, replicas: BTreeMap::new(), host, scrub, changed: BTreeSet::new() };
         for group in node.ledger.groups().collect::<Vec<_>>() {
             node.wake(now, group);
         }
@@ -106,25 +109,41 @@ impl Node {
     }
 
     pub fn status(&self, now: Instant) -> Vec<CopyStatus> {
-        let status = |(group, replica): (&GroupId, &Replica)| {
-            Some(replica.status(now, self.ledger.copy(*group)?, &self.host))
-        };
-        self.replicas.iter().filter_map(status).collect()
+        self.replicas.keys().filter_map(|group| self.status_of(now, *group)).collect()
+    }
+
+    /// The statuses that may have changed since the last call, so that idle groups cost nothing.
+    pub fn take_changes(&mut self, now: Instant) -> Changes<CopyStatus> {
+        let mut changes = Changes::default();
+        for group in std::mem::take(&mut self.changed) {
+            let status = self.status_of(now, group);
+            // These can change with nothing but time.
+            let restless = |it: &CopyStatus| {
+                matches!(it.state, CopyState::Waiting(_))
+                    || it.resyncs.iter().any(|resync| resync.state != ResyncState::Away)
+            };
+            self.changed.extend(status.as_ref().filter(|it| restless(it)).map(|_| group));
+            changes.note(group, status);
+        }
+        changes
+    }
+
+    fn status_of(&self, now: Instant, group: GroupId) -> Option<CopyStatus> {
+        Some(self.replicas.get(&group)?.status(now, self.ledger.copy(group)?, &self.host))
     }
 
     /// After [`NodeInput::Depart`]: whether every group that can go on without this node does.
     /// The driver waits for that only briefly, since the others may be departing too.
     pub fn has_departed(&self) -> bool {
-        let awaits = |(group, replica): (&GroupId, &Replica)| {
-            self.ledger.copy(*group).is_some_and(|copy| replica.awaits_handover(copy))
-        };
-        self.host.departing && !self.replicas.iter().any(awaits)
+        let awaits =
+            |group| Some(self.replicas.get(&group)?.awaits_handover(self.ledger.copy(group)?));
+        self.host.departing && !self.ledger.groups().any(|group| awaits(group) == Some(true))
     }
 
     /// Gives a copy its replica if it has none, and has the replica look at everything afresh.
     fn wake(&mut self, now: Instant, group: GroupId) {
         if self.ledger.copy(group).is_some() && !self.replicas.contains_key(&group) {
-            self.replicas.insert(group, Replica::new(&mut self.host));
+            self.replicas.insert(group, Box::new(Replica::new(&mut self.host)));
             self.with(now, group, Replica::meet_mates);
         }
         self.touch(now, group, |replica, _| replica.stir());
@@ -137,6 +156,7 @@ impl Node {
         act: impl FnOnce(&mut Replica, &mut Cx) -> T,
     ) -> Option<T> {
         let (replica, copy) = (self.replicas.get_mut(&group)?, self.ledger.copy_mut(group)?);
+        self.changed.insert(group);
         Some(act(replica, &mut Cx { now, group, copy, host: &mut self.host }))
     }
 
@@ -164,6 +184,7 @@ impl Node {
                     let copy = self.ledger.copy_mut(*group).expect("a replica without a copy");
                     let mut cx = Cx { now, group: *group, copy, host: &mut self.host };
                     if replica.handle_change(&mut cx, change) {
+                        self.changed.insert(*group);
                         self.host.touched.push(*group);
                     }
                 }

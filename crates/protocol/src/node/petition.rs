@@ -33,7 +33,7 @@ pub(super) struct Petition {
     answered: Poll,
     /// A report speaks only of what is durable, so none goes out before this is.
     pledged: Lsn,
-    reported: BTreeMap<WitnessId, Report>,
+    reported: BTreeMap<WitnessId, Box<Report>>,
     progress: Option<Progress>,
     next_progress: Instant,
 }
@@ -124,9 +124,9 @@ impl Petition {
         for witness in &cx.host.witnesses {
             let peer = Peer::Witness(*witness);
             let addressed = (turning || own == Some(*witness)) && cx.host.sessions.is_up(peer);
-            if addressed && self.reported.get(witness) != Some(report) {
+            if addressed && self.reported.get(witness).map(Box::as_ref) != Some(report) {
                 cx.host.sessions.send(peer, cx.group, Note::Report(Box::new(report.clone())));
-                self.reported.insert(*witness, report.clone());
+                self.reported.insert(*witness, Box::new(report.clone()));
             }
         }
     }

@@ -20,7 +20,7 @@ use crate::membership::{Case, Circumstances, Patience, Poll, Ruling};
 use crate::message::Note;
 use crate::sabotage::{self, Bug};
 use crate::session::{Change, Heard, Sessions};
-use crate::status::{Arbitration, GroupStatus, Rule};
+use crate::status::{Arbitration, Changes, GroupStatus, Rule};
 use crate::time::{DISK_PATIENCE, Instant, WallTime};
 use crate::turns::Turns;
 use crate::{Effect, Event, Machine};
@@ -79,7 +79,7 @@ struct File {
     /// The poll or grant that is being timed, and when it began.
     timed: Option<((Term, Poll, u32), Instant)>,
     /// The last ruling sent on each open connection.
-    told: BTreeMap<NodeId, Ruling>,
+    told: BTreeMap<NodeId, Box<Ruling>>,
 }
 
 pub struct Witness {
@@ -87,7 +87,9 @@ pub struct Witness {
     dice: Dice,
     wall: WallTime,
     sessions: Sessions,
-    files: BTreeMap<GroupId, File>,
+    files: BTreeMap<GroupId, Box<File>>,
+    /// The groups whose status may have changed.
+    changed: BTreeSet<GroupId>,
     stirred: Turns<GroupId>,
     alarms: Alarms,
     /// Groups whose progress has not been saved, and when it next will be.
@@ -110,7 +112,11 @@ impl Witness {
             dice: Dice::new(seed),
             wall: WallTime::default(),
             sessions: Sessions::new(now),
-            files: dockets.into_iter().map(|(group, docket)| (group, reopen(docket))).collect(),
+            changed: dockets.iter().map(|(group, _)| *group).collect(),
+            files: dockets
+                .into_iter()
+                .map(|(group, docket)| (group, Box::new(reopen(docket))))
+                .collect(),
             stirred: Turns::default(),
             alarms: Alarms::default(),
             progressed: BTreeSet::new(),
@@ -121,19 +127,29 @@ impl Witness {
     }
 
     pub fn status(&self, _now: Instant) -> Vec<GroupStatus> {
-        let status = |(group, file): (&GroupId, &File)| {
-            let docket = file.shown.as_ref().unwrap_or(&file.docket).as_ref()?;
-            let config = docket.in_force().clone();
-            let members = config.members.iter().map(|seat| seat.node);
-            Some(GroupStatus {
-                group: *group,
-                waiting_for: file.case.waiting_for(),
-                heard: members.filter(|node| self.sessions.is_up(Peer::Node(*node))).collect(),
-                at_risk: docket.at_risk(),
-                config,
-            })
-        };
-        self.files.iter().filter_map(status).collect()
+        self.files.keys().filter_map(|group| self.status_of(*group)).collect()
+    }
+
+    /// The statuses that may have changed since the last call, so that idle groups cost nothing.
+    pub fn take_changes(&mut self) -> Changes<GroupStatus> {
+        let mut changes = Changes::default();
+        for group in std::mem::take(&mut self.changed) {
+            changes.note(group, self.status_of(group));
+        }
+        changes
+    }
+
+    fn status_of(&self, group: GroupId) -> Option<GroupStatus> {
+        let file = self.files.get(&group)?;
+        let docket = file.shown.as_ref().unwrap_or(&file.docket).as_ref()?;
+        let members = docket.in_force().members.iter().map(|seat| seat.node);
+        Some(GroupStatus {
+            group,
+            config: docket.in_force().clone(),
+            waiting_for: file.case.waiting_for(),
+            heard: members.filter(|node| self.sessions.is_up(Peer::Node(*node))).collect(),
+            at_risk: docket.at_risk(),
+        })
     }
 
     fn handle_changes(&mut self) {
@@ -175,6 +191,7 @@ impl Witness {
                 let docket = self.files.get_mut(&group).and_then(|file| file.docket.as_mut());
                 if docket.is_some_and(|docket| docket.note(node, progress)) {
                     self.progressed.insert(group);
+                    self.changed.insert(group);
                 }
             }
             _ => {}
@@ -231,6 +248,7 @@ impl Witness {
             WitnessInput::DeleteGroup(group) => {
                 if self.files.remove(&group).is_some() {
                     self.disk.save(now, group, None);
+                    self.changed.insert(group);
                 }
             }
         }
@@ -307,13 +325,15 @@ impl File {
         for node in self.case.audience() {
             let connected = &|node| sessions.is_up(Peer::Node(node));
             let ruling = self.case.ruling(node, connected).filter(|_| connected(node));
-            let Some(ruling) = ruling.filter(|ruling| self.told.get(&node) != Some(ruling)) else {
+            let Some(ruling) =
+                ruling.filter(|ruling| self.told.get(&node).map(Box::as_ref) != Some(ruling))
+            else {
                 continue;
             };
             let voucher = self.docket.as_ref().and_then(|docket| docket.voucher(node));
             let vouched = Ruling { voucher, ..ruling.clone() };
             sessions.revoke(Peer::Node(node), group, Note::Ruling(Box::new(vouched)));
-            self.told.insert(node, ruling);
+            self.told.insert(node, Box::new(ruling));
         }
     }
 }
@@ -339,6 +359,7 @@ impl Machine for Witness {
         for _ in 0..GROUPS_PER_POLL {
             let Some(group) = self.stirred.pop() else { break };
             self.advance(now, group);
+            self.changed.insert(group);
         }
         effects.extend(self.disk.outputs.drain(..).map(Effect::Local));
         self.sessions.flush(effects);
