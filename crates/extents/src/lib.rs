@@ -1,0 +1,69 @@
+//! Some extents of a volume, kept in files that ordinary tools can read. A node keeps what it gave
+//! up in this form, and an export is a copy of it.
+//!
+//! - `NAME.raw` is sparse, and holds each extent at its offset in the volume. ext4 has no files
+//!   above 16 TiB, so the volume goes on in `NAME+8TiB.raw`, `NAME+16TiB.raw` and so forth.
+//! - `NAME.extents` has a line `OFFSET LENGTH data|zero|lost` for each extent, in bytes, in the
+//!   order that they came. Lines may overlap, and then they agree.
+//!
+//! A line is written only once its data is durable, so the list is true after any crash.
+
+mod image;
+mod list;
+mod writer;
+
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use twinsite_protocol::extent::{Content, Piece};
+
+use self::list::{Entry, Kind};
+pub use self::writer::{Totals, Writer};
+
+/// What follows the name of a list.
+pub const LIST_SUFFIX: &str = ".extents";
+
+/// Where the files of one volume are.
+#[derive(Clone, Debug)]
+pub struct Place {
+    pub folder: PathBuf,
+    pub name: String,
+}
+
+impl Place {
+    pub fn list(&self) -> PathBuf {
+        self.folder.join(format!("{}{LIST_SUFFIX}", self.name))
+    }
+
+    /// Reads about `budget` bytes, from a position in the list on. The first position is 0.
+    /// Returns the position to go on from, unless the list has ended.
+    pub fn read(&self, from: u64, budget: u64) -> io::Result<(Vec<Piece>, Option<u64>)> {
+        /// What an extent is taken to cost beside its data.
+        const OVERHEAD: u64 = 64;
+        let (mut pieces, mut spent) = (Vec::new(), 0);
+        for line in list::read(File::open(self.list())?, from)? {
+            let (Entry { extent, kind }, next) = line?;
+            let content = match kind {
+                Kind::Data => Content::Data(image::read(self, extent)?.into()),
+                Kind::Zero => Content::Zero(extent.len),
+                Kind::Lost => Content::Lost(extent.len),
+            };
+            let piece = Piece { offset: extent.offset, content };
+            spent += piece.payload() + OVERHEAD;
+            pieces.push(piece);
+            if spent >= budget {
+                return Ok((pieces, Some(next)));
+            }
+        }
+        Ok((pieces, None))
+    }
+}
+
+/// Makes the names in a folder durable.
+pub fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,86 @@
+use std::fs;
+
+use tempfile::TempDir;
+use twinsite_protocol::extent::VOLUME_SIZE_MAX;
+
+use super::*;
+
+fn place() -> (Place, TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    (Place { folder: folder.path().into(), name: "v".into() }, folder)
+}
+
+fn data(offset: u64, len: usize) -> Piece {
+    let bytes: Vec<u8> = (0..len).map(|index| (index % 251) as u8).collect();
+    Piece { offset, content: Content::Data(bytes.into()) }
+}
+
+fn read_all(place: &Place) -> Vec<Piece> {
+    let (mut all, mut position) = (Vec::new(), Some(0));
+    while let Some(from) = position {
+        let (pieces, next) = place.read(from, 4096).unwrap();
+        all.extend(pieces);
+        position = next;
+    }
+    all
+}
+
+#[test]
+fn ordinary_tools_find_each_extent_at_its_offset() {
+    let (place, folder) = place();
+    let zero = Piece { offset: 0, content: Content::Zero(4096) };
+    let lost = Piece { offset: 4096, content: Content::Lost(512) };
+    let pieces = [data(8192, 512), zero, lost];
+    Writer::open(place.clone()).unwrap().add(&pieces).unwrap();
+    let list = fs::read_to_string(folder.path().join("v.extents")).unwrap();
+    assert_eq!(list, "8192 512 data\n0 4096 zero\n4096 512 lost\n");
+    let raw = fs::read(folder.path().join("v.raw")).unwrap();
+    assert_eq!(Content::Data(raw[8192..].to_vec().into()), pieces[0].content);
+    assert_eq!(read_all(&place), pieces);
+}
+
+#[test]
+fn the_largest_volume_fits() {
+    let (place, folder) = place();
+    let pieces = [data(image::SEGMENT - 4096, 8192), data(VOLUME_SIZE_MAX - 4096, 4096)];
+    Writer::open(place.clone()).unwrap().add(&pieces).unwrap();
+    assert_eq!(read_all(&place), pieces);
+    assert_eq!(fs::metadata(folder.path().join("v+8TiB.raw")).unwrap().len(), 4096);
+}
+
+#[test]
+fn what_comes_twice_counts_once_even_across_a_restart() {
+    let (place, _folder) = place();
+    let mut writer = Writer::open(place.clone()).unwrap();
+    writer.add(&[data(0, 4096), data(0, 4096)]).unwrap();
+    let mut writer = Writer::open(place).unwrap();
+    writer.add(&[data(0, 4096)]).unwrap();
+    assert_eq!(writer.totals(), Totals { bytes: 4096, extents: 1 });
+    writer.add(&[data(0, 8192)]).unwrap();
+    assert_eq!(writer.totals(), Totals { bytes: 8192, extents: 2 });
+}
+
+#[test]
+fn a_torn_tail_is_dropped_and_other_damage_is_reported() {
+    let (place, _folder) = place();
+    for tail in ["4096 40", "4096\0\0\0 zero\n8192 512 zero\n"] {
+        fs::write(place.list(), format!("0 512 zero\n{tail}")).unwrap();
+        Writer::open(place.clone()).unwrap().add(&[data(512, 512)]).unwrap();
+        assert_eq!(fs::read_to_string(place.list()).unwrap(), "0 512 zero\n512 512 data\n");
+    }
+    fs::write(place.list(), "0 513 zero\n").unwrap();
+    assert!(Writer::open(place).is_err());
+}
+
+#[test]
+fn pieces_that_could_not_be_written_are_not_taken_for_saved() {
+    let (place, folder) = place();
+    let (mut writer, obstacle) =
+        (Writer::open(place.clone()).unwrap(), folder.path().join("v.raw"));
+    fs::create_dir(&obstacle).unwrap();
+    assert!(writer.add(&[data(0, 512)]).is_err());
+    assert_eq!(read_all(&place), []);
+    fs::remove_dir(obstacle).unwrap();
+    writer.add(&[data(0, 512)]).unwrap();
+    assert_eq!(read_all(&place), [data(0, 512)]);
+}
