@@ -4,13 +4,13 @@ use anyhow::{bail, ensure};
 use serde_json::json;
 use twinsite_api::Name;
 use twinsite_api::admin::{
-    AtRisk, Client, CreateGroup, GroupOptions, GroupView, Loss, ResumeMode, Verification,
+    AtRisk, Client, CreateGroup, GroupOptions, GroupView, Loss, ResumeMode, SetGroup, Verification,
 };
 use twinsite_protocol::ids::Site;
 use twinsite_protocol::layout::WhenStale;
 
 use crate::output::{Format, count, sites, table};
-use crate::size;
+use crate::{given_up, resync, size};
 
 pub(crate) const NO_GROUPS: &str = "No groups. Make one with `twinsite group create G --prefer a`.";
 
@@ -35,6 +35,13 @@ enum Command {
     },
     /// List the groups.
     List,
+    /// Change a group.
+    Set {
+        name: Name,
+        /// Groups with a higher one resync first. A new group has 0.
+        #[arg(long, value_name = "N", allow_negative_numbers = true)]
+        priority: i32,
+    },
     /// Delete a group that has no volumes.
     Delete { name: Name },
     /// Carry on from a site's old copy after the survivor has been lost.
@@ -47,6 +54,8 @@ enum Command {
         #[arg(long)]
         accept_data_loss: bool,
     },
+    /// Show, export or discard what an ex-survivor gave up when it returned after a promotion.
+    GivenUp(given_up::Args),
     /// Let the hosts of a site that lost use a `--resume manual` group again.
     Resume {
         name: Name,
@@ -116,6 +125,13 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
             let groups = client.status()?.groups;
             format.print(&json!({"groups": groups}), |_| list(&groups))
         }
+        Command::Set { name, priority } => {
+            let request = SetGroup { priority: Some(priority), ..SetGroup::default() };
+            format.print(&client.set_group(&name, request)?, |ordered| {
+                format!("Group {name} has priority {priority}.{}", resync::unheard(ordered))
+            })
+        }
+        Command::GivenUp(args) => given_up::run(client, args, format),
         Command::Delete { name } => {
             client.delete_group(&name)?;
             format.print(&json!({"deleted": name}), |_| format!("Deleted group {name}."))
@@ -217,12 +233,13 @@ fn list(groups: &[GroupView]) -> String {
             group.name.to_string(),
             group.state.to_string(),
             group.prefer.to_string(),
+            group.priority.to_string(),
             group.volumes.to_string(),
             size::show(group.size_bytes),
             nodes(group),
         ]
     });
-    table(["GROUP", "STATE", "PREFERS", "VOLUMES", "SIZE", "NODES"], rows)
+    table(["GROUP", "STATE", "PREFERS", "PRIORITY", "VOLUMES", "SIZE", "NODES"], rows)
 }
 
 fn nodes(group: &GroupView) -> String {

@@ -1,8 +1,10 @@
 //! The administration commands. Each is a call or two to the manager, and a way to show the answer.
 
+mod given_up;
 mod group;
 mod import;
 mod output;
+mod resync;
 mod size;
 mod status;
 mod target;
@@ -28,10 +30,12 @@ pub enum Command {
     Group(group::Args),
     /// Manage volumes.
     Volume(volume::Args),
+    /// Watch and steer the copying that brings a site back in sync.
+    Resync(resync::Args),
     /// Wait for something to come about.
     #[command(subcommand)]
     Wait(Wait),
-    /// Show the latest arbitrations and administrative acts, oldest first.
+    /// Show the latest arbitrations, warnings and administrative acts, oldest first.
     Events {
         /// Show only this group's.
         #[arg(long)]
@@ -58,8 +62,9 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
         Command::Status { group, format } => status::status(&client, group.as_ref(), format),
         Command::Group(args) => group::run(&client, args),
         Command::Volume(args) => volume::run(&client, args),
+        Command::Resync(args) => resync::run(&client, args),
         Command::Wait(Wait::InSync { timeout, format }) => {
-            client.wait_in_sync(timeout)?;
+            resync::progress::during(&client, format, || client.wait_in_sync(timeout))?;
             format
                 .print(&serde_json::json!({"in_sync": true}), |_| "All groups are in sync.".into())
         }

@@ -12,9 +12,36 @@ pub(crate) fn show(bytes: u64) -> String {
     ByteSize(bytes).display().iec().to_string()
 }
 
+/// Takes bytes a second, as in `200MiB/s` or just `200MiB`, or a link's speed, as in `2Gbit`.
+pub(crate) fn parse_rate(text: &str) -> Result<u64, String> {
+    let amount = text.strip_suffix("/s").unwrap_or(text);
+    let rate = match amount.strip_suffix("bit") {
+        Some(bits) => parse(bits).ok().map(|bits| bits / 8),
+        // Whether `2Gb` or `2G` is in bits or bytes is anybody's guess.
+        None => parse(amount).ok().filter(|_| amount.ends_with(|c| matches!(c, 'B' | '0'..='9'))),
+    };
+    rate.ok_or_else(|| "write a rate such as 2Gbit or 200MiB/s".to_owned())
+}
+
+pub(crate) fn show_rate(bytes_per_second: u64) -> String {
+    let megabits = bytes_per_second as f64 * 8e-6;
+    format!("{}/s ({megabits:.1} Mbit/s)", show(bytes_per_second))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rates_are_in_bits_or_bytes_and_never_guessed() {
+        assert_eq!(parse_rate("2Gbit"), Ok(250_000_000));
+        assert_eq!(parse_rate("800kbit/s"), Ok(100_000));
+        assert_eq!(parse_rate("200MiB/s"), Ok(200 << 20));
+        assert_eq!(parse_rate("1048576"), Ok(1 << 20));
+        for bad in ["", "2Gb", "2Gb/s", "2G", "fast", "-1Gbit"] {
+            assert!(parse_rate(bad).is_err(), "{bad}");
+        }
+    }
 
     #[test]
     fn sizes_are_exact() {

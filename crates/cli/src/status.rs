@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 
 use serde_json::json;
 use twinsite_api::Name;
-use twinsite_api::admin::{Client, Event, GroupView, Roles, Status};
+use twinsite_api::admin::{Client, Event, GroupState, GroupView, Roles, Status};
+use twinsite_protocol::ids::Site;
 
 use crate::group::NO_GROUPS;
 use crate::output::{Format, count, sites, table};
+use crate::resync::words::{self, Direction};
 use crate::size;
 
 /// `status` shows this many groups, the worst first, so that it fits a screen.
@@ -16,12 +18,21 @@ const ROWS_MAX: usize = 30;
 
 pub(crate) fn status(client: &Client, group: Option<&Name>, format: Format) -> anyhow::Result<()> {
     let status = match group {
-        Some(name) => Status { groups: vec![client.group(name)?], roles: client.roles()? },
+        Some(name) => Status {
+            groups: vec![client.group(name)?],
+            resync: client.resyncs()?.control,
+            roles: client.roles()?,
+        },
         None => client.status()?,
     };
     format.print(&status, |status| {
-        let parts = [Some(groups(&status.groups)), out_of_reach(&status.roles)];
-        parts.into_iter().flatten().collect::<Vec<_>>().join("\n")
+        let resyncs = || status.groups.iter().filter_map(|group| group.resync.as_ref());
+        let directions = Site::BOTH.into_iter().filter_map(|site| Direction::of(site, resyncs()));
+        let mut lines = vec![groups(&status.groups, status.resync.paused)];
+        lines.extend(directions.map(|direction| format!("Resync of {direction}.")));
+        lines.extend(words::control(status.resync));
+        lines.extend(out_of_reach(&status.roles));
+        lines.join("\n")
     })
 }
 
@@ -36,16 +47,19 @@ pub(crate) fn events(client: &Client, group: Option<&Name>, format: Format) -> a
     })
 }
 
-fn groups(groups: &[GroupView]) -> String {
+fn groups(groups: &[GroupView], all_paused: bool) -> String {
     if groups.is_empty() {
         return NO_GROUPS.to_owned();
     }
     let mut worst: Vec<_> = groups.iter().collect();
     worst.sort_by_key(|group| {
         let writes = group.at_risk.as_ref().map(|at_risk| at_risk.writes);
-        Reverse((group.state, writes, group.held_sites.len()))
+        let (unavailable, warned) = (group.state == GroupState::Unavailable, group.warnings.len());
+        let phase = group.resync.as_ref().map(|resync| resync.state);
+        let leftovers = (group.held_sites.len(), group.given_up_bytes);
+        Reverse((unavailable, warned, group.state, phase, writes, leftovers))
     });
-    let rows = worst.into_iter().take(ROWS_MAX).map(row);
+    let rows = worst.into_iter().take(ROWS_MAX).map(|group| row(group, all_paused));
     let mut text = table(["GROUP", "STATE", "SERVING", "COPIES", "AT RISK", "NOTES"], rows);
     if groups.len() > ROWS_MAX {
         let more = groups.len() - ROWS_MAX;
@@ -54,7 +68,7 @@ fn groups(groups: &[GroupView]) -> String {
     format!("{text}\n\n{}", summary(groups))
 }
 
-fn row(group: &GroupView) -> [String; 6] {
+fn row(group: &GroupView, all_paused: bool) -> [String; 6] {
     let in_sync = group.copies.iter().filter(|copy| copy.in_sync).count();
     let at_risk = group.at_risk.as_ref().map_or("-".to_owned(), |at_risk| {
         let (writes, bytes) = (count(at_risk.writes, "write"), size::show(at_risk.bytes));
@@ -66,16 +80,18 @@ fn row(group: &GroupView) -> [String; 6] {
         sites(&group.serving_sites),
         format!("{in_sync}/{}", group.copies.len()),
         at_risk,
-        notes(group),
+        notes(group, all_paused),
     ]
 }
 
-fn notes(group: &GroupView) -> String {
+fn notes(group: &GroupView, all_paused: bool) -> String {
     let mut notes = Vec::from_iter(group.reason.clone());
-    if let Some(resync) = group.resync {
-        let bound = if resync.comparing { "at least " } else { "" };
-        let (copied, left) = (size::show(resync.copied_bytes), size::show(resync.remaining_bytes));
-        notes.push(format!("{copied} copied, {bound}{left} to go"));
+    match &group.resync {
+        Some(resync) => notes.push(words::describe(&group.name, resync, all_paused)),
+        None if group.resync_paused => {
+            notes.push(format!("will not resync until `resync resume --group {}`", group.name));
+        }
+        None => {}
     }
     if !group.waiting_for.is_empty() {
         notes.push(format!("needs {}", group.waiting_for.join(", ")));
@@ -83,6 +99,11 @@ fn notes(group: &GroupView) -> String {
     for site in &group.held_sites {
         notes.push(format!("held until `group resume {} --site {site}`", group.name));
     }
+    if group.given_up_bytes > 0 {
+        let bytes = size::show(group.given_up_bytes);
+        notes.push(format!("{bytes} given up, see `group given-up {}`", group.name));
+    }
+    notes.extend(group.warnings.iter().cloned());
     notes.join("; ")
 }
 

@@ -1,4 +1,4 @@
-//! How the thread that talks to the manager reaches a machine.
+//! How other threads, such as the one that talks to the manager, reach a machine.
 
 use std::task::{Context, Poll};
 
@@ -17,7 +17,7 @@ pub(crate) fn mailbox<Input, Status>() -> (Courier<Input, Status>, Mailbox<Input
     (Courier(sender), Mailbox { letters, status_wanted: None })
 }
 
-/// The manager's end. Its methods block.
+/// The other threads' end. Its methods block.
 pub(crate) struct Courier<Input, Status>(mpsc::Sender<Letter<Input, Status>>);
 
 impl<Input, Status> Clone for Courier<Input, Status> {

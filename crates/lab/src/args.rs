@@ -93,6 +93,8 @@ pub(crate) enum DiskFault {
     Hang,
     /// There is no space left.
     Full,
+    /// A resync is told that there is only 1 MiB of room for staging.
+    LowSpace,
     /// Every sync fails.
     FailSync,
     /// The disk works again.

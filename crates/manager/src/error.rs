@@ -6,6 +6,7 @@ use twinsite_protocol::ids::Site;
 use twinsite_protocol::witness::PromotionRefused;
 
 use crate::catalog::CatalogError;
+use crate::ops::resync::CAP_MIN;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Error {
@@ -25,6 +26,8 @@ pub(crate) enum Error {
     MixedPreference { group: Name, prefer: Site },
     #[error("promotion loses acknowledged writes, so it needs --accept-data-loss")]
     LossNotAccepted,
+    #[error("a cap is at least {} KiB/s; `twinsite resync pause` stops resync", CAP_MIN >> 10)]
+    CapTooLow,
 
     #[error("there is no group {0}; `twinsite group list` shows those there are")]
     NoSuchGroup(Name),
@@ -62,6 +65,11 @@ pub(crate) enum Error {
     PromotionUnderWay(Name),
     #[error("the witness will not promote group {group}: {refusal}; see `twinsite status`")]
     PromotionRefused { group: Name, refusal: PromotionRefused },
+    #[error(
+        "nothing was discarded: group {0} is resyncing, and may give up more; repeat this after \
+         `twinsite wait in-sync`, or after `twinsite resync pause --group {0}`"
+    )]
+    StillGivingUp(Name),
 
     #[error(
         "nothing was created: a new group needs all its nodes and a witness, and is waiting for \
@@ -91,6 +99,10 @@ pub(crate) enum Error {
     NotCompared { group: Name, reason: String },
     #[error("timed out with {count} of {total} group(s) not in sync, such as {group} ({reason})")]
     NotInSync { count: usize, total: usize, group: Name, reason: String },
+    #[error("{0} keeps the given-up extents, and does not answer; try again once it does")]
+    KeeperSilent(String),
+    #[error("{node} cannot read the extents that it gave up: {reason}")]
+    GivenUpUnreadable { node: String, reason: String },
 
     #[error(transparent)]
     Catalog(#[from] CatalogError),

@@ -88,6 +88,8 @@ pub struct DiskFaults {
     pub full: bool,
     /// Every sync fails with EIO.
     pub fail_sync: bool,
+    /// Staging is told of no more room than this.
+    pub free_bytes: Option<u64>,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -9,6 +9,7 @@ use ureq::http::Method;
 
 use super::*;
 use crate::Name;
+use crate::sync::Excerpt;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
@@ -22,7 +23,7 @@ pub enum Error {
     #[error("{message}")]
     Refused { status: u16, message: String },
     #[error("{url} did not answer as a twinsite manager does: {reason}")]
-    Garbled { url: String, reason: serde_json::Error },
+    Garbled { url: String, reason: String },
 }
 
 #[derive(Clone, Debug)]
@@ -80,6 +81,34 @@ impl Client {
         self.post(&format!("groups/{group}/verify"), &(), None)
     }
 
+    pub fn set_group(&self, group: &Name, request: SetGroup) -> Result<Ordered, Error> {
+        self.post(&format!("groups/{group}/set"), &request, Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn resyncs(&self) -> Result<Resyncs, Error> {
+        self.get("resync")
+    }
+
+    pub fn control_resync(&self, request: ControlResync) -> Result<Ordered, Error> {
+        self.post("resync", &request, Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn given_up(&self, group: &Name) -> Result<GivenUp, Error> {
+        self.get(&format!("groups/{group}/given-up"))
+    }
+
+    /// The one reply that is not JSON, because it is mostly data.
+    pub fn read_given_up(&self, request: ReadGivenUp) -> Result<Excerpt, Error> {
+        let body = serde_json::to_vec(&request).expect("requests are plain data");
+        let reply = self.exchange(Method::POST, "given-up/read", body, Some(CHANGE_TIMEOUT))?;
+        postcard::from_bytes(&reply).map_err(|reason| self.garbled(reason))
+    }
+
+    /// Returns what there was.
+    pub fn discard_given_up(&self, group: &Name) -> Result<GivenUp, Error> {
+        self.delete(&format!("groups/{group}/given-up"))
+    }
+
     pub fn volumes(&self, group: Option<&Name>) -> Result<Vec<VolumeView>, Error> {
         self.get(&filtered("volumes", group))
     }
@@ -116,7 +145,7 @@ impl Client {
         self.call(Method::GET, path, (), Some(READ_TIMEOUT))
     }
 
-    fn delete(&self, path: &str) -> Result<(), Error> {
+    fn delete<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         self.call(Method::DELETE, path, (), Some(CHANGE_TIMEOUT))
     }
 
@@ -137,6 +166,21 @@ impl Client {
         body: impl ureq::AsSendBody,
         timeout: Option<Duration>,
     ) -> Result<T, Error> {
+        let reply = self.exchange(method, path, body, timeout)?;
+        serde_json::from_slice(&reply).map_err(|reason| self.garbled(reason))
+    }
+
+    fn garbled(&self, reason: impl ToString) -> Error {
+        Error::Garbled { url: self.url.clone(), reason: reason.to_string() }
+    }
+
+    fn exchange(
+        &self,
+        method: Method,
+        path: &str,
+        body: impl ureq::AsSendBody,
+        timeout: Option<Duration>,
+    ) -> Result<Vec<u8>, Error> {
         let unreachable = |reason| Error::Unreachable { url: self.url.clone(), reason };
         let request = ureq::http::Request::builder()
             .method(method)
@@ -155,8 +199,7 @@ impl Client {
             };
             return Err(Error::Refused { status: status.as_u16(), message });
         }
-        serde_json::from_slice(&body)
-            .map_err(|reason| Error::Garbled { url: self.url.clone(), reason })
+        Ok(body)
     }
 }
 

@@ -2,8 +2,10 @@
 
 mod client;
 mod request;
+mod resync;
 mod view;
 
 pub use client::{Client, Error};
 pub use request::*;
+pub use resync::*;
 pub use view::*;

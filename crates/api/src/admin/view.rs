@@ -4,12 +4,13 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::ids::Site;
 use twinsite_protocol::status::Rule;
 
-use super::GroupOptions;
+use super::{GroupOptions, Resync, ResyncControl};
 use crate::Name;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub groups: Vec<GroupView>,
+    pub resync: ResyncControl,
     #[serde(flatten)]
     pub roles: Roles,
 }
@@ -44,6 +45,14 @@ pub struct GroupView {
     pub waiting_for: Vec<String>,
     /// Sites whose hosts are kept out until `group resume`.
     pub held_sites: Vec<Site>,
+    /// What needs attention even if the group is in sync, in words.
+    pub warnings: Vec<String>,
+    /// What ex-survivors keep from before a promotion.
+    pub given_up_bytes: u64,
+    /// Higher resyncs first.
+    pub priority: i32,
+    /// On its own account, whether or not all resync is.
+    pub resync_paused: bool,
     pub prefer: Site,
     #[serde(flatten)]
     pub options: GroupOptions,
@@ -83,6 +92,18 @@ pub struct CopyView {
     pub in_sync: bool,
     /// Bytes that failed their checksum and were mended from another copy, since the node started.
     pub repaired_bytes: u64,
+    /// It carried on alone after a restart, and nobody could check that its disk was not older.
+    pub possible_loss: bool,
+    /// From the last background scrub that it finished.
+    pub scrub: Option<Scrub>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scrub {
+    pub blocks_compared: u64,
+    pub blocks_damaged: u64,
+    pub blocks_lost: u64,
+    pub blocks_different: u64,
 }
 
 /// Acknowledged writes that only one site holds; a lower bound.
@@ -93,14 +114,6 @@ pub struct AtRisk {
     pub bytes: u64,
     /// The site that holds them.
     pub site: Site,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Resync {
-    pub remaining_bytes: u64,
-    pub copied_bytes: u64,
-    /// The copies are still being compared, so more may turn out to remain.
-    pub comparing: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,6 +171,8 @@ pub struct Event {
 pub enum EventKind {
     Arbitration,
     Administration,
+    /// Data has been lost or given up, or may have been.
+    Warning,
 }
 
 /// The body of every reply whose status is not a success.

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use super::wire::{Call, Cursor, HOLD, Reply, Report, Run, Stamp};
 
 /// A cut link says nothing, so this is also how soon the manager hears of a heal.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// For a whole call, whose bodies may be megabytes.
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
@@ -37,7 +37,7 @@ pub struct SyncThread {
 }
 
 #[derive(Debug, thiserror::Error)]
-enum CallError {
+pub(super) enum CallError {
     #[error(transparent)]
     Http(#[from] ureq::Error),
     #[error("it answered {0}: {1}")]
@@ -106,7 +106,8 @@ impl<R: Role> Exchange<R> {
         let reported = report.is_some();
         let period = if reported || greeting { began.elapsed() * REST_FACTOR } else { HOLD };
 
-        let reply = self.call(&Call { id: self.id, run: self.run, obeyed: self.obeyed, report })?;
+        let call = Call { id: self.id, run: self.run, obeyed: self.obeyed, report };
+        let reply: Reply<R::Order> = post(&self.agent, &self.url, &call)?;
         if reported && !reply.wants_whole {
             self.role.confirm();
         }
@@ -118,21 +119,24 @@ impl<R: Role> Exchange<R> {
         self.wants_whole = reply.wants_whole;
         Ok(period.min(HOLD).saturating_sub(began.elapsed()))
     }
+}
 
-    fn call(&self, call: &Call<R::Id, R::News>) -> Result<Reply<R::Order>, CallError> {
-        let mut response = self
-            .agent
-            .post(&self.url)
-            .config()
-            .timeout_recv_response(Some(ANSWER_TIMEOUT))
-            .timeout_global(Some(CALL_TIMEOUT))
-            .build()
-            .send(postcard::to_stdvec(call)?)?;
-        let body = crate::read_body(&mut response)?;
-        if !response.status().is_success() {
-            let reason = String::from_utf8_lossy(&body).into_owned();
-            return Err(CallError::Refused(response.status(), reason));
-        }
-        Ok(postcard::from_bytes(&body)?)
+pub(super) fn post<Answer: DeserializeOwned>(
+    agent: &ureq::Agent,
+    url: &str,
+    body: &impl Serialize,
+) -> Result<Answer, CallError> {
+    let mut response = agent
+        .post(url)
+        .config()
+        .timeout_recv_response(Some(ANSWER_TIMEOUT))
+        .timeout_global(Some(CALL_TIMEOUT))
+        .build()
+        .send(postcard::to_stdvec(body)?)?;
+    let body = crate::read_body(&mut response)?;
+    if !response.status().is_success() {
+        let reason = String::from_utf8_lossy(&body).into_owned();
+        return Err(CallError::Refused(response.status(), reason));
     }
+    Ok(postcard::from_bytes(&body)?)
 }

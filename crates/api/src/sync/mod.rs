@@ -7,11 +7,13 @@
 
 mod directory;
 mod exchange;
+mod given_up;
 mod roles;
 mod tracker;
 pub mod wire;
 
 pub use directory::{Directory, Listing};
 pub use exchange::SyncThread;
-pub use roles::{WitnessSync, gateway, node, witness};
+pub use given_up::{Delivery, Errand, Excerpt, GivenUpStatus, Parcel, ParcelStatus, Porter};
+pub use roles::{NodeStatus, WitnessSync, gateway, node, witness};
 pub use wire::{NodeOrder, WitnessOrder};

@@ -7,13 +7,20 @@ use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, WitnessId};
 use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
-use super::Directory;
 use super::exchange::{self, Role, SyncThread};
 use super::tracker::Tracker;
-use super::wire::{self, Changes, GatewayOrder, NodeOrder, Notice, WitnessNews, WitnessOrder};
+use super::wire::{self, GatewayOrder, NodeNews, NodeOrder, Notice, WitnessNews, WitnessOrder};
+use super::{Directory, GivenUpStatus};
 
 /// How many notices a witness keeps for a manager that is away: a few stampedes' worth.
 const NOTICES_MAX: usize = 65_536;
+
+/// All that a node has to say.
+#[derive(Clone, Debug, Default)]
+pub struct NodeStatus {
+    pub copies: Vec<CopyStatus>,
+    pub given_up: Vec<GivenUpStatus>,
+}
 
 /// Keeps a node in step with the manager at `HOST:PORT`.
 ///
@@ -23,11 +30,16 @@ const NOTICES_MAX: usize = 65_536;
 pub fn node(
     manager: &str,
     id: NodeId,
-    status: impl FnMut() -> Option<Vec<CopyStatus>> + Send + 'static,
+    status: impl FnMut() -> Option<NodeStatus> + Send + 'static,
     obey: impl FnMut(Vec<NodeOrder>) + Send + 'static,
 ) -> SyncThread {
-    let tracker = Tracker::new(|status: &CopyStatus| status.group);
-    exchange::spawn(manager, id, Node { status: Box::new(status), obey: Box::new(obey), tracker })
+    let role = Node {
+        status: Box::new(status),
+        obey: Box::new(obey),
+        copies: Tracker::new(|status: &CopyStatus| status.group),
+        given_up: Tracker::new(|status: &GivenUpStatus| status.group),
+    };
+    exchange::spawn(manager, id, role)
 }
 
 /// Keeps a gateway's directory current, starting from the one that it had on disk.
@@ -103,27 +115,33 @@ impl Outbox {
     }
 }
 
-type Gather<Status> = Box<dyn FnMut() -> Option<Vec<Status>> + Send>;
+type Gather<Status> = Box<dyn FnMut() -> Option<Status> + Send>;
 type Obey<Order> = Box<dyn FnMut(Vec<Order>) + Send>;
 
 struct Node {
-    status: Gather<CopyStatus>,
+    status: Gather<NodeStatus>,
     obey: Obey<NodeOrder>,
-    tracker: Tracker<CopyStatus>,
+    copies: Tracker<CopyStatus>,
+    given_up: Tracker<GivenUpStatus>,
 }
 
 impl Role for Node {
     const PATH: &str = wire::NODE_PATH;
     type Id = NodeId;
-    type News = Changes<CopyStatus>;
+    type News = NodeNews;
     type Order = NodeOrder;
 
     fn news(&mut self, whole: bool) -> Option<Self::News> {
-        Some(self.tracker.changes((self.status)()?, whole))
+        let NodeStatus { copies, given_up } = (self.status)()?;
+        Some(NodeNews {
+            copies: self.copies.changes(copies, whole),
+            given_up: self.given_up.changes(given_up, whole),
+        })
     }
 
     fn confirm(&mut self) {
-        self.tracker.confirm();
+        self.copies.confirm();
+        self.given_up.confirm();
     }
 
     fn obey(&mut self, orders: Vec<NodeOrder>) {
@@ -160,7 +178,7 @@ impl Role for Gateway {
 }
 
 struct Witness {
-    status: Gather<GroupStatus>,
+    status: Gather<Vec<GroupStatus>>,
     obey: Obey<WitnessOrder>,
     tracker: Tracker<GroupStatus>,
     outbox: Arc<Outbox>,

@@ -5,22 +5,23 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Site, VolumeId, WitnessId};
-use twinsite_protocol::layout::Layout;
+use twinsite_protocol::layout::{Layout, ResyncLimit};
 use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
-use super::Listing;
+use super::{Errand, GivenUpStatus, Listing, Parcel};
 use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
-pub const NODE_PATH: &str = "/sync/1/node";
+pub const NODE_PATH: &str = "/sync/2/node";
+pub const EXCERPT_PATH: &str = "/sync/1/excerpt";
 pub const GATEWAY_PATH: &str = "/sync/1/gateway";
 pub const WITNESS_PATH: &str = "/sync/1/witness";
 
 /// The longest that the manager holds a reply.
 pub const HOLD: Duration = Duration::from_millis(400);
 
-pub type NodeCall = Call<NodeId, Changes<CopyStatus>>;
+pub type NodeCall = Call<NodeId, NodeNews>;
 pub type GatewayCall = Call<GatewayId, ()>;
 pub type WitnessCall = Call<WitnessId, WitnessNews>;
 
@@ -77,6 +78,12 @@ pub struct Changes<Status> {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeNews {
+    pub copies: Changes<CopyStatus>,
+    pub given_up: Changes<GivenUpStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WitnessNews {
     pub groups: Changes<GroupStatus>,
     /// Numbered from 1 within the witness's run, and repeated until a report is taken.
@@ -93,6 +100,14 @@ pub enum Notice {
 pub enum NodeOrder {
     Layout(Layout),
     DeleteGroup(GroupId),
+    ResyncLimit(ResyncLimit),
+    /// To be answered through a [`super::Porter`].
+    ReadGivenUp {
+        errand: Errand,
+        parcel: Parcel,
+        from: u64,
+    },
+    DiscardGivenUp(GroupId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
 use twinsite_api::admin::{GroupOptions, ResumeMode};
 use twinsite_protocol::ids::{GroupId, ShardIndex, Site, VolumeId};
-use twinsite_protocol::layout::{Layout, Resume, Seat, VolumeSpec};
+use twinsite_protocol::layout::{Layout, Resume, ResyncPolicy, Seat, VolumeSpec};
 
 use crate::clock;
 
@@ -23,6 +23,10 @@ pub(crate) struct Group {
     /// How many losses of each site the operator has said to resume from.
     pub acknowledged: [u32; 2],
     pub verify: u64,
+    #[serde(default)]
+    pub priority: i32,
+    #[serde(default)]
+    pub resync_paused: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +61,8 @@ impl Group {
             deleted_volumes: Vec::new(),
             acknowledged: [0; 2],
             verify: 0,
+            priority: 0,
+            resync_paused: false,
         }
     }
 
@@ -102,8 +108,8 @@ impl Group {
             volumes: kept.iter().map(|volume| volume.spec).collect(),
             deleted_volumes: deleted.chain(deleting.iter().map(|volume| volume.spec.id)).collect(),
             verify: self.verify,
+            resync: ResyncPolicy { priority: self.priority, paused: self.resync_paused },
             vacating: Vec::new(),
-            resync: Default::default(),
         }
     }
 

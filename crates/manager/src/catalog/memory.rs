@@ -1,8 +1,11 @@
 //! What must still be known about a group when all who reported it are gone (P2).
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::config::Config;
-use twinsite_protocol::status::Exposure;
+use twinsite_protocol::config::{Config, Era};
+use twinsite_protocol::ids::NodeId;
+use twinsite_protocol::status::{CopyStatus, Exposure};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Memory {
@@ -10,11 +13,36 @@ pub(crate) struct Memory {
     pub config: Config,
     /// The highest counts that anybody has reported for its exposure.
     pub at_risk: Exposure,
+    /// Those that the history has an event for.
+    #[serde(default)]
+    pub findings: BTreeSet<(NodeId, Finding)>,
+}
+
+/// Bad news about one copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Finding {
+    Unvouched,
+    /// In blocks.
+    Lost(u64),
+    Different(u64),
+    GivenUp(Era),
+}
+
+impl Finding {
+    pub(crate) fn of(copy: &CopyStatus) -> impl Iterator<Item = Finding> + use<> {
+        let scrub = copy.scrub.unwrap_or_default();
+        let findings = [
+            copy.unvouched.then_some(Finding::Unvouched),
+            (scrub.blocks_lost > 0).then_some(Finding::Lost(scrub.blocks_lost)),
+            (scrub.blocks_different > 0).then_some(Finding::Different(scrub.blocks_different)),
+        ];
+        findings.into_iter().flatten()
+    }
 }
 
 impl Memory {
     pub(crate) fn new(config: &Config) -> Memory {
-        Memory { config: config.clone(), at_risk: Exposure::default() }
+        Memory { config: config.clone(), at_risk: Exposure::default(), findings: BTreeSet::new() }
     }
 
     pub(crate) fn see_config(&mut self, config: &Config) {

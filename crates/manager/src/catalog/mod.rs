@@ -6,9 +6,9 @@ mod memory;
 
 pub(crate) use embedded::Embedded;
 pub(crate) use group::{Group, Tombstone, Volume};
-pub(crate) use memory::Memory;
+pub(crate) use memory::{Finding, Memory};
 use serde::{Deserialize, Serialize};
-use twinsite_api::admin::Event;
+use twinsite_api::admin::{Event, ResyncControl};
 use twinsite_protocol::ids::GroupId;
 
 pub(crate) trait Catalog: Send {
@@ -29,6 +29,7 @@ pub(crate) enum Record {
     Tombstone(Tombstone),
     Memory(GroupId, Memory),
     Event(u64, Event),
+    ResyncControl(ResyncControl),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +38,7 @@ pub(crate) enum Key {
     Group(GroupId),
     Memory(GroupId),
     Event(u64),
+    ResyncControl,
 }
 
 #[derive(Clone, Debug)]
@@ -52,6 +54,7 @@ impl Record {
             Record::Tombstone(tombstone) => Key::Group(tombstone.id),
             Record::Memory(group, _) => Key::Memory(*group),
             Record::Event(number, _) => Key::Event(*number),
+            Record::ResyncControl(_) => Key::ResyncControl,
         }
     }
 }
@@ -62,6 +65,7 @@ impl std::fmt::Display for Key {
             Key::Group(group) => write!(f, "group/{:016x}", group.0),
             Key::Memory(group) => write!(f, "memory/{:016x}", group.0),
             Key::Event(number) => write!(f, "event/{number:016x}"),
+            Key::ResyncControl => f.write_str("resync"),
         }
     }
 }

@@ -12,7 +12,7 @@ use twinsite_api::admin::*;
 
 use crate::error::Error;
 use crate::manager::{Manager, joined};
-use crate::ops::{groups, import, inspect, recovery, verify, volumes};
+use crate::ops::{given_up, groups, import, inspect, recovery, resync, verify, volumes};
 
 // Rejections reach the handlers, so that they are answered as every other error is.
 type Body<T> = Result<Json<T>, JsonRejection>;
@@ -31,6 +31,10 @@ pub(super) fn routes(manager: &Manager) -> Router<Manager> {
         .route("/groups/{group}/promote", post(promote))
         .route("/groups/{group}/resume", post(resume))
         .route("/groups/{group}/verify", post(verify))
+        .route("/groups/{group}/set", post(set_group))
+        .route("/groups/{group}/given-up", get(list_given_up).delete(discard_given_up))
+        .route("/given-up/read", post(read_given_up))
+        .route("/resync", get(resyncs).post(control_resync))
         .route("/volumes", get(volumes).post(create_volume))
         .route("/volumes/{volume}", delete(delete_volume))
         .route("/volumes/{volume}/grow", post(grow_volume))
@@ -104,6 +108,41 @@ async fn resume(
 
 async fn verify(State(manager): State<Manager>, name: Named) -> Answer<Verification> {
     to_the_end(verify::verify(manager, name?.0)).await
+}
+
+async fn set_group(
+    State(manager): State<Manager>,
+    name: Named,
+    body: Body<SetGroup>,
+) -> Answer<Ordered> {
+    to_the_end(resync::set_group(manager, name?.0, body?.0)).await
+}
+
+async fn resyncs(State(manager): State<Manager>) -> Json<Resyncs> {
+    Json(resync::overview(&manager.state()))
+}
+
+async fn control_resync(
+    State(manager): State<Manager>,
+    body: Body<ControlResync>,
+) -> Answer<Ordered> {
+    to_the_end(resync::control(manager, body?.0)).await
+}
+
+async fn list_given_up(State(manager): State<Manager>, name: Named) -> Answer<GivenUp> {
+    given_up::list(&manager.state(), &name?.0).map(Json)
+}
+
+async fn read_given_up(
+    State(manager): State<Manager>,
+    body: Body<ReadGivenUp>,
+) -> Result<Vec<u8>, Error> {
+    let Json(excerpt) = to_the_end(given_up::read(manager, body?.0)).await?;
+    Ok(postcard::to_stdvec(&excerpt).expect("replies are plain data"))
+}
+
+async fn discard_given_up(State(manager): State<Manager>, name: Named) -> Answer<GivenUp> {
+    to_the_end(given_up::discard(manager, name?.0)).await
 }
 
 async fn volumes(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<VolumeView>> {

@@ -34,6 +34,7 @@ fn status_of(error: &Error) -> StatusCode {
         | BadShape
         | RepeatedRow(_)
         | MixedPreference { .. }
+        | CapTooLow
         | LossNotAccepted => StatusCode::BAD_REQUEST,
         NoSuchGroup(_) | NoSuchVolume(_) => StatusCode::NOT_FOUND,
         GroupExists(_)
@@ -46,15 +47,17 @@ fn status_of(error: &Error) -> StatusCode {
         | TooFewNodes { .. }
         | ResumesByItself(_)
         | PromotionUnderWay(_)
+        | StillGivingUp(_)
         | PromotionRefused { .. } => StatusCode::CONFLICT,
         CannotFound { .. }
         | Unavailable { .. }
         | Uncommitted { .. }
         | NoWitness(_)
+        | KeeperSilent(_)
         | PromotionUnfinished { .. }
         | ResumeUnheard(_)
         | NotCompared { .. }
         | NotInSync { .. } => StatusCode::SERVICE_UNAVAILABLE,
-        Catalog(_) => StatusCode::INTERNAL_SERVER_ERROR,
+        GivenUpUnreadable { .. } | Catalog(_) => StatusCode::INTERNAL_SERVER_ERROR,
     }
 }

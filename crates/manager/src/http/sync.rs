@@ -6,6 +6,7 @@ use axum::Router;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::routing::post;
+use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 use twinsite_api::sync::wire::{self, Call, Cursor, HOLD, Reply, Stamp};
 
@@ -21,11 +22,22 @@ pub(super) fn routes() -> Router<Manager> {
         .route(wire::NODE_PATH, post(exchange::<Nodes>))
         .route(wire::GATEWAY_PATH, post(exchange::<Gateways>))
         .route(wire::WITNESS_PATH, post(exchange::<Witnesses>))
+        .route(wire::EXCERPT_PATH, post(take_delivery))
+}
+
+async fn take_delivery(State(manager): State<Manager>, body: Bytes) -> Result<(), Error> {
+    let delivery = decode(&body)?;
+    manager.state().orders.take_delivery(delivery);
+    Ok(())
+}
+
+fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
+    postcard::from_bytes(body)
+        .map_err(|error| Error::Malformed(format!("the call makes no sense: {error}")))
 }
 
 async fn exchange<R: Role>(State(manager): State<Manager>, body: Bytes) -> Result<Vec<u8>, Error> {
-    let call: Call<R::Id, R::News> = postcard::from_bytes(&body)
-        .map_err(|error| Error::Malformed(format!("the call makes no sense: {error}")))?;
+    let call: Call<R::Id, R::News> = decode(&body)?;
     let arrived = Instant::now();
     let (id, obeyed, is_greeting) = (call.id, call.obeyed, call.report.is_none());
     let heard = R::hear(&mut manager.state(), call)?;

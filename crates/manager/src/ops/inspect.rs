@@ -28,7 +28,7 @@ pub(crate) async fn await_introductions(manager: &Manager) {
 
 pub(crate) fn status(state: &State) -> Status {
     let groups = state.wanted.groups().map(|group| health::view(state, group)).collect();
-    Status { groups, roles: roles(state) }
+    Status { groups, resync: state.resync_control, roles: roles(state) }
 }
 
 pub(crate) fn roles(state: &State) -> Roles {

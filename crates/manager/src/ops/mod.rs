@@ -1,10 +1,12 @@
 //! The operator's commands.
 
 pub(crate) mod founding;
+pub(crate) mod given_up;
 pub(crate) mod groups;
 pub(crate) mod import;
 pub(crate) mod inspect;
 pub(crate) mod recovery;
+pub(crate) mod resync;
 pub(crate) mod verify;
 pub(crate) mod volumes;
 

@@ -1,5 +1,7 @@
 //! The manager's decisions, as functions of what it knows.
 
+pub(crate) mod given_up;
 pub(crate) mod health;
 pub(crate) mod placement;
 pub(crate) mod reconcile;
+pub(crate) mod warnings;

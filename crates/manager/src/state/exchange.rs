@@ -4,10 +4,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_api::admin::{Event, EventKind};
 use twinsite_api::sync::wire::{
-    Call, Changes, Cursor, GatewayOrder, NodeOrder, Notice, Run, WitnessNews, WitnessOrder,
+    Call, Cursor, GatewayOrder, NodeNews, NodeOrder, Notice, Run, WitnessNews, WitnessOrder,
 };
 use twinsite_protocol::ids::{GatewayId, NodeId, WitnessId};
-use twinsite_protocol::status::{Arbitration, CopyStatus, Rule};
+use twinsite_protocol::status::{Arbitration, Rule};
 
 use super::State;
 use super::reports::Visit;
@@ -45,7 +45,7 @@ pub(crate) struct Witnesses;
 
 impl Role for Nodes {
     type Id = NodeId;
-    type News = Changes<CopyStatus>;
+    type News = NodeNews;
     type Order = NodeOrder;
 
     fn hear(state: &mut State, call: Call<NodeId, Self::News>) -> Result<Heard, Error> {
@@ -60,8 +60,18 @@ impl Role for Nodes {
         if !account.admit(state.run, call.run, &report) {
             return Ok(Heard::nothing(true));
         }
-        let changed = account.merge(report.news, |copy| copy.group);
-        changed.iter().for_each(|group| state.remember(*group));
+        let NodeNews { copies, given_up } = report.news;
+        let mut changed = account.merge(copies, |copy| copy.group);
+        changed.extend(state.reports.merge_given_up(call.id, report.whole, given_up));
+        state.reports.obeyed.insert(call.id, state.version_of(call.obeyed));
+        for group in &changed {
+            state.remember(*group);
+            state.record_findings(call.id, *group);
+            state.meter(*group);
+        }
+        if !changed.is_empty() && state.resync_control.cap_bytes_per_second.is_some() {
+            state.share_resync_cap();
+        }
         Ok(Heard { wants_whole: false, had_news: report.whole || !changed.is_empty() })
     }
 

@@ -2,18 +2,23 @@
 
 mod exchange;
 mod feed;
+mod findings;
 mod history;
+mod meter;
 mod orders;
 mod reports;
+mod resync;
 mod wanted;
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 pub(crate) use exchange::{Gateways, Nodes, Role, Witnesses};
+pub(crate) use meter::Meter;
 pub(crate) use reports::{Moment, Reports, SILENCE};
+pub(crate) use resync::{is_moving, reading};
 use twinsite_api::Name;
-use twinsite_api::admin::{Event, EventKind};
+use twinsite_api::admin::{Event, EventKind, ResyncControl};
 use twinsite_api::sync::wire::Run;
 use twinsite_protocol::ids::{GroupId, NodeId};
 use twinsite_protocol::status::Exposure;
@@ -38,6 +43,8 @@ pub(crate) struct State {
     /// Follows the reports at once, and the catalog follows it.
     pub memories: HashMap<GroupId, Memory>,
     pub saved_memories: HashMap<GroupId, Memory>,
+    pub resync_control: ResyncControl,
+    pub meters: HashMap<GroupId, Meter>,
 }
 
 impl Fleet {
@@ -71,6 +78,8 @@ impl State {
             history: Default::default(),
             memories: HashMap::new(),
             saved_memories: HashMap::new(),
+            resync_control: ResyncControl::default(),
+            meters: HashMap::new(),
         };
         for record in records {
             match record {
@@ -80,6 +89,7 @@ impl State {
             }
         }
         state.memories = state.saved_memories.clone();
+        state.share_resync_cap();
         state
     }
 
@@ -94,11 +104,14 @@ impl State {
                 self.orders.bury(&tombstone);
                 self.wanted.remove(tombstone.id);
                 self.memories.remove(&tombstone.id);
+                self.meters.remove(&tombstone.id);
             }
             Edit::Put(Record::Memory(group, memory)) => {
                 self.saved_memories.insert(group, memory);
             }
             Edit::Put(Record::Event(number, _)) => self.history.mark_saved(number),
+            Edit::Put(Record::ResyncControl(control)) => self.set_resync_control(control),
+            Edit::Remove(Key::ResyncControl) => self.set_resync_control(ResyncControl::default()),
             Edit::Remove(Key::Group(group)) => self.wanted.remove(group),
             Edit::Remove(Key::Memory(group)) => {
                 self.saved_memories.remove(&group);
@@ -110,10 +123,14 @@ impl State {
 
     /// Adds an operator's act to the history.
     pub(crate) fn record(&mut self, group: Option<&Name>, message: String) {
+        self.record_as(EventKind::Administration, group, message);
+    }
+
+    fn record_as(&mut self, kind: EventKind, group: Option<&Name>, message: String) {
         tracing::info!(group = group.map(Name::as_str), "{message}");
         self.history.push(Event {
             at: clock::rfc3339(clock::wall_time()),
-            kind: EventKind::Administration,
+            kind,
             group: group.cloned(),
             rule: None,
             winner: None,

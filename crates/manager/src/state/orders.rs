@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 
 use twinsite_api::Name;
-use twinsite_api::sync::Listing;
 use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, WitnessOrder};
+use twinsite_api::sync::{Delivery, Errand, Excerpt, Listing};
 use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::ids::{GroupId, NodeId, Site, VolumeId, WitnessId};
 use twinsite_protocol::witness::PromotionRefused;
@@ -12,21 +12,31 @@ use twinsite_protocol::witness::PromotionRefused;
 use super::feed::Feed;
 use crate::catalog::{Group, Tombstone};
 
+/// What an order to a node is about. A later order on a subject replaces the earlier.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Subject {
+    Group(GroupId),
+    ResyncLimit,
+    Errand(Errand),
+}
+
 #[derive(Default)]
 pub(crate) struct Orders {
-    pub(super) nodes: HashMap<NodeId, Feed<GroupId, NodeOrder>>,
+    pub(super) nodes: HashMap<NodeId, Feed<Subject, NodeOrder>>,
     pub(super) gateways: Feed<VolumeId, GatewayOrder>,
     /// An order that names no witness is for them all.
     pub(super) witnesses: Feed<GroupId, (Option<WitnessId>, WitnessOrder)>,
     /// The promotions under way, each with the witness's answer once there is one.
     promotions: HashMap<GroupId, Option<Result<(), PromotionRefused>>>,
+    /// The errands under way, each with the excerpt that it fetched once there is one.
+    errands: HashMap<Errand, Option<Result<Excerpt, String>>>,
 }
 
 impl Orders {
     pub(super) fn publish(&mut self, group: &Group) {
         let layout = group.layout();
         for seat in &group.seats {
-            self.node_feed(seat.node).set(group.id, NodeOrder::Layout(layout.clone()));
+            self.tell(seat.node, Subject::Group(group.id), NodeOrder::Layout(layout.clone()));
         }
         for volume in &group.volumes {
             let Some(size) = volume.committed else { continue };
@@ -41,7 +51,7 @@ impl Orders {
     pub(super) fn bury(&mut self, tombstone: &Tombstone) {
         let group = tombstone.id;
         for seat in &tombstone.seats {
-            self.node_feed(seat.node).set(group, NodeOrder::DeleteGroup(group));
+            self.tell(seat.node, Subject::Group(group), NodeOrder::DeleteGroup(group));
         }
         self.withdraw(&tombstone.deleted_volumes);
         self.promotions.remove(&group);
@@ -95,8 +105,32 @@ impl Orders {
         }
     }
 
-    fn node_feed(&mut self, node: NodeId) -> &mut Feed<GroupId, NodeOrder> {
-        self.nodes.entry(node).or_default()
+    /// An errand is an order that holds only until it is ended.
+    pub(crate) fn begin_errand(&mut self, node: NodeId, errand: Errand, order: NodeOrder) {
+        self.errands.insert(errand, None);
+        self.tell(node, Subject::Errand(errand), order);
+    }
+
+    pub(crate) fn take_delivery(&mut self, (errand, excerpt): Delivery) {
+        self.errands.entry(errand).and_modify(|slot| *slot = Some(excerpt));
+    }
+
+    pub(crate) fn excerpt(&self, errand: Errand) -> Option<Result<Excerpt, String>> {
+        self.errands.get(&errand)?.clone()
+    }
+
+    pub(crate) fn end_errand(&mut self, node: NodeId, errand: Errand) {
+        self.errands.remove(&errand);
+        self.nodes.entry(node).or_default().remove(&Subject::Errand(errand));
+    }
+
+    /// The version of the latest order to a node.
+    pub(crate) fn version_for(&self, node: NodeId) -> u64 {
+        self.nodes.get(&node).map_or(0, Feed::version)
+    }
+
+    pub(super) fn tell(&mut self, node: NodeId, subject: Subject, order: NodeOrder) {
+        self.nodes.entry(node).or_default().set(subject, order);
     }
 
     fn withdraw(&mut self, volumes: &[(VolumeId, Name)]) {

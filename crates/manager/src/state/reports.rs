@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
+use twinsite_api::sync::GivenUpStatus;
 use twinsite_api::sync::wire::{Changes, Report, Run};
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, WitnessId};
 use twinsite_protocol::status::{CopyStatus, GroupStatus};
@@ -18,6 +19,10 @@ pub(crate) const SILENCE: Duration = Duration::from_millis(1500);
 #[derive(Default)]
 pub(crate) struct Reports {
     pub(super) nodes: HashMap<NodeId, Account<CopyStatus>>,
+    /// What each node keeps of each group from before a promotion.
+    given_up: HashMap<NodeId, HashMap<GroupId, GivenUpStatus>>,
+    /// The version of the orders that each node had obeyed before its latest report.
+    pub(super) obeyed: HashMap<NodeId, u64>,
     pub(super) witnesses: BTreeMap<WitnessId, Account<GroupStatus>>,
     pub(super) gateways: BTreeMap<GatewayId, Visit>,
     /// For each witness, its run and the last notice taken from it.
@@ -108,6 +113,30 @@ impl<Status> Account<Status> {
 impl Reports {
     pub(crate) fn hears(&self, node: NodeId, now: Moment) -> bool {
         self.nodes.get(&node).is_some_and(|account| account.is_fresh(now))
+    }
+
+    pub(crate) fn obeyed_by(&self, node: NodeId) -> u64 {
+        self.obeyed.get(&node).copied().unwrap_or_default()
+    }
+
+    /// Takes part of a report that has been admitted, and returns the groups that it has news of.
+    pub(super) fn merge_given_up(
+        &mut self,
+        node: NodeId,
+        whole: bool,
+        changes: Changes<GivenUpStatus>,
+    ) -> Vec<GroupId> {
+        let kept = self.given_up.entry(node).or_default();
+        kept.retain(|group, _| !whole && !changes.gone.contains(group));
+        let changed = changes.changed.iter().map(|status| status.group).collect();
+        kept.extend(changes.changed.into_iter().map(|status| (status.group, status)));
+        changed
+    }
+
+    /// What the group's nodes last said that they keep, however long ago.
+    pub(crate) fn given_up(&self, group: &Group) -> impl Iterator<Item = (NodeId, &GivenUpStatus)> {
+        let nodes = group.seats.iter().map(|seat| seat.node);
+        nodes.filter_map(|node| Some((node, self.given_up.get(&node)?.get(&group.id)?)))
     }
 
     pub(crate) fn hears_a_witness(&self, now: Moment) -> bool {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use twinsite_api::Name;
 use twinsite_api::admin::*;
-use twinsite_api::sync::{self, SyncThread, WitnessOrder, WitnessSync};
+use twinsite_api::sync::{self, NodeStatus, SyncThread, WitnessOrder, WitnessSync};
 use twinsite_manager::{PATIENCE, Server};
 use twinsite_protocol::ids::{GatewayId, NodeId, Site, WitnessId};
 use twinsite_protocol::status::Rule;
@@ -84,7 +84,9 @@ impl Deployment {
 
     pub(crate) fn start_node(&mut self, id: NodeId) {
         let (seen, told) = (self.world.clone(), self.world.clone());
-        let status = move || Some(seen.lock().unwrap().node_status(id));
+        let status = move || {
+            Some(NodeStatus { copies: seen.lock().unwrap().node_status(id), given_up: Vec::new() })
+        };
         let thread = sync::node(&self.settings.listen, id, status, move |orders| {
             let mut world = told.lock().unwrap();
             orders.into_iter().for_each(|order| world.obey(id, order));

@@ -49,12 +49,14 @@ fn a_split_is_followed_from_start_to_finish() {
     assert_eq!(["v", "w"].map(|name| lab.world().export(name)), [None, Some(2 * MIB)]);
 
     lab.start_node(B0);
-    let (remaining_bytes, copied_bytes, comparing) = (9, 3, false);
+    let (remaining_bytes, copied_bytes) = (9, 3);
     let resync =
         ResyncStatus { joiner: B0, state: ResyncState::Copying, remaining_bytes, copied_bytes };
     lab.world().only_group().resyncs.push(resync);
-    let shown = Some(Resync { remaining_bytes, copied_bytes, comparing });
-    eventually((Resyncing, shown), || (lab.group().state, lab.group().resync));
+    eventually((Resyncing, Some((remaining_bytes, copied_bytes))), || {
+        let GroupView { state, resync, .. } = lab.group();
+        (state, resync.map(|resync| (resync.remaining_bytes, resync.copied_bytes)))
+    });
 
     lab.arbitrate(&Site::BOTH, Rule::Admission);
     lab.client.wait_in_sync(LONG).unwrap();

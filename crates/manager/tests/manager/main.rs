@@ -4,4 +4,5 @@ mod catalog;
 mod deployment;
 mod failures;
 mod provisioning;
+mod resync;
 mod world;

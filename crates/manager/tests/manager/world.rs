@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use twinsite_api::sync::{Directory, NodeOrder, WitnessOrder};
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{GroupId, NodeId, Site, VolumeId};
-use twinsite_protocol::layout::Layout;
+use twinsite_protocol::layout::{Layout, ResyncLimit};
 use twinsite_protocol::status::*;
 use twinsite_protocol::time::WallTime;
 use twinsite_protocol::witness::PromotionRefused;
@@ -22,6 +22,10 @@ pub(crate) struct World {
     pub refusal: Option<PromotionRefused>,
     /// What each shard finds when it is asked to verify.
     pub findings: VerifyStatus,
+    /// What every copy says of its scrub and of its last restart.
+    pub scrub: Option<VerifyStatus>,
+    pub unvouched: bool,
+    pub limits: HashMap<NodeId, ResyncLimit>,
     pub witness_orders: Vec<WitnessOrder>,
     /// When the latest exposure began.
     clock: u64,
@@ -41,6 +45,10 @@ impl World {
         let layouts = self.layouts.entry(node).or_default();
         match order {
             NodeOrder::DeleteGroup(group) => drop(layouts.remove(&group)),
+            NodeOrder::ResyncLimit(limit) => drop(self.limits.insert(node, limit)),
+            NodeOrder::ReadGivenUp { .. } | NodeOrder::DiscardGivenUp(_) => {
+                panic!("these nodes give nothing up");
+            }
             NodeOrder::Layout(layout) => {
                 assert!(layout.founded || layout.volumes.is_empty());
                 assert!(!layout.founded || self.blank.is_empty());
@@ -78,8 +86,8 @@ impl World {
                 resyncs: if serves { group.resyncs.clone() } else { Vec::new() },
                 verify: (group.config.sequencer(seat.shard) == Some(node))
                     .then_some(VerifyStatus { request: layout.verify, ..self.findings }),
-                scrub: None,
-                unvouched: false,
+                scrub: self.scrub.filter(|_| serves),
+                unvouched: self.unvouched && serves,
                 repaired_bytes: 0,
             }
         };

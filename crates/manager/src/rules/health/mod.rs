@@ -3,18 +3,21 @@
 //! Membership comes from the newest configuration that anybody has ever reported, and service only
 //! from reports that are fresh. So a dead node's last words never make a group look well.
 
+mod resync;
 #[cfg(test)]
 mod tests;
 
-use twinsite_api::admin::{AtRisk, CopyView, GroupState, GroupView, ResumeMode, Resync};
+use twinsite_api::admin::{AtRisk, CopyView, GroupState, GroupView, ResumeMode, Scrub};
+use twinsite_api::sync::GivenUpStatus;
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{NodeId, Site};
 use twinsite_protocol::layout::Seat;
-use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus, ResyncState, Wait};
+use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus, Wait};
 
-use crate::catalog::{Group, Memory};
+use super::{given_up, warnings};
+use crate::catalog::{Finding, Group, Memory};
 use crate::clock;
-use crate::state::{Fleet, Moment, State};
+use crate::state::{Fleet, Meter, Moment, State};
 
 /// All that a group's health follows from.
 pub(crate) struct Evidence<'a> {
@@ -25,6 +28,10 @@ pub(crate) struct Evidence<'a> {
     copies: Vec<&'a CopyStatus>,
     /// From a fresh report of the witness in charge.
     docket: Option<&'a GroupStatus>,
+    /// As last reported, because it stays on a node's disk when the node is down.
+    given_up: Vec<(NodeId, &'a GivenUpStatus)>,
+    meter: Option<&'a Meter>,
+    now: Moment,
 }
 
 pub(crate) fn view(state: &State, group: &Group) -> GroupView {
@@ -58,6 +65,9 @@ impl<'a> Evidence<'a> {
             memory: state.memories.get(&group.id),
             copies: copies.map(|copy| copy.status).collect(),
             docket: witness.and_then(|(_, docket)| docket),
+            given_up: state.reports.given_up(group).collect(),
+            meter: state.meters.get(&group.id),
+            now: state.now,
         }
     }
 
@@ -75,6 +85,10 @@ impl<'a> Evidence<'a> {
             reason: (state != GroupState::InSync).then(|| self.reason()),
             waiting_for: if self.serves() { Vec::new() } else { self.waiting_for() },
             held_sites,
+            warnings: self.warnings(),
+            given_up_bytes: self.given_up_bytes(),
+            priority: group.priority,
+            resync_paused: group.resync_paused,
             prefer: group.prefer,
             options: group.options,
             volumes: group.volumes.len(),
@@ -82,7 +96,7 @@ impl<'a> Evidence<'a> {
         }
     }
 
-    fn state(&self) -> GroupState {
+    pub(crate) fn state(&self) -> GroupState {
         if !self.serves() {
             GroupState::Unavailable
         } else if self.all_in_sync() {
@@ -145,27 +159,38 @@ impl<'a> Evidence<'a> {
     }
 
     fn copy_view(&self, seat: Seat) -> CopyView {
+        let copy = self.copy(seat.node);
         CopyView {
             node: self.fleet.name(seat.node),
             site: seat.site,
             shard: seat.shard.0,
             in_sync: self.is_in_sync(seat),
-            repaired_bytes: self.copy(seat.node).map_or(0, |copy| copy.repaired_bytes),
+            repaired_bytes: copy.map_or(0, |copy| copy.repaired_bytes),
+            possible_loss: copy.is_some_and(|copy| copy.unvouched),
+            scrub: copy.and_then(|copy| copy.scrub).map(|found| Scrub {
+                blocks_compared: found.blocks_compared,
+                blocks_damaged: found.blocks_damaged,
+                blocks_lost: found.blocks_lost,
+                blocks_different: found.blocks_different,
+            }),
         }
     }
 
-    fn resync(&self) -> Option<Resync> {
-        let sources = self.copies.iter().filter(|copy| self.is_member(copy.seat.node));
-        let resyncs = sources.flat_map(|copy| &copy.resyncs);
-        let resyncs = resyncs.filter(|resync| !self.is_member(resync.joiner));
-        // A site is admitted whole, so what remains includes the shards that wait their turn.
-        resyncs.clone().any(|resync| resync.state != ResyncState::Away).then(|| {
-            resyncs.fold(Resync::default(), |sum, resync| Resync {
-                remaining_bytes: sum.remaining_bytes.saturating_add(resync.remaining_bytes),
-                copied_bytes: sum.copied_bytes.saturating_add(resync.copied_bytes),
-                comparing: sum.comparing || resync.state == ResyncState::Comparing,
-            })
-        })
+    pub(crate) fn given_up_bytes(&self) -> u64 {
+        given_up::bytes(self.given_up.iter().flat_map(|(_, status)| &status.parcels))
+    }
+
+    fn warnings(&self) -> Vec<String> {
+        let name = |node| self.fleet.name(node);
+        let findings = self.copies.iter().flat_map(|copy| {
+            let describe =
+                move |it| warnings::describe(&self.group.name, &name(copy.seat.node), it);
+            Finding::of(copy).map(describe)
+        });
+        let troubles = self.given_up.iter().filter_map(|(node, status)| {
+            Some(warnings::cannot_save(&name(*node), status.trouble.as_ref()?))
+        });
+        findings.chain(troubles).collect()
     }
 
     fn held_sites(&self) -> Vec<Site> {
@@ -179,9 +204,8 @@ impl<'a> Evidence<'a> {
 
     fn complaint(&self, node: NodeId) -> String {
         let Some(copy) = self.copy(node) else { return "is not reporting".to_owned() };
-        let mut resyncs = self.copies.iter().flat_map(|source| &source.resyncs);
-        if resyncs.any(|resync| resync.joiner == node && resync.state != ResyncState::Away) {
-            return "is catching up".to_owned();
+        if let Some(progress) = self.progress_of(node) {
+            return progress.to_owned();
         }
         match &copy.state {
             _ if !self.is_member(node) => "is not current",

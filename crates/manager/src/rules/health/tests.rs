@@ -1,6 +1,7 @@
-use twinsite_api::admin::{GroupOptions, GroupState::*};
+use twinsite_api::admin::{GroupOptions, GroupState::*, ResyncPhase, Shortage};
 use twinsite_protocol::ids::ShardIndex;
-use twinsite_protocol::status::{CopyState::*, Exposure, ResyncStatus};
+use twinsite_protocol::status::ResyncState::{Away, Copying, NoRoom, Paused, Queued};
+use twinsite_protocol::status::{CopyState::*, Exposure, ResyncState, ResyncStatus};
 use twinsite_settings::NodeEntry;
 
 use super::*;
@@ -64,10 +65,10 @@ impl Scene {
     }
 
     /// The copy that spoke last is the source.
-    fn feeding(mut self, joiner: &str, running: bool) -> Scene {
+    fn feeding(mut self, joiner: &str, state: ResyncState) -> Scene {
         self.copies.last_mut().unwrap().resyncs.push(ResyncStatus {
             joiner: node(joiner),
-            state: if running { ResyncState::Copying } else { ResyncState::Away },
+            state,
             remaining_bytes: 30,
             copied_bytes: 4,
         });
@@ -96,6 +97,9 @@ impl Scene {
             memory: Some(&self.memory),
             copies: self.copies.iter().collect(),
             docket: self.docket.as_ref(),
+            given_up: Vec::new(),
+            meter: None,
+            now: Moment::ZERO,
         })
     }
 
@@ -122,8 +126,8 @@ fn the_state_follows_from_members_and_fresh_reports() {
         (pair("a0 b0").says("a0 b0", Out),                    Unavailable, "",    "",         "operator"),
         (alone(),                                             SingleSite,  "a",   "a0",       ""),
         (alone().says("b0", Serving),                         SingleSite,  "a",   "a0",       ""),
-        (alone().feeding("b0", false),                        SingleSite,  "a",   "a0",       ""),
-        (alone().feeding("b0", true).says("b0", Out),         Resyncing,   "a",   "a0",       ""),
+        (alone().feeding("b0", Away),                         SingleSite,  "a",   "a0",       ""),
+        (alone().feeding("b0", Copying).says("b0", Out),      Resyncing,   "a",   "a0",       ""),
         (pair("a0").says("b0", Serving),                      Unavailable, "",    "",         "a0"),
         (pair("a0").says("a0", Waiting(Wait::Disk)),          Unavailable, "",    "",         "a0"),
         (pair("a0").says("a0", Waiting(Wait::Promotion)),     Unavailable, "",    "",         "operator"),
@@ -156,9 +160,19 @@ fn a_group_is_not_whole_until_each_copy_has_the_full_configuration() {
 
 #[test]
 fn resync_is_summed_over_the_shards() {
-    let scene = scene(1, 2, "a0 a1").says("a0", Serving).feeding("b0", true);
-    let resync = scene.says("a1", Serving).feeding("b1", false).view().resync;
-    assert_eq!(resync, Some(Resync { remaining_bytes: 60, copied_bytes: 8, comparing: false }));
+    let short = Shortage { node: "b1".into(), needed_bytes: 30, free_bytes: 7 };
+    for (first, second, state, short_of_space) in [
+        (Copying, Away, ResyncPhase::Copying, vec![]),
+        (Queued, Copying, ResyncPhase::Copying, vec![]),
+        (Queued, Queued, ResyncPhase::Queued, vec![]),
+        (Paused, Away, ResyncPhase::Paused, vec![]),
+        (Copying, NoRoom { needed: 30, free: 7 }, ResyncPhase::NoRoom, vec![short]),
+    ] {
+        let scene = scene(1, 2, "a0 a1").says("a0", Serving).feeding("b0", first);
+        let resync = scene.says("a1", Serving).feeding("b1", second).view().resync.unwrap();
+        assert_eq!((resync.remaining_bytes, resync.copied_bytes, resync.to_site), (60, 8, Site::B));
+        assert_eq!((resync.state, resync.short_of_space), (state, short_of_space));
+    }
 }
 
 #[test]

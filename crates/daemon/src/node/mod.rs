@@ -1,5 +1,8 @@
 //! `twinsite node`.
 
+mod given_up;
+mod space;
+
 use std::convert::Infallible;
 use std::mem::ManuallyDrop;
 use std::task::{Context, Poll};
@@ -7,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use tokio::sync::mpsc;
-use twinsite_api::sync::{self, NodeOrder, SyncThread};
+use twinsite_api::sync::{self, NodeOrder, NodeStatus, SyncThread};
 use twinsite_net::{Host, Network, Options, clock, drive};
 use twinsite_protocol::ids::Peer;
 use twinsite_protocol::message::Message;
@@ -16,6 +19,8 @@ use twinsite_protocol::status::CopyStatus;
 use twinsite_settings::NodeSettings;
 use twinsite_storage::{DiskError, Engine, EngineOptions};
 
+use self::given_up::Keeper;
+use self::space::Space;
 use crate::mailbox::{Courier, Mailbox, mailbox};
 use crate::{Args, process};
 
@@ -31,18 +36,21 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 async fn serve(settings: NodeSettings) -> anyhow::Result<Infallible> {
     // The engine must not block on it. It is bounded all the same, by what the node has asked for.
     let (deliver, completions) = mpsc::unbounded_channel();
-    let answers = deliver.clone();
     let options = engine_options(&settings);
     let recover = move || Engine::open(options, move |completion| drop(deliver.send(completion)));
     let (engine, ledger, last) = tokio::task::spawn_blocking(recover).await??;
     let engine = ManuallyDrop::new(engine);
 
+    let (courier, mailbox) = mailbox();
+    let (for_space, for_saves) = (courier.clone(), courier.clone());
+    Space::new(&settings).watch(move |bytes| for_space.order(NodeInput::FreeSpace(bytes)))?;
+    let keeper = Keeper::start(&settings, move |id| for_saves.order(NodeInput::GivenUpSaved(id)))?;
+
     let network = start_network(&settings).await?;
     tracing::info!(last_record = last.0, "the node is up");
-    let (courier, mailbox) = mailbox();
-    let _manager = follow_manager(&settings, courier);
+    let _manager = follow_manager(&settings, courier, keeper.clone());
     let node = Node::new(node_options(&settings), ledger, last, clock::now());
-    let host = NodeHost { engine, outputs: Vec::new(), completions, answers, mailbox };
+    let host = NodeHost { engine, outputs: Vec::new(), completions, keeper, mailbox };
     let failed = drive(node, network, host).await;
     failed.with_context(|| format!("the disk under {} has failed", settings.dir.display()))
 }
@@ -81,17 +89,23 @@ async fn start_network(settings: &NodeSettings) -> anyhow::Result<Network<Messag
 fn follow_manager(
     settings: &NodeSettings,
     courier: Courier<NodeInput, Vec<CopyStatus>>,
+    keeper: Keeper,
 ) -> SyncThread {
-    let asker = courier.clone();
-    let obey = move |orders: Vec<NodeOrder>| {
-        for order in orders {
-            courier.order(match order {
-                NodeOrder::Layout(layout) => NodeInput::Layout(layout),
-                NodeOrder::DeleteGroup(group) => NodeInput::DeleteGroup(group),
-            });
+    let (asker, kept) = (courier.clone(), keeper.clone());
+    let status = move || Some(NodeStatus { copies: asker.status()?, given_up: kept.status() });
+    let obey = move |order| match order {
+        NodeOrder::Layout(layout) => courier.order(NodeInput::Layout(layout)),
+        NodeOrder::DeleteGroup(group) => {
+            courier.order(NodeInput::DeleteGroup(group));
+            keeper.discard(group);
         }
+        NodeOrder::ResyncLimit(limit) => courier.order(NodeInput::ResyncLimit(limit)),
+        NodeOrder::ReadGivenUp { errand, parcel, from } => keeper.read(errand, parcel, from),
+        NodeOrder::DiscardGivenUp(group) => keeper.discard(group),
     };
-    sync::node(&settings.manager, settings.id, move || asker.status(), obey)
+    sync::node(&settings.manager, settings.id, status, move |orders| {
+        orders.into_iter().for_each(&obey)
+    })
 }
 
 struct NodeHost {
@@ -100,7 +114,7 @@ struct NodeHost {
     /// Those of this turn. Handed over together, they share a sync.
     outputs: Vec<NodeOutput>,
     completions: mpsc::UnboundedReceiver<Result<NodeInput, DiskError>>,
-    answers: mpsc::UnboundedSender<Result<NodeInput, DiskError>>,
+    keeper: Keeper,
     mailbox: Mailbox<NodeInput, Vec<CopyStatus>>,
 }
 
@@ -123,8 +137,7 @@ impl Host<Node> for NodeHost {
 
     fn output(&mut self, output: NodeOutput) {
         match output {
-            // Nothing keeps these yet: `--accept-data-loss` means what it says.
-            NodeOutput::GiveUp(id, _) => drop(self.answers.send(Ok(NodeInput::GivenUpSaved(id)))),
+            NodeOutput::GiveUp(id, given_up) => self.keeper.save(id, given_up),
             output => self.outputs.push(output),
         }
     }

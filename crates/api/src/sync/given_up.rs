@@ -1,0 +1,78 @@
+//! What an ex-survivor set aside after a promotion, and how it gets to the manager.
+
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::config::Era;
+use twinsite_protocol::extent::Piece;
+use twinsite_protocol::ids::{GroupId, VolumeId};
+
+use super::exchange;
+use super::wire::EXCERPT_PATH;
+use crate::Name;
+
+/// A node's account of what it keeps of one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GivenUpStatus {
+    pub group: GroupId,
+    pub parcels: Vec<ParcelStatus>,
+    /// Why more cannot be saved just now. The resync waits meanwhile.
+    pub trouble: Option<String>,
+}
+
+/// Names the extents that one volume gave up to one promotion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Parcel {
+    pub group: GroupId,
+    pub era: Era,
+    pub volume: VolumeId,
+}
+
+impl Parcel {
+    /// What its era is called in paths.
+    pub fn era_name(&self) -> Name {
+        let Era { promotions, nonce } = self.era;
+        format!("era-{promotions}-{nonce:08x}").parse().expect("that is a plain name")
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ParcelStatus {
+    pub parcel: Parcel,
+    pub bytes: u64,
+    pub extents: u64,
+    /// Of its list of extents, on the node.
+    pub path: String,
+}
+
+/// Pairs an order to read with its [`Excerpt`]. Drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Errand(pub u64);
+
+/// A few megabytes of a parcel.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Excerpt {
+    pub pieces: Vec<Piece>,
+    /// The position to go on from, unless this is the end.
+    pub next: Option<u64>,
+}
+
+pub type Delivery = (Errand, Result<Excerpt, String>);
+
+/// Takes excerpts to the manager, apart from the node's reports so that they do not delay those.
+pub struct Porter {
+    agent: ureq::Agent,
+    url: String,
+}
+
+impl Porter {
+    pub fn new(manager: &str) -> Porter {
+        let url = format!("http://{manager}{EXCERPT_PATH}");
+        Porter { agent: crate::agent(exchange::CONNECT_TIMEOUT), url }
+    }
+
+    /// Blocks. If it fails, the command that wanted the excerpt times out.
+    pub fn deliver(&self, delivery: &Delivery) {
+        if let Err(error) = exchange::post::<()>(&self.agent, &self.url, delivery) {
+            tracing::warn!(url = self.url, %error, "cannot deliver given-up extents");
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! `twinsite group given-up`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde::Serialize;
+use twinsite_api::Name;
+use twinsite_api::admin::{Client, GivenUp, GivenUpVolume, ReadGivenUp};
+use twinsite_extents::{Place, Writer, sync_folder};
+
+use crate::output::{Format, table};
+use crate::size;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    name: Name,
+    /// Copy them into this new or empty folder: for each volume a sparse raw file and a list of
+    /// its extents.
+    #[arg(long, value_name = "DIR")]
+    export: Option<PathBuf>,
+    /// Delete them from the nodes, for good.
+    #[arg(long, conflicts_with = "export")]
+    discard: bool,
+}
+
+#[derive(Serialize)]
+struct Discarded {
+    discarded: GivenUp,
+}
+
+pub(crate) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result<()> {
+    let name = &args.name;
+    if args.discard {
+        let discarded = client.discard_given_up(name)?;
+        return format.print(&Discarded { discarded }, |Discarded { discarded }| {
+            format!("Discarded the {} that group {name} gave up.", size::show(discarded.bytes))
+        });
+    }
+    let mut given_up = client.given_up(name)?;
+    if let Some(dir) = &args.export {
+        ensure!(!given_up.volumes.is_empty(), "nothing was exported: {}", nothing(name, &given_up));
+        let is_unused = fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none());
+        ensure!(is_unused, "{} is not empty; name a new folder", dir.display());
+        given_up.volumes.iter_mut().try_for_each(|volume| export(client, volume, dir))?;
+    }
+    format.print(&given_up, |given_up| describe(name, given_up, args.export.is_some()))
+}
+
+/// Afterwards `volume` describes the exported files.
+fn export(client: &Client, volume: &mut GivenUpVolume, dir: &Path) -> anyhow::Result<()> {
+    let folder = std::path::absolute(dir)?.join(&volume.node).join(volume.era.as_str());
+    let cannot_write = || format!("cannot write to {}", folder.display());
+    let place = Place { folder: folder.clone(), name: volume.volume.to_string() };
+    let create = || {
+        fs::create_dir_all(&folder)?;
+        // The operator may discard the originals next.
+        folder.ancestors().skip(1).take(3).try_for_each(sync_folder)?;
+        Writer::open(place)
+    };
+    let mut writer = create().with_context(cannot_write)?;
+    let mut position = Some(0);
+    while let Some(from) = position {
+        let excerpt = client.read_given_up(ReadGivenUp { handle: volume.handle, from });
+        let excerpt = excerpt.with_context(|| format!("{} is incomplete", dir.display()))?;
+        writer.add(&excerpt.pieces).with_context(cannot_write)?;
+        position = excerpt.next;
+    }
+    (volume.bytes, volume.extents) = (writer.totals().bytes, writer.totals().extents);
+    volume.path = writer.place().list().display().to_string();
+    Ok(())
+}
+
+fn describe(name: &Name, given_up: &GivenUp, exported: bool) -> String {
+    if given_up.volumes.is_empty() {
+        return format!("Nothing: {}.", nothing(name, given_up));
+    }
+    let rows = given_up.volumes.iter().map(|it| {
+        let (bytes, extents) = (size::show(it.bytes), it.extents.to_string());
+        [it.volume.to_string(), bytes, extents, it.node.clone(), it.path.clone()]
+    });
+    let place = if exported { "EXPORTED TO" } else { "KEPT IN" };
+    let next = match (given_up.complete, exported) {
+        (false, _) => "The group is not in sync yet, so more may follow.",
+        (true, false) => "--export DIR copies them here, and --discard deletes them.",
+        (true, true) => "The nodes keep theirs until --discard.",
+    };
+    let table = table(["VOLUME", "BYTES", "EXTENTS", "NODE", place], rows);
+    format!("{table}\n\nThe data is in the .raw file beside each list. {next}")
+}
+
+fn nothing(name: &Name, given_up: &GivenUp) -> String {
+    let yet = if given_up.complete { "" } else { ", but not all its copies are back in sync" };
+    format!("no node has reported extents that group {name} gave up{yet}")
+}

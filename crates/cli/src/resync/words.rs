@@ -1,0 +1,129 @@
+//! Resync, in words.
+
+use std::time::Duration;
+
+use twinsite_api::Name;
+use twinsite_api::admin::{Resync, ResyncControl, ResyncPhase, Shortage};
+use twinsite_protocol::ids::Site;
+
+use crate::output::count;
+use crate::size::{show, show_rate};
+
+/// What one group's resync is doing, and what it needs from the operator, if anything.
+pub(crate) fn describe(group: &Name, resync: &Resync, all_paused: bool) -> String {
+    let bound = if resync.comparing { "at least " } else { "" };
+    let (copied, left) = (show(resync.copied_bytes), show(resync.remaining_bytes));
+    let state = match resync.state {
+        ResyncPhase::Queued => "queued behind other groups".to_owned(),
+        ResyncPhase::Paused if all_paused => "paused until `resync resume`".to_owned(),
+        ResyncPhase::Paused => format!("paused until `resync resume --group {group}`"),
+        ResyncPhase::Copying => format!("copying to site {}", resync.to_site),
+        ResyncPhase::Comparing => format!("comparing with site {}", resync.to_site),
+        ResyncPhase::NoRoom => {
+            resync.short_of_space.iter().map(shortage).collect::<Vec<_>>().join("; ")
+        }
+    };
+    let pace = pace(resync.bytes_per_second, resync.seconds_left);
+    format!("{state}: {copied} copied, {bound}{left} left{pace}")
+}
+
+pub(crate) fn shortage(Shortage { node, needed_bytes, free_bytes }: &Shortage) -> String {
+    format!(
+        "{node} needs {} for staging and has {}, so free {} there and it goes on by itself",
+        show(*needed_bytes),
+        show(*free_bytes),
+        show(needed_bytes.saturating_sub(*free_bytes))
+    )
+}
+
+pub(crate) fn control(control: ResyncControl) -> Option<String> {
+    let cap = control.cap_bytes_per_second.map(|cap| format!("capped at {}", show_rate(cap)));
+    let parts: Vec<_> =
+        control.paused.then(|| "paused".to_owned()).into_iter().chain(cap).collect();
+    (!parts.is_empty()).then(|| format!("Resync is {}.", parts.join(" and ")))
+}
+
+/// All the resyncs towards one site.
+pub(crate) struct Direction {
+    pub to: Site,
+    pub groups: u64,
+    pub copied_bytes: u64,
+    pub remaining_bytes: u64,
+    bytes_per_second: Option<u64>,
+    /// How fast what remains is shrinking.
+    gain_per_second: f64,
+}
+
+impl Direction {
+    pub(crate) fn of<'a>(to: Site, all: impl Iterator<Item = &'a Resync>) -> Option<Direction> {
+        let resyncs: Vec<_> = all.filter(|resync| resync.to_site == to).collect();
+        let sum = |of: fn(&Resync) -> Option<u64>| {
+            resyncs.iter().filter_map(|resync| of(resync)).reduce(u64::saturating_add)
+        };
+        let gain = |it: &&Resync| Some(it.remaining_bytes as f64 / it.seconds_left?.max(1) as f64);
+        Some(Direction {
+            to,
+            groups: resyncs.len() as u64,
+            copied_bytes: sum(|resync| Some(resync.copied_bytes))?,
+            remaining_bytes: sum(|resync| Some(resync.remaining_bytes))?,
+            bytes_per_second: sum(|resync| resync.bytes_per_second),
+            gain_per_second: resyncs.iter().filter_map(gain).sum(),
+        })
+    }
+}
+
+impl std::fmt::Display for Direction {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let seconds = (self.gain_per_second > 0.0)
+            .then(|| (self.remaining_bytes as f64 / self.gain_per_second).round() as u64);
+        let (groups, left) = (count(self.groups, "group"), show(self.remaining_bytes));
+        write!(
+            f,
+            "{groups} to site {}: {left} left{}",
+            self.to,
+            pace(self.bytes_per_second, seconds)
+        )
+    }
+}
+
+fn pace(bytes_per_second: Option<u64>, seconds_left: Option<u64>) -> String {
+    let rate = bytes_per_second.map(|rate| format!(", {}/s", show(rate)));
+    let time = seconds_left.map(|seconds| format!(", about {} to go", roughly(seconds)));
+    rate.into_iter().chain(time).collect()
+}
+
+/// To two units at most, because an estimate has no more to say.
+fn roughly(seconds: u64) -> String {
+    let exact = humantime::format_duration(Duration::from_secs(seconds)).to_string();
+    exact.split(' ').take(2).collect::<Vec<_>>().join(" ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn queued_groups_add_to_the_time_that_a_direction_needs() {
+        let copying = Resync {
+            state: ResyncPhase::Copying,
+            to_site: Site::B,
+            remaining_bytes: 1 << 30,
+            copied_bytes: 1 << 20,
+            comparing: false,
+            bytes_per_second: Some(1 << 20),
+            seconds_left: Some(2048),
+            short_of_space: Vec::new(),
+        };
+        assert_eq!(
+            describe(&"g".parse().unwrap(), &copying, false),
+            "copying to site b: 1.0 MiB copied, 1.0 GiB left, 1.0 MiB/s, about 34m 8s to go"
+        );
+        let queued = Resync { bytes_per_second: None, seconds_left: None, ..copying.clone() };
+        let both = [copying, queued];
+        assert_eq!(
+            Direction::of(Site::B, both.iter()).unwrap().to_string(),
+            "2 groups to site b: 2.0 GiB left, 1.0 MiB/s, about 1h 8m to go"
+        );
+        assert!(Direction::of(Site::A, both.iter()).is_none());
+    }
+}

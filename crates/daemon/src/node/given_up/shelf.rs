@@ -1,0 +1,94 @@
+//! The folder `given-up`, which holds `GROUP/ERA/VOLUME.extents` and the data beside each list.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use twinsite_api::sync::{Parcel, ParcelStatus};
+use twinsite_extents::{LIST_SUFFIX, Place, Writer, sync_folder};
+use twinsite_protocol::config::Era;
+use twinsite_protocol::extent::Piece;
+use twinsite_protocol::ids::{GroupId, VolumeId};
+
+pub(super) struct Shelf {
+    root: PathBuf,
+    parcels: BTreeMap<Parcel, Writer>,
+}
+
+impl Shelf {
+    /// What cannot be read is left alone, and does not keep the node from its work.
+    pub(super) fn load(root: PathBuf) -> Shelf {
+        let mut shelf = Shelf { root, parcels: BTreeMap::new() };
+        let lists = children(&shelf.root).flat_map(|it| children(&it)).flat_map(|it| children(&it));
+        for path in lists.collect::<Vec<_>>() {
+            if let Some(Err(error)) = parcel_at(&path).map(|parcel| shelf.writer(parcel)) {
+                tracing::error!(path = %path.display(), %error, "cannot read given-up extents");
+            }
+        }
+        shelf
+    }
+
+    pub(super) fn add<'a>(
+        &mut self,
+        parcel: Parcel,
+        pieces: impl IntoIterator<Item = &'a Piece>,
+    ) -> io::Result<()> {
+        self.writer(parcel)?.add(pieces)
+    }
+
+    pub(super) fn discard(&mut self, group: GroupId) -> io::Result<()> {
+        // Whatever fails below, a writer must not go on believing in its files.
+        self.parcels.retain(|parcel, _| parcel.group != group);
+        match fs::remove_dir_all(group_folder(&self.root, group)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed.and_then(|()| sync_folder(&self.root)),
+        }
+    }
+
+    pub(super) fn status(&self) -> impl Iterator<Item = ParcelStatus> {
+        let filled = self.parcels.iter().filter(|(_, writer)| writer.totals().extents > 0);
+        filled.map(|(parcel, writer)| ParcelStatus {
+            parcel: *parcel,
+            bytes: writer.totals().bytes,
+            extents: writer.totals().extents,
+            path: writer.place().list().display().to_string(),
+        })
+    }
+
+    fn writer(&mut self, parcel: Parcel) -> io::Result<&mut Writer> {
+        match self.parcels.entry(parcel) {
+            Entry::Occupied(entry) => Ok(entry.into_mut()),
+            Entry::Vacant(entry) => {
+                let place = place(&self.root, parcel);
+                fs::create_dir_all(&place.folder)?;
+                // The group's folder, the root and the node's own.
+                place.folder.ancestors().skip(1).take(3).try_for_each(sync_folder)?;
+                Ok(entry.insert(Writer::open(place)?))
+            }
+        }
+    }
+}
+
+pub(super) fn place(root: &Path, parcel: Parcel) -> Place {
+    let folder = group_folder(root, parcel.group).join(parcel.era_name().as_str());
+    Place { folder, name: format!("{:016x}", parcel.volume.0) }
+}
+
+fn group_folder(root: &Path, group: GroupId) -> PathBuf {
+    root.join(format!("{:016x}", group.0))
+}
+
+fn parcel_at(list: &Path) -> Option<Parcel> {
+    let mut names = list.iter().rev().map(|name| name.to_str());
+    let volume = u64::from_str_radix(names.next()??.strip_suffix(LIST_SUFFIX)?, 16).ok()?;
+    let (promotions, nonce) = names.next()??.strip_prefix("era-")?.split_once('-')?;
+    let nonce = u32::from_str_radix(nonce, 16).ok()?;
+    let era = Era { promotions: promotions.parse().ok()?, nonce };
+    let group = u64::from_str_radix(names.next()??, 16).ok()?;
+    Some(Parcel { group: GroupId(group), era, volume: VolumeId(volume) })
+}
+
+fn children(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
+}

@@ -1,0 +1,100 @@
+//! Pauses, caps and orders resyncs.
+
+use twinsite_api::Name;
+use twinsite_api::admin::{ControlResync, GroupResync, GroupState, Ordered, Resyncs, SetGroup};
+use twinsite_protocol::ids::NodeId;
+
+use super::record;
+use crate::catalog::{Edit, Record};
+use crate::error::Error;
+use crate::manager::Manager;
+use crate::rules::health::Evidence;
+use crate::state::State;
+
+/// Below this a cap is surely a slip, such as a missing unit.
+pub(crate) const CAP_MIN: u64 = 64 << 10;
+
+pub(crate) fn overview(state: &State) -> Resyncs {
+    let mut overview =
+        Resyncs { control: state.resync_control, groups_behind: 0, groups: Vec::new() };
+    for group in state.wanted.groups() {
+        let evidence = Evidence::of(state, group);
+        overview.groups_behind += usize::from(evidence.state() != GroupState::InSync);
+        let named = |resync| GroupResync { name: group.name.clone(), resync };
+        overview.groups.extend(evidence.resync().map(named));
+    }
+    overview
+}
+
+pub(crate) async fn control(manager: Manager, request: ControlResync) -> Result<Ordered, Error> {
+    let message = match request {
+        ControlResync::Paused(paused) => pause_message(paused),
+        ControlResync::CapBytesPerSecond(None) => "resync is no longer capped".to_owned(),
+        ControlResync::CapBytesPerSecond(Some(..CAP_MIN)) => return Err(Error::CapTooLow),
+        ControlResync::CapBytesPerSecond(Some(cap)) => {
+            format!("resync capped at {cap} bytes a second each way")
+        }
+    };
+    let change = move |state: &State| {
+        let mut control = state.resync_control;
+        match request {
+            ControlResync::Paused(paused) => control.paused = paused,
+            ControlResync::CapBytesPerSecond(cap) => control.cap_bytes_per_second = cap,
+        }
+        let nodes = state.fleet.nodes().iter().map(|node| node.id).collect();
+        Ok((vec![Edit::Put(Record::ResyncControl(control))], nodes))
+    };
+    let nodes = manager.edit(change).await?;
+    record(&manager, None, message);
+    Ok(await_obedience(&manager, nodes).await)
+}
+
+pub(crate) async fn set_group(
+    manager: Manager,
+    name: Name,
+    request: SetGroup,
+) -> Result<Ordered, Error> {
+    let planned = name.clone();
+    let change = move |state: &State| {
+        let mut group = state.wanted.founded_group(&planned)?.revised();
+        group.priority = request.priority.unwrap_or(group.priority);
+        group.resync_paused = request.resync_paused.unwrap_or(group.resync_paused);
+        let nodes = group.seats.iter().map(|seat| seat.node).collect();
+        Ok((vec![group.into()], nodes))
+    };
+    let nodes = manager.edit(change).await?;
+    let priority = request.priority.map(|priority| format!("priority set to {priority}"));
+    for message in priority.into_iter().chain(request.resync_paused.map(pause_message)) {
+        record(&manager, Some(&name), message);
+    }
+    Ok(await_obedience(&manager, nodes).await)
+}
+
+fn pause_message(paused: bool) -> String {
+    format!("resync {}", if paused { "paused" } else { "resumed" })
+}
+
+/// Waits until those of the nodes that are in reach have taken all their orders so far.
+async fn await_obedience(manager: &Manager, nodes: Vec<NodeId>) -> Ordered {
+    let _hurry = manager.hurry();
+    let goals: Vec<_> = {
+        let state = manager.state();
+        nodes.into_iter().map(|node| (node, state.orders.version_for(node))).collect()
+    };
+    let lagging = |state: &State| -> Vec<NodeId> {
+        let lagging = goals.iter().filter(|(node, goal)| state.reports.obeyed_by(*node) < *goal);
+        lagging.map(|(node, _)| *node).collect()
+    };
+    let only_the_silent = |state: &State| {
+        lagging(state).iter().all(|node| !state.reports.hears(*node, state.now)).then_some(())
+    };
+    manager.until(manager.patience(), only_the_silent).await;
+
+    let state = manager.state();
+    let paused = state.wanted.groups().filter(|group| group.resync_paused);
+    Ordered {
+        unheard_by: lagging(&state).into_iter().map(|node| state.fleet.name(node)).collect(),
+        control: state.resync_control,
+        paused_groups: paused.map(|group| group.name.clone()).collect(),
+    }
+}

@@ -1,0 +1,68 @@
+//! How a group's resync is going.
+
+use twinsite_api::admin::{Resync, ResyncPhase, Shortage};
+use twinsite_protocol::ids::NodeId;
+use twinsite_protocol::status::{ResyncState, ResyncStatus};
+
+use super::Evidence;
+use crate::state::{is_moving, reading};
+
+impl<'a> Evidence<'a> {
+    /// None unless some copy that is behind is in its source's reach.
+    pub(crate) fn resync(&self) -> Option<Resync> {
+        let phases = self.resyncs().filter_map(|resync| Some((phase(resync)?, resync.joiner)));
+        let (state, joiner) = phases.max()?;
+        // A site is admitted whole, so what remains includes the shards that wait their turn.
+        let sum = reading(self.resyncs());
+        let pace = self.meter.and_then(|meter| meter.pace(self.now, sum));
+        Some(Resync {
+            state,
+            to_site: self.group.seats.iter().find(|seat| seat.node == joiner)?.site,
+            remaining_bytes: sum.remaining_bytes,
+            copied_bytes: sum.copied_bytes,
+            comparing: self.resyncs().any(|resync| resync.state == ResyncState::Comparing),
+            bytes_per_second: pace.map(|pace| pace.bytes_per_second),
+            seconds_left: pace
+                .filter(|_| state == ResyncPhase::Copying)
+                .and_then(|it| it.seconds_left),
+            short_of_space: self.resyncs().filter_map(|resync| self.shortage(resync)).collect(),
+        })
+    }
+
+    pub(crate) fn is_catching_up(&self) -> bool {
+        self.resyncs().any(is_moving)
+    }
+
+    /// What a copy that is behind, and in its source's reach, is doing.
+    pub(super) fn progress_of(&self, node: NodeId) -> Option<&'static str> {
+        let phase = self.resyncs().filter(|resync| resync.joiner == node).find_map(phase)?;
+        Some(match phase {
+            ResyncPhase::Queued => "waits its turn to catch up",
+            ResyncPhase::Paused => "is behind, and resync is paused",
+            ResyncPhase::Copying | ResyncPhase::Comparing => "is catching up",
+            ResyncPhase::NoRoom => "is short of space to catch up",
+        })
+    }
+
+    fn resyncs(&self) -> impl Iterator<Item = &'a ResyncStatus> {
+        let sources = self.copies.iter().filter(|copy| self.is_member(copy.seat.node));
+        sources.flat_map(|copy| &copy.resyncs).filter(|resync| !self.is_member(resync.joiner))
+    }
+
+    fn shortage(&self, resync: &ResyncStatus) -> Option<Shortage> {
+        let ResyncState::NoRoom { needed, free } = resync.state else { return None };
+        let node = self.fleet.name(resync.joiner);
+        Some(Shortage { node, needed_bytes: needed, free_bytes: free })
+    }
+}
+
+fn phase(resync: &ResyncStatus) -> Option<ResyncPhase> {
+    match resync.state {
+        ResyncState::Away => None,
+        ResyncState::Queued => Some(ResyncPhase::Queued),
+        ResyncState::Paused => Some(ResyncPhase::Paused),
+        ResyncState::Copying => Some(ResyncPhase::Copying),
+        ResyncState::Comparing => Some(ResyncPhase::Comparing),
+        ResyncState::NoRoom { .. } => Some(ResyncPhase::NoRoom),
+    }
+}

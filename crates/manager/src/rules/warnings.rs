@@ -1,0 +1,30 @@
+//! What an operator should know of a group even when it is in sync.
+
+use twinsite_api::Name;
+
+use crate::catalog::Finding;
+
+pub(crate) fn describe(group: &Name, node: &str, finding: Finding) -> String {
+    match finding {
+        Finding::Unvouched => format!(
+            "possible loss: {node} restarted while its site ran alone, and the witness had no \
+             position to check its disk against; if that disk was rolled back, writes are missing"
+        ),
+        Finding::Lost(blocks) => format!(
+            "the scrub on {node} found {blocks} block(s) with no good copy; restore them from a \
+             backup, or write them again"
+        ),
+        Finding::Different(blocks) => format!(
+            "the scrub on {node} found {blocks} block(s) that differ between copies; this is a \
+             bug, so keep the disks and report it"
+        ),
+        Finding::GivenUp(_) => format!(
+            "{node} has returned after a promotion, and keeps the extents that it gives up; see \
+             `twinsite group given-up {group}`"
+        ),
+    }
+}
+
+pub(crate) fn cannot_save(node: &str, trouble: &str) -> String {
+    format!("{node} cannot save the extents that it gives up, so its resync waits: {trouble}")
+}

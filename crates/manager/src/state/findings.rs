@@ -1,0 +1,35 @@
+//! Records an event for each piece of bad news in a node's reports, once.
+
+use std::collections::BTreeSet;
+
+use twinsite_api::admin::EventKind;
+use twinsite_protocol::ids::{GroupId, NodeId};
+
+use super::State;
+use crate::catalog::Finding;
+use crate::rules::warnings;
+
+impl State {
+    pub(super) fn record_findings(&mut self, node: NodeId, id: GroupId) {
+        let (Some(group), Some(memory)) = (self.wanted.get(id), self.memories.get_mut(&id)) else {
+            return;
+        };
+        let copy = self.reports.copies(group).find(|copy| copy.status.seat.node == node);
+        let kept = self.reports.given_up(group).filter(|(keeper, _)| *keeper == node);
+        let parcels = kept.flat_map(|(_, status)| &status.parcels);
+        let found: BTreeSet<_> = (copy.iter().flat_map(|copy| Finding::of(copy.status)))
+            .chain(parcels.map(|status| Finding::GivenUp(status.parcel.era)))
+            .collect();
+
+        // Other findings can pass and come back, but an era is given up only once.
+        memory.findings.retain(|(at, finding)| {
+            *at != node || matches!(finding, Finding::GivenUp(_)) || found.contains(finding)
+        });
+        let new = found.into_iter().filter(|finding| memory.findings.insert((node, *finding)));
+        let (name, node) = (group.name.clone(), self.fleet.name(node));
+        for finding in new.collect::<Vec<_>>() {
+            let message = warnings::describe(&name, &node, finding);
+            self.record_as(EventKind::Warning, Some(&name), message);
+        }
+    }
+}

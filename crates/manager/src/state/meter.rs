@@ -1,0 +1,93 @@
+//! How fast a resync has been going.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::{Moment, SILENCE};
+
+/// The pace is that of about this long.
+const WINDOW: Duration = Duration::from_secs(5);
+/// Readings are kept no closer than this, and no pace is judged from less.
+const SPACING: Duration = Duration::from_millis(700);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Reading {
+    pub copied_bytes: u64,
+    pub remaining_bytes: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Meter {
+    /// Oldest first.
+    readings: VecDeque<(Moment, Reading)>,
+    /// When the counts last changed.
+    noted: Moment,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Pace {
+    pub bytes_per_second: u64,
+    pub seconds_left: Option<u64>,
+}
+
+impl Meter {
+    pub(super) fn note(&mut self, now: Moment, reading: Reading) {
+        self.noted = now;
+        // A count that falls belongs to a resync that has started over.
+        self.readings.retain(|(_, earlier)| earlier.copied_bytes <= reading.copied_bytes);
+        if self.readings.back().is_none_or(|(then, _)| now - *then >= SPACING) {
+            self.readings.push_back((now, reading));
+        }
+        while self.readings.get(1).is_some_and(|(then, _)| now - *then >= WINDOW) {
+            self.readings.pop_front();
+        }
+    }
+
+    /// The time left counts what live writes add, so it follows what remains, not what is copied.
+    pub(crate) fn pace(&self, now: Moment, latest: Reading) -> Option<Pace> {
+        // Between two reports the counts only seem to stand still.
+        let now = if now - self.noted <= SILENCE { self.noted } else { now };
+        let old = self.readings.iter().rfind(|(then, _)| now - *then >= WINDOW);
+        let (then, earlier) =
+            old.or(self.readings.front()).filter(|(then, _)| now - *then >= SPACING)?;
+        let seconds = (now - *then).as_secs_f64();
+        let copied = latest.copied_bytes.saturating_sub(earlier.copied_bytes) as f64;
+        let gained = earlier.remaining_bytes.saturating_sub(latest.remaining_bytes) as f64;
+        let left = (gained > 0.0).then(|| latest.remaining_bytes as f64 * seconds / gained);
+        Some(Pace {
+            bytes_per_second: (copied / seconds) as u64,
+            seconds_left: left.map(|left| left.ceil() as u64),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The pace at `now`, after a reading of copied and remaining bytes in each second from 0 on.
+    fn pace(
+        readings: impl IntoIterator<Item = (u64, u64)>,
+        now: u64,
+    ) -> Option<(u64, Option<u64>)> {
+        let (mut meter, mut latest) = (Meter::default(), Reading::default());
+        for (second, (copied_bytes, remaining_bytes)) in (0..).zip(readings) {
+            latest = Reading { copied_bytes, remaining_bytes };
+            meter.note(Duration::from_secs(second), latest);
+            assert!(meter.readings.len() <= 7);
+        }
+        let pace = meter.pace(Duration::from_secs(now), latest)?;
+        Some((pace.bytes_per_second, pace.seconds_left))
+    }
+
+    #[test]
+    fn the_pace_is_that_of_the_last_seconds() {
+        let steady = |dirtied: u64| (0..=20).map(move |t| (100 * t, 3000 - (100 - dirtied) * t));
+        assert_eq!(pace([(0, 3000)], 0), None, "too early to say");
+        assert_eq!(pace(steady(0), 20), Some((100, Some(10))));
+        assert_eq!(pace(steady(50), 20), Some((100, Some(40))), "live writes undo half");
+        assert_eq!(pace(steady(100), 20), Some((100, None)), "live writes undo all");
+        assert_eq!(pace(steady(0), 30), Some((0, None)), "it has stalled");
+        assert_eq!(pace([(500, 90), (0, 90), (10, 80)], 2), Some((10, Some(8))), "started over");
+    }
+}

@@ -1,0 +1,74 @@
+//! Follows the resyncs, and shares the operator's cap among the nodes that send.
+
+use std::collections::HashSet;
+
+use twinsite_api::admin::ResyncControl;
+use twinsite_api::sync::NodeOrder;
+use twinsite_protocol::ids::{GroupId, NodeId, Site};
+use twinsite_protocol::layout::ResyncLimit;
+use twinsite_protocol::status::{ResyncState, ResyncStatus};
+
+use super::State;
+use super::meter::Reading;
+use super::orders::Subject;
+
+pub(crate) fn is_moving(resync: &ResyncStatus) -> bool {
+    matches!(resync.state, ResyncState::Comparing | ResyncState::Copying)
+}
+
+/// The sum of a group's resyncs.
+pub(crate) fn reading<'a>(resyncs: impl Iterator<Item = &'a ResyncStatus>) -> Reading {
+    resyncs.fold(Reading::default(), |sum, resync| Reading {
+        copied_bytes: sum.copied_bytes.saturating_add(resync.copied_bytes),
+        remaining_bytes: sum.remaining_bytes.saturating_add(resync.remaining_bytes),
+    })
+}
+
+impl State {
+    pub(super) fn set_resync_control(&mut self, control: ResyncControl) {
+        self.resync_control = control;
+        self.share_resync_cap();
+    }
+
+    /// A group has a meter only while it moves, so that waiting does not count against its pace.
+    pub(super) fn meter(&mut self, id: GroupId) {
+        let copies = self.wanted.get(id).into_iter().flat_map(|group| self.reports.copies(group));
+        let fresh = copies.filter(|copy| copy.is_fresh(self.now));
+        let resyncs: Vec<_> = fresh.flat_map(|copy| &copy.status.resyncs).collect();
+        if resyncs.iter().any(|resync| is_moving(resync)) {
+            self.meters.entry(id).or_default().note(self.now, reading(resyncs.into_iter()));
+        } else {
+            self.meters.remove(&id);
+        }
+    }
+
+    /// Those that send across the link get equal parts of their site's cap. The others get what
+    /// they would if all were sending, which is theirs to start with even if the manager is away.
+    pub(super) fn share_resync_cap(&mut self) {
+        let cap = self.resync_control.cap_bytes_per_second;
+        let senders = if cap.is_some() { self.senders() } else { HashSet::new() };
+        for site in Site::BOTH {
+            let nodes = || self.fleet.nodes().iter().filter(|node| node.site == site);
+            let (all, sending) =
+                (nodes().count(), nodes().filter(|node| senders.contains(&node.id)).count());
+            for node in nodes() {
+                let parts = if senders.contains(&node.id) { sending } else { all };
+                let bytes_per_second = cap.map(|cap| (cap / parts as u64).max(1));
+                let limit = ResyncLimit { paused: self.resync_control.paused, bytes_per_second };
+                self.orders.tell(node.id, Subject::ResyncLimit, NodeOrder::ResyncLimit(limit));
+            }
+        }
+    }
+
+    /// A node that has fallen silent may still be sending, so its last word counts.
+    fn senders(&self) -> HashSet<NodeId> {
+        let groups = self.meters.keys().filter_map(|id| self.wanted.get(*id));
+        let copies = groups.flat_map(|group| self.reports.copies(group)).map(|copy| copy.status);
+        let site_of = |node| self.fleet.get(node).map(|entry| entry.site);
+        let sending = copies.filter(|copy| {
+            let mut moving = copy.resyncs.iter().filter(|resync| is_moving(resync));
+            moving.any(|resync| site_of(resync.joiner) != Some(copy.seat.site))
+        });
+        sending.map(|copy| copy.seat.node).collect()
+    }
+}

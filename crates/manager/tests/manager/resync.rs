@@ -1,0 +1,87 @@
+//! Steering resync, and bad news that must reach the operator.
+
+use twinsite_api::admin::*;
+use twinsite_manager::PATIENCE;
+use twinsite_protocol::ids::{NodeId, Site};
+use twinsite_protocol::layout::ResyncPolicy;
+use twinsite_protocol::status::{ResyncState, ResyncStatus, Rule, VerifyStatus};
+
+use crate::deployment::*;
+
+fn cap(lab: &Deployment, bytes_per_second: Option<u64>) -> Result<Ordered, Error> {
+    lab.client.control_resync(ControlResync::CapBytesPerSecond(bytes_per_second))
+}
+
+#[test]
+fn the_cap_is_shared_by_the_nodes_that_send() {
+    let lab = Deployment::new(3);
+    lab.create_group("g", GroupOptions { shards: 2, ..GroupOptions::default() }).unwrap();
+    let shares = || {
+        let share = |id| lab.world().limits[&NodeId(id)].bytes_per_second.unwrap() / MIB;
+        [[0, 2, 4], [1, 3, 5]].map(|site| {
+            let mut shares = site.map(share);
+            shares.sort();
+            shares
+        })
+    };
+    assert_refused(cap(&lab, Some(100)), "at least 64 KiB/s");
+    cap(&lab, Some(6 * MIB)).unwrap();
+    assert_eq!(shares(), [[2, 2, 2], [2, 2, 2]]);
+
+    lab.arbitrate(&[Site::A], Rule::Silence);
+    for (state, of_a) in [(ResyncState::Copying, [2, 3, 3]), (ResyncState::Paused, [2, 2, 2])] {
+        let joiner = lab.world().only_group().config.absent[0].node;
+        let resync = ResyncStatus { joiner, state, remaining_bytes: 9, copied_bytes: 3 };
+        lab.world().only_group().resyncs = vec![resync];
+        eventually([of_a, [2, 2, 2]], shares);
+    }
+    cap(&lab, None).unwrap();
+    assert!(lab.world().limits.values().all(|limit| limit.bytes_per_second.is_none()));
+}
+
+#[test]
+fn orders_outlive_the_manager_and_reach_a_node_that_was_away() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.nodes.remove(&B0);
+    lab.await_roles();
+    let ordered = lab.client.control_resync(ControlResync::Paused(true)).unwrap();
+    assert_eq!(ordered.unheard_by, ["b-node-0"]);
+    assert!(lab.world().limits[&A0].paused);
+    for (priority, resync_paused) in [(Some(-3), None), (None, Some(true))] {
+        lab.client.set_group(&name("g"), SetGroup { priority, resync_paused }).unwrap();
+    }
+
+    lab.restart_manager(PATIENCE);
+    lab.start_node(B0);
+    eventually((true, ResyncPolicy { priority: -3, paused: true }), || {
+        let world = lab.world();
+        (world.limits[&B0].paused, world.layouts[&B0].values().next().unwrap().resync)
+    });
+}
+
+#[test]
+fn bad_news_is_shown_while_it_lasts_and_recorded_once() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.arbitrate(&[Site::A], Rule::Silence);
+    let found = VerifyStatus { blocks_lost: 2, blocks_different: 1, ..VerifyStatus::default() };
+    {
+        let world = &mut *lab.world();
+        (world.scrub, world.unvouched) = (Some(found), true);
+    }
+    eventually(3, || lab.group().warnings.len());
+    let GroupView { warnings, copies, .. } = lab.group();
+    for (warning, words) in warnings.iter().zip(["possible loss", "no good copy", "differ"]) {
+        assert!(warning.contains(words) && warning.contains("a-node-0"), "{warning}");
+    }
+    assert!(copies[0].possible_loss && copies[0].scrub.unwrap().blocks_lost == 2);
+
+    // A volume is created only after the catalog has caught up with all that came before.
+    lab.create_volume("w", MIB).unwrap();
+    lab.restart_manager(PATIENCE);
+    eventually(3, || lab.group().warnings.len());
+    lab.world().scrub = None;
+    eventually(1, || lab.group().warnings.len());
+    let events = lab.client.events(None).unwrap().into_iter();
+    let recorded = events.filter(|event| event.kind == EventKind::Warning);
+    assert_eq!(Vec::from_iter(recorded.map(|event| event.message)), warnings);
+}
