@@ -5,6 +5,8 @@ mod clients;
 mod harness;
 mod lab_commands;
 mod overload;
+mod promotion;
+mod resync;
 mod splits;
 mod try_script;
 mod volumes;

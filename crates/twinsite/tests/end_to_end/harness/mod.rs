@@ -1,5 +1,6 @@
 //! A lab that cleans up after itself, and ways to drive it.
 
+mod behind;
 mod lab;
 mod load;
 pub(crate) mod nbd;
@@ -7,6 +8,7 @@ mod shell;
 
 use std::time::{Duration, Instant};
 
+pub(crate) use behind::{CRAWL, copied};
 pub(crate) use lab::{Lab, SMALL_JOURNAL, TWINSITE};
 pub(crate) use load::Load;
 pub(crate) use shell::{Expect, command};

@@ -1,0 +1,130 @@
+//! A survivor that is lost in the middle of a resync, and returns after the other site's promotion.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::Value;
+
+use crate::harness::nbd::TRIM;
+use crate::harness::{CRAWL, Expect, KIB, Lab, MIB, copied, eventually};
+
+const SIZE: usize = 48 << 20;
+
+/// Site b has been promoted and written to, and site a's node is still off.
+struct Scene {
+    lab: Lab,
+    /// The volume as site a last served it.
+    diverged: Vec<u8>,
+    promoted: Vec<u8>,
+}
+
+impl Scene {
+    fn start() -> Scene {
+        let lab = Lab::with_volume("48MiB");
+        let mut promoted = lab.fill("a", "v", 0, SIZE as u64);
+        lab.split(&[("g", "a")]);
+        let mut diverged = promoted.clone();
+        overwrite(&lab, "a", &mut diverged, 0, 32 * MIB);
+        overwrite(&lab, "a", &mut diverged, 36 * MIB + 512, 512);
+        lab.connect("a", "v").call(TRIM, 40 * MIB, MIB, &[]).unwrap();
+        diverged[40 << 20..41 << 20].fill(0);
+        eventually("the exposure is known", || {
+            lab.group("g")["at_risk"]["writes"].as_u64() > Some(32)
+        });
+
+        lab.admin(CRAWL).succeeds();
+        lab.control("heal").succeeds();
+        lab.wait_for_resync("g", |resync| copied(resync) >= 256 * KIB);
+        lab.control("kill a-node-0").succeeds();
+        eventually("the group is unavailable", || lab.group("g")["state"] == "unavailable");
+        assert!(lab.connect("b", "v").read(0, 4 * KIB).is_err(), "it served without a promotion");
+
+        let preview = lab.admin("group promote g --site b").output().unwrap();
+        let stakes = String::from_utf8_lossy(&preview.stdout);
+        assert!(
+            stakes.contains("on site a alone since 2") && stakes.contains("at least"),
+            "{stakes}"
+        );
+        assert!(!preview.status.success() && lab.group("g")["state"] == "unavailable");
+        lab.admin("group promote g --site b --accept-data-loss").succeeds();
+        lab.expect_contents("b", "v", &promoted);
+        overwrite(&lab, "b", &mut promoted, 44 * MIB, 8 * KIB);
+        Scene { lab, diverged, promoted }
+    }
+
+    /// The files must hold exactly the blocks in which the two images differ, as they were at a.
+    fn expect_given_up(&self, volume: &Value) {
+        let list = Path::new(volume["path"].as_str().unwrap());
+        let (raw, list) = (fs::read(list.with_extension("raw")), fs::read_to_string(list));
+        let (raw, list, mut restored) = (raw.unwrap(), list.unwrap(), self.promoted.clone());
+        for line in list.lines() {
+            let [offset, len, kind] = line.split(' ').collect::<Vec<_>>()[..] else {
+                panic!("{line}")
+            };
+            let [offset, len] = [offset, len].map(|number| number.parse::<usize>().unwrap());
+            match (kind, offset..offset + len) {
+                ("data", range) => restored[range.clone()].copy_from_slice(&raw[range]),
+                ("zero", range) => restored[range].fill(0),
+                _ => panic!("{line}"),
+            }
+        }
+        assert!(restored == self.diverged, "the extents do not restore what site a had");
+        let blocks = self.diverged.chunks(4096).zip(self.promoted.chunks(4096));
+        assert_eq!(volume["bytes"], 4096 * blocks.filter(|(old, new)| old != new).count());
+        assert_eq!(volume["extents"], list.lines().count());
+        assert_eq!((&volume["volume"], &volume["node"]), (&"v".into(), &"a-node-0".into()));
+    }
+}
+
+fn overwrite(lab: &Lab, site: &str, image: &mut [u8], offset: u64, len: u64) {
+    image[offset as usize..][..len as usize].copy_from_slice(&lab.fill(site, "v", offset, len));
+}
+
+#[test]
+fn an_ex_survivor_never_serves_what_it_gave_up_and_keeps_it_for_export() {
+    let scene = Scene::start();
+    let lab = &scene.lab;
+    lab.admin("group given-up g --export out").fails_saying("nothing was exported");
+    lab.control("start a-node-0").succeeds();
+    lab.expect_contents("a", "v", &scene.promoted[..4 << 20]);
+    eventually("something is given up", || lab.group("g")["given_up_bytes"].as_u64() > Some(0));
+    assert_eq!(lab.report("group given-up g")["complete"], false);
+    lab.admin("group given-up g --discard").fails_saying("may give up more");
+
+    lab.admin("resync cap none").succeeds();
+    lab.expect_mirrored("g", "v", &scene.promoted);
+    let kept = lab.report("group given-up g");
+    assert_eq!(kept["complete"], true);
+    scene.expect_given_up(&kept["volumes"][0]);
+    lab.expect_status_says(&["33.0 MiB given up, see `group given-up g`"]);
+
+    let exported = lab.report("group given-up g --export out");
+    assert!(exported["volumes"][0]["path"].as_str().unwrap().contains("/out/a-node-0/"));
+    lab.admin("group given-up g --export out").fails_saying("not empty");
+    lab.admin("group given-up g --discard").succeeds();
+    scene.expect_given_up(&exported["volumes"][0]);
+    assert_eq!(lab.group("g")["given_up_bytes"], 0);
+    assert_eq!(fs::read_dir(lab.path("lab/a-node-0/given-up")).unwrap().count(), 0);
+    assert_eq!(
+        lab.admin("events").succeeds().matches("keeps the extents that it gives up").count(),
+        1
+    );
+}
+
+#[test]
+fn what_is_given_up_outlives_power_losses_on_the_way() {
+    let scene = Scene::start();
+    let lab = &scene.lab;
+    lab.admin("resync cap 2MiB/s").succeeds();
+    for least in [MIB, 4 * MIB, 8 * MIB] {
+        lab.control("start a-node-0").succeeds();
+        eventually("more is given up", || lab.group("g")["given_up_bytes"].as_u64() > Some(least));
+        lab.control("power-loss a-node-0").succeeds();
+    }
+    eventually("the node is missed", || lab.group("g")["state"] == "single-site");
+    lab.admin("group given-up g --export early").fails_saying("a-node-0 keeps");
+    lab.control("start a-node-0").succeeds();
+    lab.admin("resync cap none").succeeds();
+    lab.expect_mirrored("g", "v", &scene.promoted);
+    scene.expect_given_up(&lab.report("group given-up g --export out")["volumes"][0]);
+}
