@@ -137,7 +137,11 @@ impl Replica {
         if !self.may_serve(cx) {
             return cx.wake_at(cx.now + TICK);
         }
-        if let Some(view) = self.view.as_mut().filter(|_| !self.sources.holds_writes_back(cx)) {
+        if let Some(view) = self
+            .view
+            .as_mut()
+            .filter(|view| !self.sources.holds_writes_back(cx, view.uncommitted()))
+        {
             view.admit_writes(cx);
         }
     }

@@ -70,13 +70,19 @@ impl DirtyMap {
         self.blocks -= spans.map(|(_, bitmap)| bitmap.len()).sum::<u64>();
     }
 
-    /// Up to `limit` blocks at or after `from`, all in one volume.
-    pub(super) fn next(&self, from: Address, limit: u64) -> Option<(VolumeId, Vec<Extent>)> {
+    /// Up to `limit` blocks in up to `runs` extents, at or after `from` and all in one volume.
+    pub(super) fn next(
+        &self,
+        from: Address,
+        limit: u64,
+        runs: u64,
+    ) -> Option<(VolumeId, Vec<Extent>)> {
         let first = (from.0, from.1 / SPAN);
         self.spans.range(first..).find_map(|(key @ (volume, span), bitmap)| {
             let mut blocks = bitmap.range(if *key == first { (from.1 % SPAN) as u32 } else { 0 }..);
             let (mut extents, mut left) = (Vec::new(), limit);
             while left > 0
+                && (extents.len() as u64) < runs
                 && let Some(run) = blocks.next_range()
             {
                 let start = span * SPAN + u64::from(*run.start());

@@ -11,7 +11,7 @@ use super::survey::{self, Survey};
 use super::throttle::{Parcel, Urgency};
 use super::{Missed, MissedStep, beyond};
 use crate::config::Seal;
-use crate::extent::{Extent, Piece};
+use crate::extent::{BLOCK, Extent, Piece};
 use crate::ids::{NodeId, VolumeId};
 use crate::message::{Attempt, ChunkId, Note, PART_MAX, ResyncNote, StagingId, Ticket};
 use crate::node::Step;
@@ -76,6 +76,7 @@ pub(super) struct Source {
     last_turn: Option<Instant>,
     last_chunk: ChunkId,
     cursor: Address,
+    /// How many blocks the next chunk may try, because the last was all zeros.
     zero_stride: u64,
     reading: VecDeque<Flight>,
     sent: VecDeque<Flight>,
@@ -184,7 +185,7 @@ impl Source {
         let (remaining, comparing) = (missed.remaining_bytes(), missed.next_to_compare().is_some());
         let comparing = comparing || self.survey.is_some();
         if missed.dirty.bytes() == 0 && !comparing {
-            self.end_pass(remaining);
+            self.end_pass(missed.data_bytes());
         }
         self.pace.update(remaining, little, comparing);
         self.obstacle = self.find_obstacle(cx);
@@ -270,11 +271,14 @@ impl Source {
         let blocks = cx.host.resync.path(self.joiner).chunk_blocks(self.urgency);
         let budget = Extent::of_blocks(0..blocks).len;
         let missed = self.missed(cx);
-        let Some((volume, extents)) = missed.dirty.next(self.cursor, blocks.max(self.zero_stride))
-        else {
+        let Some((volume, extents)) = missed.dirty.next(
+            self.cursor,
+            blocks.max(std::mem::take(&mut self.zero_stride)),
+            blocks,
+        ) else {
             match missed.next_to_compare() {
                 Some(_) => self.cursor = Address::default(),
-                None => self.end_pass(missed.remaining_bytes()),
+                None => self.end_pass(missed.data_bytes()),
             }
             return;
         };
@@ -326,10 +330,10 @@ impl Source {
             self.record(cx, MissedStep::Unsent { id, volume, extents });
         }
         flight.payload = pieces.iter().map(Piece::payload).sum();
-        self.zero_stride = match flight.payload {
-            0 => (self.zero_stride * 2).clamp(2, ZERO_CHUNK_BLOCKS),
-            _ => 0,
-        };
+        if flight.payload == 0 {
+            let blocks = pieces.iter().map(|piece| piece.extent().len).sum::<u64>() / BLOCK;
+            self.zero_stride = self.zero_stride.max(4 * blocks).min(ZERO_CHUNK_BLOCKS);
+        }
         let bytes = flight.payload + 16 * (1 + pieces.len() as u64);
         cx.host.resync.charge(bytes as i64 - flight.cost as i64);
         let note = self.note(ResyncNote::Chunk { id, volume, pieces });
@@ -342,7 +346,7 @@ impl Source {
         match (self.phase, note) {
             (Phase::Greeting, ResyncNote::Begun { reached, room, gives_up }) => {
                 (self.phase, self.last_chunk, self.gives_up) = (Phase::Copying, reached, gives_up);
-                let remaining = self.missed(cx).remaining_bytes();
+                let remaining = self.missed(cx).data_bytes();
                 let path = cx.host.resync.path(self.joiner);
                 path.room = room;
                 self.pace = Pace::begin(remaining, path.short_burst());

@@ -137,9 +137,11 @@ impl Sources {
         }
     }
 
-    pub(in crate::node) fn holds_writes_back(&self, cx: &mut Cx) -> bool {
+    /// Only data counts, so that a large trim does not hold writes up.
+    pub(in crate::node) fn holds_writes_back(&self, cx: &mut Cx, uncommitted: u64) -> bool {
         self.running.values().any(|source| {
-            let until = source.pace.holds_writes_until(source.missed(cx).remaining_bytes());
+            let until =
+                source.pace.holds_writes_until(source.missed(cx).data_bytes() + uncommitted);
             until.is_some_and(|until| !cx.has_passed(until))
         })
     }

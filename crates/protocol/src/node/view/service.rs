@@ -165,6 +165,10 @@ impl OpenView {
         }
     }
 
+    pub(in crate::node) fn uncommitted(&self) -> u64 {
+        self.service.uncommitted
+    }
+
     pub(in crate::node) fn has_nothing_in_flight(&self) -> bool {
         self.service.uncommitted == 0
     }
