@@ -244,10 +244,12 @@ pub enum ResyncNote {
         volume: VolumeId,
         from: u64,
     },
+    /// `needs` is the room that the rest will take.
     Chunk {
         id: ChunkId,
         volume: VolumeId,
         pieces: Vec<Piece>,
+        needs: u64,
     },
     AskRoom,
     /// The staged layer is complete, and this goes with it.

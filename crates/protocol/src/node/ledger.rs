@@ -176,6 +176,12 @@ pub(super) struct AtRisk {
     pub(super) total: Exposure,
 }
 
+impl AtRisk {
+    pub(super) fn is_exposed(&self) -> bool {
+        self.after.is_some()
+    }
+}
+
 impl Copy {
     fn new(node: NodeId, layout: &Layout) -> Option<Copy> {
         Some(Copy {

@@ -255,7 +255,7 @@ impl Node {
                     self.wake(now, group);
                 }
             }
-            NodeInput::FreeSpace(bytes) => self.host.room = bytes,
+            NodeInput::FreeSpace(bytes) => self.host.room.free = bytes,
             NodeInput::GivenUpSaved(saved) => {
                 while let Some((_, group, attempt)) =
                     self.host.giving_up.pop_front_if(|it| it.0 <= saved)

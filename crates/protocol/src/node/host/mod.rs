@@ -9,7 +9,7 @@ pub(super) use self::clients::{Caller, Clients};
 use self::journal::Journal;
 use super::ledger::{Copy, Record, Step};
 use super::replica::Purpose;
-use super::resync::{GivenUp, Scheduler};
+use super::resync::{GivenUp, Room, Scheduler};
 use super::{GiveUpId, NodeOptions, NodeOutput};
 use crate::alarms::Alarms;
 use crate::config::Config;
@@ -41,7 +41,7 @@ pub(super) struct Host {
     pub(super) writers: Turns<GroupId>,
     pub(super) resync: Scheduler,
     /// The space that staging may take.
-    pub(super) room: u64,
+    pub(super) room: Room,
     /// What has been given up and not yet saved, and the outputs that ask for that.
     pub(super) giving_up: VecDeque<(GiveUpId, GroupId, Attempt)>,
     last_give_up: GiveUpId,
@@ -76,7 +76,7 @@ impl Host {
             write_window: Window::for_requests(),
             writers: Turns::default(),
             resync: Scheduler::new(now, limit),
-            room: u64::MAX,
+            room: Room::default(),
             giving_up: VecDeque::new(),
             last_give_up: GiveUpId(0),
             outputs: Vec::new(),

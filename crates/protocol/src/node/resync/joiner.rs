@@ -78,15 +78,19 @@ impl Joiner {
             return;
         };
         let (step, answer) = match note {
-            ResyncNote::AskRoom => return send(cx, from, attempt, ResyncNote::Room(cx.host.room)),
+            ResyncNote::AskRoom => {
+                let room = cx.host.room.offer(cx.now, from);
+                return send(cx, from, attempt, ResyncNote::Room(room));
+            }
             ResyncNote::Survey { volume, from } => {
                 return cx.query(survey::query(volume, from), Purpose::Survey(attempt));
             }
-            ResyncNote::Chunk { id, volume, pieces } => {
+            ResyncNote::Chunk { id, volume, pieces, needs } => {
                 if let Some(farewell) = &mut intake.farewell {
                     farewell.add(id, volume, &pieces);
                 }
-                let room = cx.host.room;
+                cx.host.room.claim(cx.now, from, needs);
+                let room = cx.host.room.offer(cx.now, from);
                 (StagingStep::Chunk { id, volume, pieces }, ResyncNote::Staged { id, room })
             }
             ResyncNote::Seal(seal, handover) => {
@@ -139,7 +143,8 @@ impl Intake {
             }
             (None, None) => return None,
         };
-        let begun = ResyncNote::Begun { reached, room: cx.host.room, gives_up: farewell.is_some() };
+        let room = cx.host.room.offer(cx.now, source);
+        let begun = ResyncNote::Begun { reached, room, gives_up: farewell.is_some() };
         let answers = VecDeque::from([(cx.record_and_wait(step), begun)]);
         Some(Intake { source, attempt, answers, farewell })
     }

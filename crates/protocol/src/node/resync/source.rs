@@ -206,11 +206,15 @@ impl Source {
         self.rank(cx)
     }
 
+    fn room_needed(&self, cx: &Cx) -> u64 {
+        self.missed(cx).data_bytes().saturating_mul(1 + u64::from(self.gives_up))
+    }
+
     fn find_obstacle(&mut self, cx: &mut Cx) -> Option<ResyncState> {
         if cx.host.resync.limit.paused || cx.copy.layout.resync.paused {
             return Some(ResyncState::Paused);
         }
-        let needed = self.missed(cx).data_bytes().saturating_mul(1 + u64::from(self.gives_up));
+        let needed = self.room_needed(cx);
         let free = cx.host.resync.path(self.joiner).room;
         if needed <= free {
             return None;
@@ -336,7 +340,7 @@ impl Source {
         }
         let bytes = flight.payload + 16 * (1 + pieces.len() as u64);
         cx.host.resync.charge(bytes as i64 - flight.cost as i64);
-        let note = self.note(ResyncNote::Chunk { id, volume, pieces });
+        let note = self.note(ResyncNote::Chunk { id, volume, pieces, needs: self.room_needed(cx) });
         let parcel = Parcel { group: cx.group, note, bytes, urgency: self.urgency };
         cx.host.resync.path(self.joiner).enqueue(parcel);
         self.sent.push_back(flight);
