@@ -154,6 +154,10 @@ impl Mates {
         self.all.iter().filter(|mate| config.has(mate.seat.node))
     }
 
+    pub(super) fn fit_members<'a>(&'a self, config: &'a Config) -> impl Iterator<Item = &'a Mate> {
+        self.members(config).filter(|mate| mate.stance(config) != Some(Stance::Out))
+    }
+
     /// Notes the leases outstanding as a view ends. Later ones do not cover that view.
     pub(super) fn close_leases(&mut self, cx: &Cx) {
         for mate in &mut self.all {

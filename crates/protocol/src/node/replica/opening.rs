@@ -39,7 +39,7 @@ impl Replica {
     pub(super) fn leave_view_if_over(&mut self, cx: &mut Cx) {
         let unready = self.has_offered_ticket() && ready_log(self.stance(cx)).is_none();
         let deserted = cx.membership().filter(|_| self.view.is_some()).is_some_and(|config| {
-            self.mates.members(config).any(|mate| mate.fresh_ticket().is_some())
+            self.mates.fit_members(config).any(|mate| mate.fresh_ticket().is_some())
         });
         if unready || deserted {
             self.leave_view(cx);
@@ -55,7 +55,9 @@ impl Replica {
             cx.membership().filter(|_| self.view.is_none() && self.has_offered_ticket())?;
         let ours = cx.copy.log.end();
         let mut tickets = vec![(cx.host.id, self.ticket)];
-        for mate in self.mates.members(config) {
+        // Without a member that is out the view cannot serve. But it levels the others' logs, so
+        // that they can be vouched for and have that member removed.
+        for mate in self.mates.fit_members(config) {
             let theirs = ready_log(mate.stance(config)?)?;
             if (theirs, cx.host.id) > (ours, mate.seat.node) {
                 return None;
