@@ -97,16 +97,27 @@ impl Case {
         self.term.filter(|_| waiting).map(|term| (term, self.poll, self.epoch))
     }
 
-    /// Takes a copy's word that `config` came into force, perhaps at another witness.
-    pub fn learn(&mut self, config: &Config) {
-        if Some(config.id) > self.in_force.as_ref().map(|known| known.id) {
-            self.in_force = Some(config.clone());
-            self.phase = Phase::Swearing;
+    /// Takes the word of a copy that is not asking for anything. If `config` is news, the group
+    /// has gone to another witness, and what its copies once said here is no reason to call it back.
+    pub fn overhear(&mut self, config: &Config) {
+        if self.learn(config) {
+            self.testimonies.values_mut().for_each(|testimony| testimony.live = false);
         }
     }
 
+    fn learn(&mut self, config: &Config) -> bool {
+        let news = Some(config.id) > self.in_force.as_ref().map(|known| known.id);
+        if news {
+            self.in_force = Some(config.clone());
+            self.phase = Phase::Swearing;
+        }
+        news
+    }
+
     pub fn hear(&mut self, node: NodeId, report: Report) {
-        report.in_force.iter().for_each(|config| self.learn(config));
+        if let Some(config) = &report.in_force {
+            self.learn(config);
+        }
         let mut oaths = self.testimonies.remove(&node).map(|old| old.oaths).unwrap_or_default();
         if report.sworn.is_some() && report.sworn == self.term && !oaths.contains(&report.boot) {
             oaths.insert(0, report.boot);

@@ -21,7 +21,7 @@ use crate::message::Note;
 use crate::sabotage::{self, Bug};
 use crate::session::{Change, Heard, Sessions};
 use crate::status::{Arbitration, Changes, GroupStatus, Rule};
-use crate::time::{DISK_PATIENCE, Instant, WallTime};
+use crate::time::{Instant, WallTime};
 use crate::turns::Turns;
 use crate::{Effect, Event, Machine};
 
@@ -32,7 +32,8 @@ const HEAD_START: Duration = Duration::from_millis(700);
 /// sooner, so a slow one is never taken for it.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// While a save takes this long, no admission is begun.
+/// While a save takes this long, no admission is begun, and groups whose rulings wait
+/// for it are told to look elsewhere.
 const SLOW_SAVE: Duration = Duration::from_secs(1);
 
 /// How often the shards' progress is saved.
@@ -152,12 +153,6 @@ impl Witness {
         })
     }
 
-    fn handle_changes(&mut self) {
-        for change in self.sessions.take_changes() {
-            self.handle_change(change);
-        }
-    }
-
     fn handle_change(&mut self, change: Change) {
         let (Change::Up(Peer::Node(node)) | Change::Down(Peer::Node(node))) = change else {
             return;
@@ -183,7 +178,7 @@ impl Witness {
                 self.stirred.push(group);
             }
             Note::InForce(config) => {
-                self.files.entry(group).or_default().case.learn(&config);
+                self.files.entry(group).or_default().case.overhear(&config);
                 self.file_docket(now, group, None);
                 self.stirred.push(group);
             }
@@ -211,19 +206,11 @@ impl Witness {
         self.mind_disk(now);
     }
 
-    /// A lone site's lease needs no disk, so the witness falls silent, and makes way for a standby,
-    /// only when a ruling is stuck.
     fn mind_disk(&mut self, now: Instant) {
-        let awake_since = self.sessions.awake_since();
-        let slow = self.disk.busy_since().is_some_and(|since| now.since(since) > SLOW_SAVE);
+        let waited = |since: Instant| now.since(since.max(self.sessions.awake_since()));
+        let slow = self.disk.busy_since().is_some_and(|since| waited(since) > SLOW_SAVE);
         if std::mem::replace(&mut self.disk_is_slow, slow) != slow {
             self.files.keys().for_each(|group| self.stirred.push(*group));
-        }
-        let stuck = |since: Instant| now.since(since.max(awake_since)) > DISK_PATIENCE;
-        let held = self.disk.ruling_held_since();
-        if held.is_some_and(stuck) || (held.is_none() && self.sessions.is_withdrawn()) {
-            self.sessions.withdraw(now, held.is_some());
-            self.handle_changes();
         }
     }
 
@@ -281,8 +268,12 @@ impl Witness {
             self.alarms.set(group, alarm);
         }
         self.file_docket(now, group, rule);
-        let file = self.files.get_mut(&group).filter(|file| file.shown.is_none())?;
-        file.announce(group, &mut self.sessions);
+        let file = self.files.get_mut(&group)?;
+        match file.shown {
+            None => file.announce(group, &mut self.sessions),
+            Some(_) if self.disk_is_slow => file.step_aside(group, &mut self.sessions),
+            Some(_) => {}
+        }
         Some(())
     }
 
@@ -321,6 +312,14 @@ impl File {
         [since + HEAD_START, since + PATIENCE].into_iter().find(|alarm| *alarm > now)
     }
 
+    /// The ruling that is due cannot be saved, so the members had better try a standby.
+    fn step_aside(&mut self, group: GroupId, sessions: &mut Sessions) {
+        for (node, told) in self.told.iter_mut().filter(|(_, told)| told.decides) {
+            told.decides = false;
+            sessions.revoke(Peer::Node(*node), group, Note::Ruling(told.clone()));
+        }
+    }
+
     fn announce(&mut self, group: GroupId, sessions: &mut Sessions) {
         for node in self.case.audience() {
             let connected = &|node| sessions.is_up(Peer::Node(node));
@@ -344,7 +343,9 @@ impl Machine for Witness {
 
     fn handle(&mut self, now: Instant, event: Event<WitnessInput>) {
         let heard = self.sessions.handle(now, event);
-        self.handle_changes();
+        for change in self.sessions.take_changes() {
+            self.handle_change(change);
+        }
         match heard {
             Some(Heard::Note(Peer::Node(node), group, note)) => {
                 self.handle_note(now, node, group, note)

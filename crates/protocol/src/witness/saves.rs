@@ -10,7 +10,6 @@ use crate::time::Instant;
 /// A save that a group's rulings wait for.
 struct Held {
     save: SaveId,
-    since: Instant,
     group: GroupId,
     news: Option<Arbitration>,
 }
@@ -40,7 +39,7 @@ impl Saves {
         news: Option<Arbitration>,
     ) -> SaveId {
         self.save(now, group, Some(docket));
-        self.held.push_back(Held { save: self.last, since: now, group, news });
+        self.held.push_back(Held { save: self.last, group, news });
         self.last
     }
 
@@ -61,14 +60,5 @@ impl Saves {
 
     pub(super) fn busy_since(&self) -> Option<Instant> {
         self.busy_since
-    }
-
-    /// Since when a ruling has waited with nothing getting done.
-    pub(super) fn ruling_held_since(&self) -> Option<Instant> {
-        self.held
-            .front()
-            .map(|held| held.since)
-            .max(self.busy_since)
-            .filter(|_| !self.held.is_empty())
     }
 }

@@ -40,8 +40,8 @@ impl Replica {
         if let Some(config) = &standing.in_force {
             self.learn(cx, config);
         }
-        // A disk that was rolled back may have forgotten an oath that its mates still keep.
-        let unvouched = cx.membership().is_some() && self.trust != Fitness::Trusted;
+        // An old or empty disk may have forgotten an oath that its mates still keep.
+        let unvouched = cx.membership().is_none() || self.trust != Fitness::Trusted;
         if let Some(term) = standing.sworn.filter(|term| Some(*term) > cx.copy.allegiance.sworn)
             && unvouched
         {
