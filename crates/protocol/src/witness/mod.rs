@@ -183,8 +183,9 @@ impl Witness {
                 self.stirred.push(group);
             }
             Note::Progress(progress) => {
-                let docket = self.files.get_mut(&group).and_then(|file| file.docket.as_mut());
-                if docket.is_some_and(|docket| docket.note(node, progress)) {
+                let Some(file) = self.files.get_mut(&group) else { return };
+                let dockets = file.docket.iter_mut().chain(file.shown.iter_mut().flatten());
+                if dockets.fold(false, |noted, docket| docket.note(node, progress) | noted) {
                     self.progressed.insert(group);
                     self.changed.insert(group);
                 }
