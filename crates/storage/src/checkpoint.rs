@@ -78,7 +78,8 @@ impl Checkpoint {
         if checksum::of_bytes(body) != u64::from_le_bytes(*sum) {
             return None;
         }
-        postcard::from_bytes(body).ok()
+        let checkpoint: Checkpoint = postcard::from_bytes(body).ok()?;
+        (checkpoint.mark.is_sound() && checkpoint.snapshot.is_sound()).then_some(checkpoint)
     }
 }
 

@@ -42,7 +42,7 @@ impl Geometry {
     }
 
     pub(crate) fn is_valid(&self) -> bool {
-        self.journal_align > 0
+        (SECTOR..=1 << 20).contains(&self.journal_align)
             && self.journal_align.is_multiple_of(SECTOR)
             && self.journal_bytes > 0
             && self.journal_bytes.is_multiple_of(self.journal_align)

@@ -74,6 +74,8 @@ pub enum OpenError {
     NoCheckpoint,
     #[error("record {} is intact, but this version cannot decode it: {reason}", lsn.0)]
     Undecodable { lsn: Lsn, reason: postcard::Error },
+    #[error("the batch after record {} passes its checksum but makes no sense", after.0)]
+    BadBatch { after: Lsn },
     #[error(transparent)]
     Disk(#[from] DiskError),
 }

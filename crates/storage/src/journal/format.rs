@@ -59,6 +59,12 @@ impl Mark {
         Mark { run: Run { geometry, salt }, cursor: Cursor::default(), lsn: Lsn(0) }
     }
 
+    /// Whether replay can start here without its counters overflowing.
+    pub(crate) fn is_sound(&self) -> bool {
+        let counters = [self.cursor.ring, self.cursor.spill, self.lsn.0];
+        self.run.geometry.is_valid() && counters.iter().all(|count| *count < 1 << 62)
+    }
+
     pub(crate) fn next_run(self, geometry: Geometry, lsn: Lsn) -> Mark {
         Mark { lsn, ..Mark::first(geometry, self.run.salt.wrapping_add(1)) }
     }

@@ -11,6 +11,7 @@ use twinsite_protocol::ids::Lsn;
 use super::format::{Cursor, HEADER_LEN, Header, Mark, Place, Run};
 use crate::checksum;
 use crate::disk::{Disk, DiskError, FileId, salvage};
+use crate::recovery::OpenError;
 
 /// How much is read at once when searching for headers.
 const SCAN_STEP: u64 = 4 << 20;
@@ -40,15 +41,13 @@ impl Replay {
     pub(crate) fn next_record(
         &mut self,
         disk: &mut impl Disk,
-    ) -> Result<Option<(Lsn, Bytes)>, DiskError> {
+    ) -> Result<Option<(Lsn, Bytes)>, OpenError> {
         loop {
             while !self.body.is_empty() {
-                let len = self.body.get_u32_le();
-                let record = self.body.split_to(len as usize);
+                let record = self.take_record().ok_or(OpenError::BadBatch { after: self.last })?;
                 self.body_after.0 += 1;
                 // A checkpoint may fall in the middle of a batch.
                 if self.body_after > self.last {
-                    assert_eq!(self.body_after.0, self.last.0 + 1, "the journal has a gap");
                     self.last = self.body_after;
                     return Ok(Some((self.last, record)));
                 }
@@ -57,7 +56,15 @@ impl Replay {
             if !self.load_batch(disk, Place::Ring)? && !self.load_batch(disk, Place::Spill)? {
                 return Ok(None);
             }
+            if self.body_after > self.last {
+                return Err(OpenError::BadBatch { after: self.last });
+            }
         }
+    }
+
+    fn take_record(&mut self) -> Option<Bytes> {
+        let len = self.body.try_get_u32_le().ok()? as usize;
+        (len <= self.body.len()).then(|| self.body.split_to(len))
     }
 
     /// To be asked once there is no next record.
@@ -77,6 +84,10 @@ impl Replay {
         let Some(header) = header.filter(|header| header.cursor == self.cursor) else {
             return Ok(false);
         };
+        let fits_ring = header.body_len <= self.run.geometry.journal_bytes;
+        if !fits_ring && header.body_len > disk.size(FileId::Spill)?.unwrap_or(0) {
+            return Ok(false);
+        }
         let len = self.run.batch_len(header.body_len);
         self.read_up_to(disk, place, &mut batch, len)?;
         let body = Bytes::from(batch).slice(HEADER_LEN..HEADER_LEN + header.body_len as usize);

@@ -45,6 +45,20 @@ impl Layer {
         self.regions.values().flat_map(|region| region.iter())
     }
 
+    /// Whether each fragment is where [`get`](Layer::get) looks, and shares no block with another.
+    pub(super) fn is_in_order(&self) -> bool {
+        let disjoint = |span: &[Fragment]| {
+            let all = span.iter().fold(Mask::default(), |all, held| all | held.blocks);
+            all.count() == span.iter().map(|held| held.blocks.count()).sum::<u32>()
+        };
+        self.regions.iter().all(|(key, region)| {
+            region.iter().all(|fragment| fragment.span / REGION_SPANS == *key)
+                && region.is_sorted_by_key(|fragment| fragment.span)
+                && region.chunk_by(|one, next| one.span == next.span).all(disjoint)
+                && !region.is_empty()
+        })
+    }
+
     pub(super) fn get(&self, span: u64) -> &[Fragment] {
         let region = self.regions.get(&(span / REGION_SPANS));
         region.map_or(&[], |region| &region[position(region, span)])

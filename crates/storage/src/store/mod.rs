@@ -26,6 +26,7 @@ mod mask;
 mod query;
 mod ranges;
 mod slots;
+mod soundness;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -85,10 +86,7 @@ impl Store {
     }
 
     fn with_map(files: Files, map: Map) -> Store {
-        let overlays = map.admitted.values().flatten();
-        let overlays = overlays.chain(map.staged.values().flat_map(BTreeMap::values));
-        let layers = map.images.values().chain(overlays.map(|overlay| &overlay.layer));
-        let slots = Slots::all_but(layers.flat_map(Layer::fragments).map(|held| held.slot));
+        let slots = Slots::all_but(map.layers().flat_map(Layer::fragments).map(|held| held.slot));
         let mut scattered = BTreeSet::new();
         for (volume, image) in &map.images {
             let neighbours = image.fragments().zip(image.fragments().skip(1));
@@ -125,7 +123,10 @@ impl Store {
 
     pub(crate) fn begin_checkpoint(&mut self) -> Snapshot {
         self.slots.begin_checkpoint();
-        Snapshot { files: self.files, map: self.map.clone(), slots_end: self.slots.end() }
+        let snapshot =
+            Snapshot { files: self.files, map: self.map.clone(), slots_end: self.slots.end() };
+        debug_assert!(snapshot.is_sound(), "recovery would refuse this checkpoint");
+        snapshot
     }
 
     pub(crate) fn finish_checkpoint(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
@@ -159,6 +160,14 @@ impl Store {
 }
 
 impl Map {
+    fn overlays(&self) -> impl Iterator<Item = &Overlay> {
+        self.admitted.values().flatten().chain(self.staged.values().flat_map(BTreeMap::values))
+    }
+
+    fn layers(&self) -> impl Iterator<Item = &Layer> {
+        self.images.values().chain(self.overlays().map(|overlay| &overlay.layer))
+    }
+
     fn image(&self, volume: VolumeId, span: u64) -> &[layer::Fragment] {
         self.images.get(&volume).map_or(&[], |image| image.get(span))
     }

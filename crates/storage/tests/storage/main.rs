@@ -3,6 +3,7 @@
 mod crashes;
 mod engine;
 mod folder;
+mod forgery;
 mod journal;
 mod model;
 mod rig;

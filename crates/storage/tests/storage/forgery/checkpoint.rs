@@ -1,0 +1,86 @@
+//! Turns any bytes into edits of a real checkpoint, and gives the result a good checksum.
+
+use twinsite_protocol::extent::{BLOCK, Content, Extent, Piece};
+use twinsite_protocol::ids::{GroupId, NodeId, VolumeId};
+use twinsite_protocol::store::{Change, Query};
+use twinsite_storage::{Checkpoint, Disk, FileId, Geometry, OpenError, Recovered, SimDisk, Store};
+
+const GEOMETRY: Geometry = Geometry { journal_bytes: 4096, ..Geometry::TINY };
+const GROUP: GroupId = GroupId(1);
+const VOLUME: VolumeId = VolumeId(2);
+
+/// Recovery may refuse. If it does not, the store can be used.
+pub(crate) fn recover_from(input: &[u8]) -> Result<(), OpenError> {
+    thread_local!(static GENUINE: SimDisk = genuine());
+    let mut disk = GENUINE.with(SimDisk::clone);
+    forge(&mut disk, input);
+    let mut store = recover(&mut disk)?.store;
+    use_all_of(&mut store, &mut disk);
+    Ok(())
+}
+
+fn recover(disk: &mut SimDisk) -> Result<Recovered, OpenError> {
+    twinsite_storage::recover(disk, GEOMETRY, NodeId(1), 7)
+}
+
+fn data(block: u64) -> Piece {
+    Piece { offset: block * BLOCK, content: Content::Data(vec![1; BLOCK as usize].into()) }
+}
+
+fn zeros(block: u64) -> Piece {
+    Piece { offset: block * BLOCK, content: Content::Zero(2 * BLOCK) }
+}
+
+/// They leave an image, an admitted layer and a staged one.
+fn changes() -> [Change; 5] {
+    let (group, volume) = (GROUP, VOLUME);
+    [
+        Change::Write { volume, piece: data(0) },
+        Change::Write { volume, piece: data(5) },
+        Change::Stage { group, volume, pieces: vec![data(1), zeros(4)] },
+        Change::AdmitStaged { group },
+        Change::Stage { group, volume, pieces: vec![data(2), zeros(8)] },
+    ]
+}
+
+fn genuine() -> SimDisk {
+    let mut disk = SimDisk::new();
+    let Recovered { mut journal, mut store, ledger, last, .. } = recover(&mut disk).unwrap();
+    changes().iter().for_each(|change| store.apply(&mut disk, change).unwrap());
+    let state = postcard::to_stdvec(&ledger).unwrap().into();
+    Checkpoint::begin(&mut journal, &mut store, last, state).save(&mut disk).unwrap();
+    disk
+}
+
+/// An edit is a place, how many bytes to cut there, how many to insert, and those.
+fn forge(disk: &mut SimDisk, mut edits: &[u8]) {
+    let len = disk.size(FileId::Checkpoint(0)).unwrap().unwrap() as usize;
+    let mut body = vec![0; len - size_of::<u64>()];
+    disk.read_at(FileId::Checkpoint(0), 0, &mut body).unwrap();
+    while let [at, cut, len, rest @ ..] = edits {
+        let inserted;
+        (inserted, edits) = rest.split_at(rest.len().min(usize::from(len % 16)));
+        let at = usize::from(*at) % (body.len() + 1);
+        body.splice(at..body.len().min(at + usize::from(cut % 4)), inserted.iter().copied());
+    }
+    body.extend(crc_fast::crc64_nvme(&body).to_le_bytes());
+    for file in [0, 1].map(FileId::Checkpoint) {
+        disk.remove(file).unwrap();
+        disk.write_at(file, 0, &body).unwrap();
+    }
+}
+
+fn use_all_of(store: &mut Store, disk: &mut SimDisk) {
+    let (volume, extent) = (VOLUME, Extent::of_blocks(0..12));
+    let queries = [
+        Query::Read { volume, extents: vec![extent], budget: u64::MAX },
+        Query::Map { volume, extent },
+        Query::Digest { volume, from: 0, limit: 16 },
+    ];
+    queries.iter().for_each(|query| drop(store.answer(disk, query).unwrap()));
+    changes().iter().for_each(|change| store.apply(disk, change).unwrap());
+    while !store.is_tidy() {
+        store.tidy(disk).unwrap();
+    }
+    store.apply(disk, &Change::DropVolume { volume }).unwrap();
+}

@@ -1,0 +1,45 @@
+//! Files whose checksums are good and whose contents are not. `scripts/fuzz` makes them up with
+//! these two harnesses, and each input below once made recovery panic or hang.
+
+mod checkpoint;
+mod journal;
+
+use twinsite_storage::OpenError;
+
+#[test]
+fn the_forgers_get_past_the_checksums() {
+    // The record in this batch is the start of a number, and no more.
+    let unfinished = journal::recover_from(&[0, 0, 5, 1, 0, 0, 0, 0xff]);
+    assert!(matches!(unfinished, Err(OpenError::Undecodable { .. })));
+    journal::recover_from(&[0, 0, 5, 1, 0, 0, 0, 7]).unwrap();
+    checkpoint::recover_from(&[]).unwrap();
+}
+
+#[test]
+fn a_senseless_batch_is_refused() {
+    let inputs: [(&str, &[u8]); 3] = [
+        ("it ends within a length", &[0x3b, 0x0a, 0x0a, 0x3f]),
+        ("it ends within a record", &[0, 0, 4, 0xff, 0, 0, 0]),
+        ("it follows a gap", &[0, 5, 5, 1, 0, 0, 0, 7]),
+    ];
+    for (why, input) in inputs {
+        assert!(matches!(journal::recover_from(input), Err(OpenError::BadBatch { .. })), "{why}");
+    }
+}
+
+#[test]
+fn a_batch_that_is_longer_than_its_file_is_a_torn_tail() {
+    journal::recover_from(&[0x08, 0, 0, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff]).unwrap();
+}
+
+#[test]
+fn a_senseless_checkpoint_is_refused() {
+    let inputs: [(&str, &[u8]); 3] = [
+        ("a slot is used twice", &[0xf2, 0xf3, 0xef]),
+        ("the ring has no size", &[0x00, 0x2a, 0xf9, 0x00]),
+        ("tidying never ends", &[0xcf, 0x40, 0x58, 0xf2]),
+    ];
+    for (why, input) in inputs {
+        assert!(matches!(checkpoint::recover_from(input), Err(OpenError::NoCheckpoint)), "{why}");
+    }
+}
