@@ -1,0 +1,40 @@
+//! A stream of frames means the same however it is cut up.
+#![no_main]
+
+use bytes::BufMut;
+use twinsite_net::wire::{FrameError, Inbox};
+use twinsite_protocol::message::{Lane, Message};
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let [lane, step, parts @ ..] = input else { return };
+    let lane = if lane % 2 == 0 { Lane::Data } else { Lane::Beat };
+    let stream = forge(parts);
+    assert_eq!(read(lane, &stream, usize::from(*step) + 1), read(lane, &stream, usize::MAX));
+});
+
+/// Each part is a flag, a length and some bytes. Most are given a good header.
+fn forge(mut parts: &[u8]) -> Vec<u8> {
+    let mut stream = Vec::new();
+    while let [flag, len, rest @ ..] = parts {
+        let body;
+        (body, parts) = rest.split_at(rest.len().min(usize::from(*len)));
+        if flag % 4 != 3 {
+            let len = body.len() as u32;
+            stream.extend([len, !len, crc_fast::crc32_iscsi(body)].map(u32::to_le_bytes).concat());
+        }
+        stream.extend(body);
+    }
+    stream
+}
+
+fn read(lane: Lane, stream: &[u8], step: usize) -> (Vec<Vec<u8>>, Result<(), FrameError>) {
+    let (mut inbox, mut delivered) = (Inbox::new(lane), Vec::new());
+    let outcome = stream.chunks(step).try_for_each(|chunk| {
+        inbox.room(chunk.len()).put_slice(chunk);
+        inbox.drain(|message: Message| {
+            assert_eq!(message.lane(), lane);
+            delivered.push(postcard::to_stdvec(&message).unwrap());
+        })
+    });
+    (delivered, outcome)
+}

@@ -1,0 +1,17 @@
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// What a few kilobytes may make a decoder allocate. Serde reserves up to 1 MiB for each level of
+/// nested lists on the strength of a claimed length.
+const MEMORY_MAX: u64 = 8 << 20;
+
+/// Decoding costs little memory, and whatever it accepts can be written and read again unchanged.
+pub fn check<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
+    let mut decoded = None;
+    let memory = allocation_counter::measure(|| decoded = postcard::from_bytes::<T>(bytes).ok());
+    assert!(memory.bytes_max <= MEMORY_MAX, "decoding took {} bytes", memory.bytes_max);
+    let Some(value) = decoded else { return };
+    let encoded = postcard::to_stdvec(&value).unwrap();
+    let again: T = postcard::from_bytes(&encoded).unwrap();
+    assert_eq!(postcard::to_stdvec(&again).unwrap(), encoded);
+}
