@@ -33,6 +33,11 @@ pub(crate) enum Action {
         from: NodeId,
         to: WitnessId,
     },
+    /// A member tells any witness what is in force, without turning to it.
+    Announce {
+        from: NodeId,
+        to: WitnessId,
+    },
     Deliberate(WitnessId, Wait),
     Disconnect(WitnessId, NodeId),
     RestartWitness {
@@ -49,8 +54,12 @@ pub(crate) enum Action {
         with: NodeId,
         resigns: bool,
     },
+    /// A restarted member finds that no other has a newer log.
+    Trust(NodeId),
     Thaw(NodeId),
     Write,
+    /// It asks the others to go on without it.
+    Depart(NodeId),
     BackUp(NodeId),
     RestartNode(NodeId, NodeDisk),
 }
@@ -68,16 +77,17 @@ pub(crate) enum Pace {
 pub(crate) enum Sequel {
     Nothing,
     Adopt,
-    /// It has the newest log, and that reaches the witness's voucher.
-    Trust,
     Seal(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum WitnessDisk {
     Intact,
-    /// With this one of the configurations that have been in force.
-    Old(u8),
+    /// With one of the configurations that have been in force, and whether it had decided yet.
+    Old {
+        index: u8,
+        familiar: bool,
+    },
     Empty,
 }
 
@@ -95,7 +105,9 @@ pub(crate) fn all(scenario: &Scenario) -> Vec<Action> {
 fn of_witness(witness: WitnessId, scenario: &Scenario) -> Vec<Action> {
     let waits = [Wait::None, Wait::HeadStart, Wait::TooLong];
     let mut actions = waits.map(|wait| Action::Deliberate(witness, wait)).to_vec();
-    let old = (0..scenario.bounds.terms * scenario.bounds.grants).map(WitnessDisk::Old);
+    let indices = 0..=scenario.bounds.terms * scenario.bounds.grants;
+    let old = indices
+        .flat_map(|index| [false, true].map(|familiar| WitnessDisk::Old { index, familiar }));
     for disk in old.chain([WitnessDisk::Intact, WitnessDisk::Empty]) {
         let restart = |higher_nonce| Action::RestartWitness { witness, disk, higher_nonce };
         actions.extend([false, true].map(restart));
@@ -107,6 +119,7 @@ fn between(node: NodeId, witness: WitnessId, nodes: &[NodeId]) -> Vec<Action> {
     let mut actions = vec![
         Action::DelayRuling { from: witness, to: node },
         Action::DeliverReport { from: node, to: witness },
+        Action::Announce { from: node, to: witness },
         Action::Disconnect(witness, node),
     ];
     for suspects in (0..1 << nodes.len()).filter(|suspects| suspects >> node.0 & 1 == 0) {
@@ -114,13 +127,14 @@ fn between(node: NodeId, witness: WitnessId, nodes: &[NodeId]) -> Vec<Action> {
         actions.extend([Pace::Prompt, Pace::Batched, Pace::Delayed].map(report));
     }
     let seals = nodes.iter().filter(|mate| **mate != node).map(|mate| Sequel::Seal(*mate));
-    let sequels = [Sequel::Nothing, Sequel::Adopt, Sequel::Trust].into_iter().chain(seals);
+    let sequels = [Sequel::Nothing, Sequel::Adopt].into_iter().chain(seals);
     actions.extend(sequels.map(|then| Action::Rule { from: witness, to: node, then }));
     actions
 }
 
 fn of_node(node: NodeId, nodes: &[NodeId]) -> Vec<Action> {
-    let mut actions = vec![Action::Thaw(node), Action::BackUp(node)];
+    let mut actions =
+        vec![Action::Trust(node), Action::Thaw(node), Action::Depart(node), Action::BackUp(node)];
     let mates = nodes.iter().filter(|mate| **mate != node);
     actions.extend(mates.map(|mate| Action::Standing { from: *mate, to: node }));
     actions.extend([false, true].map(|resigns| Action::OpenView { with: node, resigns }));

@@ -19,6 +19,28 @@ pub(crate) enum Violation {
     LostWrite,
 }
 
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct History {
+    /// Each configuration that a witness has put in force, in order.
+    pub(crate) chain: Vec<Config>,
+    /// Whether one was built on any but the last.
+    pub(crate) forked: bool,
+}
+
+impl History {
+    pub(crate) fn newest(&self) -> &Config {
+        self.chain.last().expect("the chain starts at the founding")
+    }
+
+    pub(crate) fn enact(&mut self, base: Option<&Config>, config: Option<&Config>) {
+        let (base, config) = base.zip(config).expect("a configuration replaces another");
+        if !self.chain.windows(2).any(|link| link[0] == *base && link[1] == *config) {
+            self.forked |= base != self.newest() || config.id <= base.id;
+            self.chain.push(config.clone());
+        }
+    }
+}
+
 pub(crate) fn violation(world: &World) -> Option<Violation> {
     let newest = world.history.newest();
     let lacking = |node: &Node| node.is_trusted() && !node.is_complete();

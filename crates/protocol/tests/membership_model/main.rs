@@ -15,6 +15,7 @@
 
 mod action;
 mod check;
+mod in_flight;
 mod node;
 mod scenario;
 mod search;
@@ -101,6 +102,14 @@ fn a_node_restarts() {
     is_safe(
         Scenario::new(PAIR, 1, Serving, "terms=1 polls=2 grants=2 seals=1 restarts=1"),
         &[Enacted(Unfit), Enacted(Admission), GrantVoided],
+    );
+}
+
+#[test]
+fn a_node_hands_over() {
+    is_safe(
+        Scenario::new(PAIR, 1, Serving, "terms=1 polls=1 grants=2 seals=1 departures=2"),
+        &[Enacted(Handover), UnderdogServes],
     );
 }
 

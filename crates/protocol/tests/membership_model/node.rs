@@ -32,11 +32,14 @@ pub(crate) struct Node {
 }
 
 /// What a restart forgets.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Run {
     boot: Boot,
     trusted: bool,
     confirmed: bool,
+    /// Whether a witness's voucher has shown that its log is too short.
+    doubtful: bool,
+    departing: bool,
     answered: Poll,
     met: BTreeMap<NodeId, Boot>,
     /// As a joiner: whether the seal on its disk dates from this run.
@@ -58,6 +61,7 @@ pub(crate) enum Input {
     Ruling(Shared<Ruling>),
     Adopt(Shared<Ruling>),
     Standing(Shared<Node>),
+    Doubt,
     Trust,
     CatchUp,
     Resign,
@@ -66,6 +70,7 @@ pub(crate) enum Input {
     Seal(Seal, bool),
     /// A write is acknowledged, with or without this copy.
     Write(bool),
+    Depart,
     BackUp,
     Restart(NodeDisk),
 }
@@ -83,8 +88,7 @@ impl Shared<Node> {
 
 impl Run {
     fn new(boot: Boot) -> Run {
-        let (met, seals) = Default::default();
-        Run { boot, trusted: false, confirmed: false, answered: Poll(0), met, sealed: false, seals }
+        Run { boot, ..Run::default() }
     }
 }
 
@@ -109,6 +113,10 @@ impl Node {
 
     pub(crate) fn is_trusted(&self) -> bool {
         self.run.trusted && self.allegiance().image == Image::Current
+    }
+
+    pub(crate) fn is_doubtful(&self) -> bool {
+        self.run.doubtful && !self.is_complete()
     }
 
     pub(crate) fn is_frozen(&self) -> bool {
@@ -177,9 +185,6 @@ impl Node {
         let mates = members.map(|seat| seat.node).filter(|node| *node != self.id());
         Report {
             seat: self.seat,
-            departing: false,
-            wish: None,
-            damaged: false,
             boot: self.run.boot,
             sworn,
             in_force,
@@ -190,10 +195,13 @@ impl Node {
                 Image::Current if self.run.trusted => Fitness::Trusted,
                 Image::Current => Fitness::Unvouched,
             },
+            damaged: false,
             answered: self.run.answered,
             suspects: mates.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),
             met: mates.filter_map(|node| Some((node, *self.run.met.get(&node)?))).collect(),
             joiners: self.joiners().map(|it| (it, self.run.seals.get(&it).copied())).collect(),
+            departing: self.run.departing,
+            wish: None,
         }
     }
 
@@ -202,6 +210,7 @@ impl Node {
             Input::Ruling(ruling) => self.hear_ruling(ruling),
             Input::Adopt(ruling) => self.follow_grant(ruling),
             Input::Standing(mate) => self.hear_standing(mate),
+            Input::Doubt => self.run.doubtful = true,
             Input::Trust => self.run.trusted = true,
             Input::CatchUp => self.disk.complete = true,
             Input::Resign => self.pledge(Pledge::Resign),
@@ -215,6 +224,7 @@ impl Node {
                 self.disk.miss_write(*included);
                 self.backup.iter_mut().for_each(|backup| backup.miss_write(false));
             }
+            Input::Depart => self.run.departing = true,
             Input::BackUp => self.backup = Some(self.disk.clone()),
             Input::Restart(disk) => self.restart(*disk),
         }

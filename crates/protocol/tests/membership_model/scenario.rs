@@ -15,7 +15,7 @@ pub(crate) struct Scenario {
     pub(crate) witnesses: u8,
     pub(crate) start: Start,
     pub(crate) bounds: Bounds,
-    /// Whether a node keeps its disk while it is, or may be, the only member.
+    /// Whether a node keeps its disk once it has been, or may be about to be, the only member.
     pub(crate) spares_lone_member: bool,
     pub(crate) flaw: Option<Flaw>,
 }
@@ -55,6 +55,7 @@ pub(crate) struct Budget {
     pub(crate) amnesias: u8,
     /// Of a node, with its own disk.
     pub(crate) restarts: u8,
+    pub(crate) departures: u8,
     pub(crate) wipes: u8,
     pub(crate) rollbacks: u8,
 }
@@ -108,6 +109,7 @@ impl Bounds {
             "reboots" => &mut self.budget.reboots,
             "amnesias" => &mut self.budget.amnesias,
             "restarts" => &mut self.budget.restarts,
+            "departures" => &mut self.budget.departures,
             "wipes" => &mut self.budget.wipes,
             "rollbacks" => &mut self.budget.rollbacks,
             _ => panic!("there is no bound called {name}"),

@@ -78,7 +78,7 @@ fn is_within(world: &World, bounds: Bounds) -> bool {
 fn robs_lone_member(world: &World, action: Action) -> bool {
     let Action::RestartNode(node, NodeDisk::Old | NodeDisk::Empty) = action else { return false };
     let adopted = &world.node(node).allegiance().adopted;
-    let mut configs = adopted.iter().chain([world.history.newest()]);
+    let mut configs = adopted.iter().chain(&world.history.chain);
     configs.any(|config| config.members.iter().all(|seat| seat.node == node))
 }
 

@@ -35,9 +35,12 @@ pub(crate) enum Wait {
 }
 
 impl Witness {
-    pub(crate) fn new(id: WitnessId, nonce: u8, disk: Option<Config>) -> Witness {
-        let case = Shared::new(disk.map(Case::remembered).unwrap_or_default());
-        Witness { id, nonce, links: [Link::Up; NODES_MAX], case }
+    pub(crate) fn new(id: WitnessId, nonce: u8, case: Case) -> Witness {
+        Witness { id, nonce, links: [Link::Up; NODES_MAX], case: Shared::new(case) }
+    }
+
+    pub(crate) fn learn(&mut self, config: &Config) {
+        self.case = self.case.with(|case| case.learn(config));
     }
 
     pub(crate) fn hear(&mut self, node: NodeId, report: Shared<Report>) {

@@ -3,10 +3,12 @@
 use twinsite_protocol::config::{Config, Seal};
 use twinsite_protocol::ids::{GroupId, NodeId, Site, WitnessId};
 use twinsite_protocol::layout::{Layout, Resume, WhenStale};
-use twinsite_protocol::membership::{Report, Ruling};
+use twinsite_protocol::membership::{Case, Ruling};
 use twinsite_protocol::status::Rule;
 
 use crate::action::{Action, Pace, Sequel, WitnessDisk};
+use crate::check::History;
+use crate::in_flight::InFlight;
 use crate::node::{Input, Node, NodeDisk};
 use crate::scenario::{Budget, NODES_MAX, Scenario};
 use crate::shared::{Shared, memo};
@@ -23,21 +25,6 @@ pub(crate) struct World {
     /// Known only to the checks.
     pub(crate) history: Shared<History>,
     budget: Budget,
-}
-
-/// At most one message each way on each connection, by witness and node.
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
-struct InFlight {
-    reports: [[Option<Shared<Report>>; NODES_MAX]; 2],
-    rulings: [[Option<Shared<Ruling>>; NODES_MAX]; 2],
-}
-
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub(crate) struct History {
-    /// Each configuration that a witness has put in force, in order.
-    pub(crate) chain: Vec<Config>,
-    /// Whether one was built on any but the last.
-    pub(crate) forked: bool,
 }
 
 /// `None` if the action is not possible. Otherwise why a configuration came into force, if one did.
@@ -63,7 +50,7 @@ impl World {
         let founder = |seat: &_| Shared::new(Node::founder(*seat, &first, scenario.flaw));
         World {
             nodes: std::array::from_fn(|index| seats.get(index).map(founder)),
-            witnesses: [0, 1].map(|id| Witness::new(WitnessId(id), FIRST_NONCE, None)),
+            witnesses: [0, 1].map(|id| Witness::new(WitnessId(id), FIRST_NONCE, Case::default())),
             in_flight: Shared::new(InFlight::default()),
             history: Shared::new(History { chain: vec![first], forked: false }),
             budget: scenario.bounds.budget,
@@ -111,6 +98,7 @@ impl World {
             }
             Action::DeliverReport { from, to } => return self.deliver_report(from, to),
             Action::Rule { from, to, then } => return self.rule(from, to, then),
+            Action::Announce { from, to } => return self.announce(from, to),
             Action::Deliberate(witness, wait) => return Some(self.deliberate(witness, wait)),
             Action::Disconnect(witness, node) => return self.disconnect(witness, node),
             Action::DelayRuling { from, to } => self.delay_ruling(from, to)?,
@@ -121,8 +109,13 @@ impl World {
                 self.tell(to, Input::Standing(self.node(from).clone()))
             }
             Action::OpenView { with, resigns } => self.open_view(with, resigns)?,
+            Action::Trust(node) => self.trust_unrivalled(node)?,
             Action::Thaw(node) => self.tell(node, Input::Thaw),
             Action::Write => self.write()?,
+            Action::Depart(node) => {
+                spend(&mut self.budget.departures)?;
+                self.tell(node, Input::Depart);
+            }
             Action::BackUp(node) => {
                 let backups = self.nodes().filter(|node| node.has_backup()).count();
                 require(backups < self.budget.rollbacks.into() && !self.node(node).has_backup())?;
@@ -179,6 +172,14 @@ impl World {
         Some(self.deliberate(to, Wait::None))
     }
 
+    fn announce(&mut self, from: NodeId, to: WitnessId) -> Outcome {
+        require(*self.link(to, from) == Link::Up && self.in_flight.report(to, from).is_none())?;
+        let node = self.node(from).clone();
+        let known = self.witness(to).case.in_force().map(|config| config.id);
+        self.witness(to).learn(node.allegiance().membership().filter(|it| Some(it.id) > known)?);
+        Some(self.deliberate(to, Wait::None))
+    }
+
     fn delay_ruling(&mut self, from: WitnessId, to: NodeId) -> Option<()> {
         spend(&mut self.budget.delays)?;
         require(*self.link(from, to) == Link::Up && self.in_flight.ruling(from, to).is_none())?;
@@ -199,13 +200,13 @@ impl World {
             self.witness(from).ruling(to)?
         };
         self.tell(to, Input::Ruling(ruling.clone()));
+        self.compare_voucher(from, to, &ruling);
         match then {
             Sequel::Nothing => {}
             Sequel::Adopt => {
                 require(ruling.grant.is_some())?;
                 self.tell(to, Input::Adopt(ruling));
             }
-            Sequel::Trust => self.trust_unrivalled(to, &ruling)?,
             Sequel::Seal(joiner) => self.seal(to, joiner, &ruling)?,
         }
         Some(enacted)
@@ -217,12 +218,21 @@ impl World {
         node.stance().filter(|ours| node.heeds(ruling) && ruling.decides && ours.id == in_force.id)
     }
 
-    /// As `Replica::seek_trust` with `Evidence::Unrivalled`. A witness is taken to know how far the
-    /// log has come if it knows the newest configuration, and to know nothing otherwise.
-    fn trust_unrivalled(&mut self, id: NodeId, ruling: &Ruling) -> Option<()> {
+    /// A witness is taken to know how far the log has come if it knows the newest configuration,
+    /// and to know nothing otherwise.
+    fn compare_voucher(&mut self, witness: WitnessId, id: NodeId, ruling: &Ruling) {
+        let known = self.witness(witness).case.in_force().map(|config| config.id);
         let node = self.node(id);
-        let config = self.backed(id, ruling).filter(|_| !node.is_trusted())?;
-        require(node.is_complete() || config.id != self.history.newest().id)?;
+        let informed = known == Some(self.history.newest().id) && node.heeds(ruling);
+        if informed && ruling.decides && node.stance().is_some() && !node.is_complete() {
+            self.tell(id, Input::Doubt);
+        }
+    }
+
+    /// As `Replica::seek_trust` with `Evidence::Unrivalled`.
+    fn trust_unrivalled(&mut self, id: NodeId) -> Option<()> {
+        let node = self.node(id);
+        let config = node.stance().filter(|_| !node.is_trusted() && !node.is_doubtful())?;
         require(self.members(config).all(|mate| {
             let behind = mate.is_member_of(config) && node.has_met(mate) && node.may_match(mate);
             let heard = mate.allegiance().sworn <= node.allegiance().sworn;
@@ -281,22 +291,29 @@ impl World {
             true => spend(&mut self.budget.reboots)?,
             false => spend(&mut self.budget.amnesias)?,
         };
-        let own = self.witness(id).case.to_remember().cloned();
-        let disk = match disk {
-            WitnessDisk::Intact => own,
-            WitnessDisk::Old(index) => {
-                let old = self.history.chain.get(usize::from(index))?;
-                require(old.id < own?.id)?;
-                Some(old.clone())
-            }
-            WitnessDisk::Empty => None,
-        };
+        let case = self.reopen(id, disk)?;
         // The step shrinks with each restart, so no nonce comes twice.
         let step = 1 + self.budget.reboots + self.budget.amnesias;
         let nonce = if higher { FIRST_NONCE + step } else { FIRST_NONCE - step };
-        *self.witness(id) = Witness::new(id, nonce, disk);
-        self.in_flight = self.in_flight.with(|it| it.reports[usize::from(id.0)].fill(None));
+        *self.witness(id) = Witness::new(id, nonce, case);
+        self.in_flight = self.in_flight.without_reports_to(id);
         Some(())
+    }
+
+    /// As `Docket::reopen`.
+    fn reopen(&self, id: WitnessId, disk: WitnessDisk) -> Option<Case> {
+        let case = &self.witnesses[usize::from(id.0)].case;
+        let (config, familiar) = match (disk, case.in_force()) {
+            (WitnessDisk::Empty, _) | (_, None) => return Some(Case::default()),
+            (WitnessDisk::Intact, Some(own)) => (own, case.to_remember().is_some()),
+            (WitnessDisk::Old { index, familiar }, Some(own)) => {
+                let old = self.history.chain.get(usize::from(index))?;
+                require(old.id <= own.id && (!familiar || case.to_remember().is_some()))?;
+                (old, familiar)
+            }
+        };
+        let reopen = if familiar { Case::remembered } else { Case::overheard };
+        Some(reopen(config.clone()))
     }
 
     fn restart_node(&mut self, node: NodeId, disk: NodeDisk) -> Option<()> {
@@ -314,38 +331,6 @@ impl World {
             }
         }
         Some(())
-    }
-}
-
-impl Shared<InFlight> {
-    fn report(&self, witness: WitnessId, node: NodeId) -> Option<Shared<Report>> {
-        self.reports[usize::from(witness.0)][node.0 as usize].clone()
-    }
-
-    fn ruling(&self, witness: WitnessId, node: NodeId) -> Option<Shared<Ruling>> {
-        self.rulings[usize::from(witness.0)][node.0 as usize].clone()
-    }
-
-    fn with_report(&self, witness: WitnessId, node: NodeId, new: Option<Shared<Report>>) -> Self {
-        self.with(|it| it.reports[usize::from(witness.0)][node.0 as usize] = new)
-    }
-
-    fn with_ruling(&self, witness: WitnessId, node: NodeId, new: Option<Shared<Ruling>>) -> Self {
-        self.with(|it| it.rulings[usize::from(witness.0)][node.0 as usize] = new)
-    }
-}
-
-impl History {
-    pub(crate) fn newest(&self) -> &Config {
-        self.chain.last().expect("the chain starts at the founding")
-    }
-
-    fn enact(&mut self, base: Option<&Config>, config: Option<&Config>) {
-        let (base, config) = base.zip(config).expect("a configuration replaces another");
-        if !self.chain.windows(2).any(|link| link[0] == *base && link[1] == *config) {
-            self.forked |= base != self.newest() || config.id <= base.id;
-            self.chain.push(config.clone());
-        }
     }
 }
 
