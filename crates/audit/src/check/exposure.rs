@@ -9,6 +9,9 @@ use crate::history::{Sample, State, Time};
 /// How old the figures in `status` may be.
 const REPORTING_LAG: Duration = Duration::from_secs(5);
 
+/// A survivor under load that acknowledges nothing for this long may have been dead.
+const SILENCE: Duration = Duration::from_secs(2);
+
 /// Describes the first wrong report made while new writes reached only one site.
 pub(super) fn misreport(record: &GroupRecord, during: &Range<Time>) -> Option<String> {
     let writes = record.ops_within(during).filter(|op| op.is_acknowledged_write());
@@ -35,8 +38,16 @@ pub(super) fn misreport(record: &GroupRecord, during: &Range<Time>) -> Option<St
 fn least(acknowledged: &[Time], asked: Time) -> u64 {
     let old_by = |time: Time| acknowledged.partition_point(|&end| end + REPORTING_LAG < time);
     // A survivor that dies takes its last few seconds' count with it, but never the fact of exposure.
-    let last_alive = acknowledged.last().map_or(Time::ZERO, |&last| last.min(asked));
-    old_by(last_alive).max(old_by(asked).min(1)) as u64
+    old_by(last_heard_from(acknowledged, asked)).max(old_by(asked).min(1)) as u64
+}
+
+/// The survivor's last sign of life, not counting a return too recent for `status` to know of.
+fn last_heard_from(acknowledged: &[Time], asked: Time) -> Time {
+    let so_far = &acknowledged[..acknowledged.partition_point(|&end| end <= asked)];
+    let recent_return =
+        |pair: &&[Time]| pair[1] - pair[0] > SILENCE && pair[1] + REPORTING_LAG > asked;
+    let before_silence = so_far.windows(2).find(recent_return).map(|pair| pair[0]);
+    before_silence.or(so_far.last().copied()).unwrap_or_default()
 }
 
 /// The report is a lower bound, so it cannot exceed the writes sent since the group was in sync.

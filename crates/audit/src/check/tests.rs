@@ -229,10 +229,31 @@ fn hidden_or_invented_exposure() {
     };
     alone().status(State::InSync, None, 6).status(State::Unavailable, Some(2), 20).passes();
     alone().status(State::SingleSite, None, 8).breaks(&[ExposureReported]);
-    alone().status(State::SingleSite, Some(1), 11).breaks(&[ExposureReported]);
+    alone().status(State::SingleSite, Some(1), 15).breaks(&[ExposureReported]);
     alone().status(State::SingleSite, Some(4), 11).breaks(&[ExposureReported]);
     alone().status(State::InSync, Some(3), 11).breaks(&[ExposureReported]);
     alone().breaks(&[ExposureReported]);
+}
+
+#[test]
+fn a_live_survivors_count_is_at_most_five_seconds_old() {
+    let busy = || {
+        let exposed = story().owing(Rule::Exposed, 0..30);
+        (1..10).fold(exposed, |story, second| story.write(A, data(second), second..second + 1))
+    };
+    busy().status(State::SingleSite, Some(3), 10).passes();
+    busy().status(State::SingleSite, Some(2), 10).breaks(&[ExposureReported]);
+}
+
+#[test]
+fn a_survivor_owes_its_last_seconds_count_only_once_it_is_back() {
+    let restarted = || {
+        let early = story().owing(Rule::Exposed, 0..30).write(A, data(1), 1..2);
+        early.write(A, data(2), 9..10).write(A, data(3), 19..20)
+    };
+    restarted().status(State::Unavailable, Some(1), 18).passes();
+    restarted().status(State::SingleSite, Some(1), 21).passes();
+    restarted().status(State::SingleSite, Some(1), 25).breaks(&[ExposureReported]);
 }
 
 #[test]
