@@ -57,7 +57,7 @@ impl Outbox {
         }
         postcard::to_io(message, &mut self.open).expect("every message can be encoded");
         self.len += self.open.len() - before;
-        if self.open.len() >= FRAME_FULL {
+        if self.open.len() >= FRAME_FULL || message.ends_frame() {
             self.seal();
         }
     }

@@ -7,14 +7,24 @@ pub use frame::{FrameError, Inbox, Outbox};
 pub use hello::{ConnectionId, Hello, HelloError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinsite_protocol::message::{Lane, Message};
+use twinsite_protocol::message::{Lane, Message, Note};
 
 /// What frames are made of.
 pub trait Payload: Serialize + DeserializeOwned {
     fn lane(&self) -> Lane;
+
+    /// Whether it must be delivered as it arrives, without waiting for those sent after it.
+    fn ends_frame(&self) -> bool {
+        false
+    }
 }
 
 impl Payload for Message {
+    /// Resync times its chunks, and would take the rest of a frame for a queue on the link.
+    fn ends_frame(&self) -> bool {
+        matches!(self, Message::Note(_, Note::Resync(..)))
+    }
+
     fn lane(&self) -> Lane {
         Message::lane(self)
     }
