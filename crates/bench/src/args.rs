@@ -12,6 +12,7 @@ use humantime::parse_duration;
 use twinsite_nbd::{BLOCK_MIN, PAYLOAD_MAX};
 
 use crate::load::BLOCK;
+use crate::resync::ResyncArgs;
 
 #[derive(Args, Debug)]
 pub struct BenchArgs {
@@ -35,6 +36,8 @@ pub struct BenchArgs {
 pub(crate) enum Helper {
     /// Serve the floor: a bare NBD server that makes each write durable, and replies.
     FloorServer(FloorArgs),
+    /// Measure resync after a long cut against its targets, on labs of its own.
+    Resync(ResyncArgs),
 }
 
 #[derive(Args, Debug)]

@@ -1,8 +1,8 @@
 //! `twinsite bench`: a load generator that verifies every read, and the floor it compares with.
 //!
 //! `load` says what to send and when, `engine` sends it, `check` judges what comes back, and
-//! `phases` puts a run together. It speaks only NBD and the command line, never the mirror's own
-//! protocol, so it can drive any build.
+//! `phases` puts a run together. `resync` stages long cuts with the same parts. It speaks only NBD
+//! and the command line, never the mirror's own protocol, so it can drive any build.
 
 mod args;
 mod check;
@@ -12,6 +12,7 @@ mod lab;
 mod load;
 mod phases;
 mod report;
+mod resync;
 mod rig;
 
 use std::path::Path;
@@ -28,8 +29,10 @@ pub use report::Report;
 /// Runs the command. `lab` is the global `--lab`.
 pub fn run(args: &BenchArgs, lab: Option<&Path>) -> anyhow::Result<()> {
     allow_many_connections();
-    if let Some(args::Helper::FloorServer(floor)) = &args.helper {
-        return floor::run(floor);
+    match &args.helper {
+        Some(args::Helper::FloorServer(floor)) => return floor::run(floor),
+        Some(args::Helper::Resync(resync)) => return resync::run(resync, &*catch_interrupts()?),
+        None => {}
     }
     let report = measure(args, lab, &*catch_interrupts()?)?;
     if args.json {

@@ -120,7 +120,7 @@ impl Bandwidth {
         Duration::from_nanos((bytes as u64 * 8_000_000_000).div_ceil(self.0.get()))
     }
 
-    pub(crate) fn bytes_in(self, span: Duration) -> usize {
+    pub fn bytes_in(self, span: Duration) -> usize {
         (span.as_secs_f64() * self.0.get() as f64 / 8.0) as usize
     }
 }

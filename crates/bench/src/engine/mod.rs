@@ -75,7 +75,7 @@ fn connect<'a>(jobs: &[Job], context: Context<'a>) -> anyhow::Result<Vec<Sockets
     })
 }
 
-fn join<T>(thread: ScopedJoinHandle<'_, T>) -> T {
+pub(crate) fn join<T>(thread: ScopedJoinHandle<'_, T>) -> T {
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 

@@ -58,7 +58,7 @@ impl Default for Tally {
 }
 
 impl Tally {
-    fn absorb(&mut self, other: Tally) {
+    pub(crate) fn absorb(&mut self, other: Tally) {
         self.latency.absorb(&other.latency);
         self.lag.absorb(&other.lag);
         self.completed += other.completed;

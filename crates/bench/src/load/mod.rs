@@ -6,7 +6,7 @@ mod traffic;
 use serde::Serialize;
 
 pub(crate) use self::sweep::{fill, read_back, zero};
-pub(crate) use self::traffic::{Mix, traffic};
+pub(crate) use self::traffic::{Mix, block_writes, traffic};
 use crate::check::Place;
 
 /// The unit of skew, and the size of a journal's requests.

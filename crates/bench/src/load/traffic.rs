@@ -46,6 +46,27 @@ pub(crate) fn traffic(args: &LoadArgs, sites: &[Site], volumes: &Volumes, mix: M
     jobs
 }
 
+/// Endless writes of one block each, with the same skew among volumes as among their blocks.
+pub(crate) fn block_writes(
+    volumes: Vec<u32>,
+    blocks: u64,
+    skew: f64,
+    seed: u64,
+) -> impl Iterator<Item = Op> {
+    let shape = Shape {
+        write: Class::Write,
+        read: Class::Read,
+        reads: 0.0,
+        sizes: vec![BLOCK],
+        size_choice: WeightedIndex::new([1]).expect("the weight is positive"),
+        cell: BLOCK,
+        blocks,
+        block_skew: skew,
+    };
+    let weights = (1..=volumes.len()).map(|rank| (rank as f64).powf(-skew)).collect();
+    shape.ops(volumes, weights, SmallRng::seed_from_u64(seed))
+}
+
 /// One kind of traffic from one site.
 struct Stream {
     /// Each volume, with the part of `0..1` that is its share of the requests.

@@ -7,6 +7,7 @@ mod lab_commands;
 mod overload;
 mod promotion;
 mod resync;
+mod resync_bench;
 mod splits;
 mod try_script;
 mod volumes;

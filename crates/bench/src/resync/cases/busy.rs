@@ -1,0 +1,39 @@
+//! Resync while hosts go on writing to the very groups that are being caught up.
+//!
+//! A group's writes stay off the link until it is admitted, and then take their share of it. If the
+//! hosts ask for more than the whole link, the last groups dirty blocks faster than any can be copied.
+
+use std::time::{Duration, Instant};
+
+use crate::resync::finding::{Finding, remark};
+use crate::resync::scene::Scene;
+use crate::resync::watch::Watch;
+
+/// Promise P6.
+const STALL_MAX: Duration = Duration::from_secs(10);
+
+/// The live writes add several times as much.
+const BACKLOG_SHARE: f64 = 0.5;
+
+pub(super) fn play(scene: &Scene, live: f64) -> anyhow::Result<Vec<Finding>> {
+    let distinct_bytes = scene.long_cut(BACKLOG_SHARE)?;
+    let began = Instant::now();
+    let resync = || Watch::heal(scene)?.until_protected();
+    let (writes, watch) = scene.under_load(&scene.stale, live, Duration::ZERO, resync)?;
+    let (elapsed, latency) = (watch.elapsed(), &writes.latency);
+    let served = writes.completed as f64 / (scene.write_rate(live) * began.elapsed().as_secs_f64());
+    remark!(
+        "{:.2} times the backlog crossed the link, which was {:.0}% full; {} writes failed",
+        watch.link_bytes() as f64 / distinct_bytes as f64,
+        100.0 * watch.link_rate() / scene.args.link_speed(),
+        writes.errors,
+    );
+    let figure = format!(
+        "ends in {elapsed:.1?}; writes at {:.0}% of their rate, p50 {:.1?}, p99 {:.0?}, stall {:.0?}",
+        100.0 * served,
+        latency.quantile(0.5),
+        latency.quantile(0.99),
+        writes.longest_stall,
+    );
+    Ok(vec![Finding::new(3, writes.errors == 0 && writes.longest_stall <= STALL_MAX, figure)])
+}

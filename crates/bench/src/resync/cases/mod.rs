@@ -1,0 +1,86 @@
+//! The cases, and which target each one shows.
+//!
+//! 1. Only what changed is copied, even if the survivor crashed meanwhile: `copy`.
+//! 2. Resync fills an idle link (`copy`), and takes only what live writes leave (`share`).
+//! 3. It ends, however fast the resyncing groups are written to: `busy` and `outrun`.
+//! 4. An interruption repeats little: `interrupt`.
+
+mod busy;
+mod copy;
+mod interrupt;
+mod share;
+
+use anyhow::bail;
+
+use self::interrupt::Fault;
+use super::finding::Finding;
+use super::scene::Scene;
+
+const UNIFORM: f64 = 0.0;
+const SKEWED: f64 = 0.9;
+
+pub(super) struct Case {
+    pub(super) name: &'static str,
+    /// The Zipf exponent of the choice of volume, and of block.
+    pub(super) skew: f64,
+    pub(super) plot: Plot,
+}
+
+/// `live` is the share of the link that the live writes need.
+#[derive(Clone, Copy)]
+pub(super) enum Plot {
+    Copy,
+    CopyAfterCrash,
+    Share { live: f64 },
+    Busy { live: f64 },
+    Interrupt(Fault),
+}
+
+const fn case(name: &'static str, skew: f64, plot: Plot) -> Case {
+    Case { name, skew, plot }
+}
+
+const CASES: &[Case] = &[
+    case("copy-uniform", UNIFORM, Plot::Copy),
+    case("copy-skewed", SKEWED, Plot::Copy),
+    case("copy-crash", SKEWED, Plot::CopyAfterCrash),
+    case("share-50-uniform", UNIFORM, Plot::Share { live: 0.50 }),
+    case("share-50-skewed", SKEWED, Plot::Share { live: 0.50 }),
+    case("share-82-uniform", UNIFORM, Plot::Share { live: 0.82 }),
+    case("share-82-skewed", SKEWED, Plot::Share { live: 0.82 }),
+    case("busy-50-uniform", UNIFORM, Plot::Busy { live: 0.50 }),
+    case("busy-50-skewed", SKEWED, Plot::Busy { live: 0.50 }),
+    case("busy-82-uniform", UNIFORM, Plot::Busy { live: 0.82 }),
+    case("busy-82-skewed", SKEWED, Plot::Busy { live: 0.82 }),
+    case("outrun", UNIFORM, Plot::Busy { live: 1.25 }),
+    case("interrupt-survivor", UNIFORM, Plot::Interrupt(Fault::Kill("a"))),
+    case("interrupt-joiner", UNIFORM, Plot::Interrupt(Fault::Kill("b"))),
+    case("interrupt-link", UNIFORM, Plot::Interrupt(Fault::Cut)),
+];
+
+/// No prefixes means all.
+pub(super) fn select(prefixes: &[String]) -> anyhow::Result<Vec<&'static Case>> {
+    let known = |prefix: &String| CASES.iter().any(|case| case.name.starts_with(prefix));
+    if let Some(unknown) = prefixes.iter().find(|prefix| !known(prefix)) {
+        let names: Vec<_> = CASES.iter().map(|case| case.name).collect();
+        bail!("no case starts with {unknown}; there are {}", names.join(", "));
+    }
+    let asked = |case: &Case| prefixes.iter().any(|prefix| case.name.starts_with(prefix));
+    Ok(CASES.iter().filter(|case| prefixes.is_empty() || asked(case)).collect())
+}
+
+impl Plot {
+    pub(super) fn play(self, scene: &Scene) -> anyhow::Result<Vec<Finding>> {
+        match self {
+            Plot::Copy => copy::plain(scene),
+            Plot::CopyAfterCrash => copy::after_crash(scene),
+            Plot::Share { live } => share::play(scene, live),
+            Plot::Busy { live } => busy::play(scene, live),
+            Plot::Interrupt(fault) => interrupt::play(scene, fault),
+        }
+    }
+}
+
+fn megabytes(bytes: u64) -> f64 {
+    bytes as f64 / 1e6
+}
