@@ -21,7 +21,7 @@ pub trait Host<M: Machine> {
     /// `machine` has taken all earlier inputs.
     fn poll_inputs(
         &mut self,
-        machine: &M,
+        machine: &mut M,
         cx: &mut Context<'_>,
         inputs: &mut Vec<M::Input>,
     ) -> Result<(), Self::Error>;
@@ -70,7 +70,7 @@ struct Driver<M: Machine, H> {
 impl<M: Machine, H: Host<M>> Driver<M, H> {
     fn poll_events(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), H::Error>> {
         self.network.receive(cx, |arrival| self.events.push(event_of(arrival)));
-        self.host.poll_inputs(&self.machine, cx, &mut self.inputs)?;
+        self.host.poll_inputs(&mut self.machine, cx, &mut self.inputs)?;
         let ticked = self.ticks.poll_tick(cx).is_ready();
         if ticked {
             self.host.tick(&mut self.inputs);

@@ -56,7 +56,7 @@ impl Host<Player> for Umpire {
 
     fn poll_inputs(
         &mut self,
-        _: &Player,
+        _: &mut Player,
         _: &mut Context<'_>,
         _: &mut Vec<Instant>,
     ) -> Result<(), Vec<Instant>> {

@@ -8,7 +8,7 @@ use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
 use super::exchange::{self, Role, SyncThread};
-use super::tracker::Tracker;
+use super::tracker::{Tracker, Update};
 use super::wire::{self, GatewayOrder, NodeNews, NodeOrder, Notice, WitnessNews, WitnessOrder};
 use super::{Directory, GivenUpStatus};
 
@@ -16,9 +16,9 @@ use super::{Directory, GivenUpStatus};
 const NOTICES_MAX: usize = 65_536;
 
 /// All that a node has to say.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct NodeStatus {
-    pub copies: Vec<CopyStatus>,
+    pub copies: Update<CopyStatus>,
     pub given_up: Vec<GivenUpStatus>,
 }
 
@@ -59,7 +59,7 @@ pub fn gateway(
 pub fn witness(
     manager: &str,
     id: WitnessId,
-    status: impl FnMut() -> Option<Vec<GroupStatus>> + Send + 'static,
+    status: impl FnMut() -> Option<Update<GroupStatus>> + Send + 'static,
     obey: impl FnMut(Vec<WitnessOrder>) + Send + 'static,
 ) -> WitnessSync {
     let outbox = Arc::new(Outbox::default());
@@ -178,7 +178,7 @@ impl Role for Gateway {
 }
 
 struct Witness {
-    status: Gather<Vec<GroupStatus>>,
+    status: Gather<Update<GroupStatus>>,
     obey: Obey<WitnessOrder>,
     tracker: Tracker<GroupStatus>,
     outbox: Arc<Outbox>,

@@ -6,6 +6,20 @@ use twinsite_protocol::ids::GroupId;
 
 use super::wire::Changes;
 
+/// What a role says of its groups.
+#[derive(Clone, Debug)]
+pub enum Update<Status> {
+    All(Vec<Status>),
+    /// Those that may have changed since it was last asked.
+    Since(Changes<Status>),
+}
+
+impl<Status> From<Vec<Status>> for Update<Status> {
+    fn from(all: Vec<Status>) -> Self {
+        Update::All(all)
+    }
+}
+
 pub(super) struct Tracker<Status> {
     group_of: fn(&Status) -> GroupId,
     latest: HashMap<GroupId, Status>,
@@ -19,17 +33,31 @@ impl<Status: Clone + PartialEq> Tracker<Status> {
         Tracker { group_of, latest: HashMap::new(), unconfirmed: HashSet::new() }
     }
 
-    pub(super) fn changes(&mut self, statuses: Vec<Status>, whole: bool) -> Changes<Status> {
-        let mut before =
-            std::mem::replace(&mut self.latest, HashMap::with_capacity(statuses.len()));
-        for status in statuses {
-            let group = (self.group_of)(&status);
-            if before.remove(&group).as_ref() != Some(&status) || whole {
-                self.unconfirmed.insert(group);
+    pub(super) fn changes(
+        &mut self,
+        update: impl Into<Update<Status>>,
+        whole: bool,
+    ) -> Changes<Status> {
+        let Changes { changed, gone } = match update.into() {
+            Update::Since(changes) => changes,
+            Update::All(changed) => {
+                let present: HashSet<_> = changed.iter().map(self.group_of).collect();
+                let gone = self.latest.keys().copied().filter(|group| !present.contains(group));
+                Changes { gone: gone.collect(), changed }
             }
-            self.latest.insert(group, status);
+        };
+        for status in changed {
+            let group = (self.group_of)(&status);
+            if self.latest.get(&group) != Some(&status) {
+                self.unconfirmed.insert(group);
+                self.latest.insert(group, status);
+            }
         }
-        self.unconfirmed.extend(before.into_keys());
+        self.unconfirmed
+            .extend(gone.into_iter().filter(|group| self.latest.remove(group).is_some()));
+        if whole {
+            self.unconfirmed.extend(self.latest.keys());
+        }
 
         let mut changes = Changes { changed: Vec::new(), gone: Vec::new() };
         for group in &self.unconfirmed {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Site, VolumeId, WitnessId};
 use twinsite_protocol::layout::{Layout, ResyncLimit};
+pub use twinsite_protocol::status::Changes;
 use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
@@ -68,13 +69,6 @@ pub struct Reply<Order> {
     pub wants_whole: bool,
     pub orders: Vec<Order>,
     pub cursor: Cursor,
-}
-
-/// How a set of statuses, one for each group, has changed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Changes<Status> {
-    pub changed: Vec<Status>,
-    pub gone: Vec<GroupId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use tokio::sync::mpsc;
-use twinsite_api::sync::{self, NodeOrder, NodeStatus, SyncThread};
+use twinsite_api::sync::{self, NodeOrder, NodeStatus, SyncThread, Update};
 use twinsite_net::{Host, Network, Options, clock, drive};
 use twinsite_protocol::ids::Peer;
 use twinsite_protocol::message::Message;
@@ -88,7 +88,7 @@ async fn start_network(settings: &NodeSettings) -> anyhow::Result<Network<Messag
 
 fn follow_manager(
     settings: &NodeSettings,
-    courier: Courier<NodeInput, Vec<CopyStatus>>,
+    courier: Courier<NodeInput, Update<CopyStatus>>,
     keeper: Keeper,
 ) -> SyncThread {
     let (asker, kept) = (courier.clone(), keeper.clone());
@@ -115,7 +115,7 @@ struct NodeHost {
     outputs: Vec<NodeOutput>,
     completions: mpsc::UnboundedReceiver<Result<NodeInput, DiskError>>,
     keeper: Keeper,
-    mailbox: Mailbox<NodeInput, Vec<CopyStatus>>,
+    mailbox: Mailbox<NodeInput, Update<CopyStatus>>,
 }
 
 impl Host<Node> for NodeHost {
@@ -123,7 +123,7 @@ impl Host<Node> for NodeHost {
 
     fn poll_inputs(
         &mut self,
-        node: &Node,
+        node: &mut Node,
         cx: &mut Context<'_>,
         inputs: &mut Vec<NodeInput>,
     ) -> Result<(), DiskError> {
@@ -131,7 +131,7 @@ impl Host<Node> for NodeHost {
             let Poll::Ready(Some(completion)) = self.completions.poll_recv(cx) else { break };
             inputs.push(completion?);
         }
-        self.mailbox.poll(cx, inputs, || node.status(clock::now()));
+        self.mailbox.poll(cx, inputs, || Update::Since(node.take_changes(clock::now())));
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use std::mem::ManuallyDrop;
 use std::task::{Context, Poll};
 
 use anyhow::Context as _;
-use twinsite_api::sync::{self, WitnessOrder, WitnessSync};
+use twinsite_api::sync::{self, Update, WitnessOrder, WitnessSync};
 use twinsite_net::{Host, Network, Options, clock, drive};
 use twinsite_protocol::ids::Peer;
 use twinsite_protocol::status::GroupStatus;
@@ -47,7 +47,7 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
 
 fn follow_manager(
     settings: &WitnessSettings,
-    courier: Courier<WitnessInput, Vec<GroupStatus>>,
+    courier: Courier<WitnessInput, Update<GroupStatus>>,
 ) -> WitnessSync {
     let asker = courier.clone();
     let obey = move |orders: Vec<WitnessOrder>| {
@@ -63,7 +63,7 @@ fn follow_manager(
 
 struct WitnessHost {
     saver: Saver<Docket>,
-    mailbox: Mailbox<WitnessInput, Vec<GroupStatus>>,
+    mailbox: Mailbox<WitnessInput, Update<GroupStatus>>,
     manager: WitnessSync,
 }
 
@@ -72,14 +72,14 @@ impl Host<Witness> for WitnessHost {
 
     fn poll_inputs(
         &mut self,
-        witness: &Witness,
+        witness: &mut Witness,
         cx: &mut Context<'_>,
         inputs: &mut Vec<WitnessInput>,
     ) -> anyhow::Result<()> {
         if let Poll::Ready(saved) = self.saver.poll_saved(cx) {
             inputs.push(WitnessInput::Saved(saved.context("cannot save the dockets")?));
         }
-        self.mailbox.poll(cx, inputs, || witness.status(clock::now()));
+        self.mailbox.poll(cx, inputs, || Update::Since(witness.take_changes()));
         Ok(())
     }
 

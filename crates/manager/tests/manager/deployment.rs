@@ -85,7 +85,10 @@ impl Deployment {
     pub(crate) fn start_node(&mut self, id: NodeId) {
         let (seen, told) = (self.world.clone(), self.world.clone());
         let status = move || {
-            Some(NodeStatus { copies: seen.lock().unwrap().node_status(id), given_up: Vec::new() })
+            Some(NodeStatus {
+                copies: seen.lock().unwrap().node_status(id).into(),
+                given_up: Vec::new(),
+            })
         };
         let thread = sync::node(&self.settings.listen, id, status, move |orders| {
             let mut world = told.lock().unwrap();
@@ -107,7 +110,7 @@ impl Deployment {
         let handle = Arc::new(Mutex::new(Weak::<WitnessSync>::new()));
         let mut unset = handle.lock().unwrap();
         let own_handle = handle.clone();
-        let status = move || Some(seen.lock().unwrap().witness_status());
+        let status = move || Some(seen.lock().unwrap().witness_status().into());
         let witness = sync::witness(&self.settings.listen, WitnessId(0), status, move |orders| {
             let Some(witness) = own_handle.lock().unwrap().upgrade() else { return };
             let mut world = told.lock().unwrap();

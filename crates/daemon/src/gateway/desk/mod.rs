@@ -135,7 +135,7 @@ impl Host<Gateway> for &Desk {
 
     fn poll_inputs(
         &mut self,
-        _: &Gateway,
+        _: &mut Gateway,
         cx: &mut Context<'_>,
         inputs: &mut Vec<GatewayInput>,
     ) -> Result<(), Infallible> {
