@@ -18,6 +18,14 @@ use twinsite_settings::NodeEntry;
 pub(crate) fn run(
     role: impl Future<Output = anyhow::Result<Infallible>> + 'static,
 ) -> anyhow::Result<()> {
+    run_with_farewell(role, async {})
+}
+
+/// Like [`run`], but the role goes on until `farewell` has ended too.
+pub(crate) fn run_with_farewell(
+    role: impl Future<Output = anyhow::Result<Infallible>> + 'static,
+    farewell: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
     abort_on_panic();
     allow_many_files();
     let runtime = Builder::new_current_thread()
@@ -35,6 +43,7 @@ pub(crate) fn run(
             _ = interrupt.recv() => {}
         }
         tracing::info!("stopping");
+        farewell.await;
         Ok(())
     });
     // Destructors could wait for a disk that has hung. The exit releases everything.

@@ -1,5 +1,6 @@
 //! `twinsite node`.
 
+mod departure;
 mod given_up;
 mod space;
 
@@ -19,6 +20,7 @@ use twinsite_protocol::status::CopyStatus;
 use twinsite_settings::NodeSettings;
 use twinsite_storage::{DiskError, Engine, EngineOptions};
 
+use self::departure::{Departure, departure};
 use self::given_up::Keeper;
 use self::space::Space;
 use crate::mailbox::{Courier, Mailbox, mailbox};
@@ -30,10 +32,11 @@ const SCRUB_PAUSE: Duration = Duration::from_millis(250);
 const COMPLETIONS_PER_TURN: usize = 64;
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    process::run(serve(twinsite_settings::load(&args.config)?))
+    let (farewell, departure) = departure();
+    process::run_with_farewell(serve(twinsite_settings::load(&args.config)?, departure), farewell)
 }
 
-async fn serve(settings: NodeSettings) -> anyhow::Result<Infallible> {
+async fn serve(settings: NodeSettings, departure: Departure) -> anyhow::Result<Infallible> {
     // The engine must not block on it. It is bounded all the same, by what the node has asked for.
     let (deliver, completions) = mpsc::unbounded_channel();
     let options = engine_options(&settings);
@@ -50,7 +53,7 @@ async fn serve(settings: NodeSettings) -> anyhow::Result<Infallible> {
     tracing::info!(last_record = last.0, "the node is up");
     let _manager = follow_manager(&settings, courier, keeper.clone());
     let node = Node::new(node_options(&settings), ledger, last, clock::now());
-    let host = NodeHost { engine, outputs: Vec::new(), completions, keeper, mailbox };
+    let host = NodeHost { engine, outputs: Vec::new(), completions, keeper, mailbox, departure };
     let failed = drive(node, network, host).await;
     failed.with_context(|| format!("the disk under {} has failed", settings.dir.display()))
 }
@@ -115,6 +118,7 @@ struct NodeHost {
     outputs: Vec<NodeOutput>,
     completions: mpsc::UnboundedReceiver<Result<NodeInput, DiskError>>,
     keeper: Keeper,
+    departure: Departure,
     mailbox: Mailbox<NodeInput, Update<CopyStatus>>,
 }
 
@@ -131,6 +135,7 @@ impl Host<Node> for NodeHost {
             let Poll::Ready(Some(completion)) = self.completions.poll_recv(cx) else { break };
             inputs.push(completion?);
         }
+        self.departure.poll(node, inputs);
         self.mailbox.poll(cx, inputs, || Update::Since(node.take_changes(clock::now())));
         Ok(())
     }

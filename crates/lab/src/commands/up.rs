@@ -49,6 +49,9 @@ pub(super) fn down(dir: &Path) -> anyhow::Result<()> {
 fn take_down(mut lab: Lab) -> anyhow::Result<()> {
     lab.state.session = None;
     let plan = lab.plan();
+    // With a witness to turn to, the first node to stop would hand its groups to the last.
+    let witnesses = plan.members().iter().filter(|member| member.role == Role::Witness);
+    processes::end(&mut lab, &Vec::from_iter(witnesses), Manner::Gentle)?;
     processes::stop(lab, &Vec::from_iter(plan.members()), Manner::Gentle)
 }
 

@@ -8,6 +8,7 @@ mod overload;
 mod promotion;
 mod resync;
 mod resync_bench;
+mod rolling_restart;
 mod splits;
 mod try_script;
 mod volumes;

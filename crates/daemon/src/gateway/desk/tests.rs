@@ -59,10 +59,10 @@ impl Client {
 }
 
 async fn next_inputs(mut desk: &Desk) -> Vec<GatewayInput> {
-    let gateway = Gateway::new(GatewayId(0), Site::A, 0, clock::now());
+    let mut gateway = Gateway::new(GatewayId(0), Site::A, 0, clock::now());
     poll_fn(|cx| {
         let mut inputs = Vec::new();
-        let Ok(()) = desk.poll_inputs(&gateway, cx, &mut inputs);
+        let Ok(()) = desk.poll_inputs(&mut gateway, cx, &mut inputs);
         if inputs.is_empty() { Poll::Pending } else { Poll::Ready(inputs) }
     })
     .await

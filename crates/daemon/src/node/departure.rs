@@ -1,0 +1,38 @@
+//! Handing a node's groups over before it stops, so that a planned restart stalls nobody.
+
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use twinsite_protocol::node::{Node, NodeInput};
+
+/// After this the others find out by silence instead.
+const GRACE: Duration = Duration::from_secs(2);
+
+/// The machine's end.
+pub(super) struct Departure {
+    asked: oneshot::Receiver<()>,
+    done: Option<oneshot::Sender<()>>,
+}
+
+/// The future asks the node to depart, and ends when it has or has run out of time.
+pub(super) fn departure() -> (impl Future<Output = ()>, Departure) {
+    let ((ask, asked), (done, departed)) = (oneshot::channel(), oneshot::channel());
+    let farewell = async move {
+        let _ = ask.send(());
+        if tokio::time::timeout(GRACE, departed).await.is_err() {
+            tracing::warn!("stopping before every group has been handed over");
+        }
+    };
+    (farewell, Departure { asked, done: Some(done) })
+}
+
+impl Departure {
+    pub(super) fn poll(&mut self, node: &Node, inputs: &mut Vec<NodeInput>) {
+        if self.asked.try_recv().is_ok() {
+            inputs.push(NodeInput::Depart);
+        }
+        if let Some(done) = self.done.take_if(|_| node.has_departed()) {
+            let _ = done.send(());
+        }
+    }
+}
