@@ -40,7 +40,7 @@ impl Witness {
     }
 
     pub(crate) fn learn(&mut self, config: &Config) {
-        self.case = self.case.with(|case| case.learn(config));
+        self.case = self.case.with(|case| case.overhear(config));
     }
 
     pub(crate) fn hear(&mut self, node: NodeId, report: Shared<Report>) {
