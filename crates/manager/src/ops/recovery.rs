@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{AtRisk, GroupView, Promote, ResumeMode};
-use twinsite_protocol::ids::{GroupId, Site};
+use twinsite_protocol::ids::{GroupId, Site, WitnessId};
 use twinsite_protocol::witness::PromotionRefused;
 
 use super::{inspect, reason, record};
@@ -34,7 +34,7 @@ pub(crate) async fn promote(
     };
     let _hurry = manager.hurry();
     let began = manager.now();
-    while let Err(refusal) = ask_witness(&manager, &name, id, site).await? {
+    while let Err(refusal) = ask_witnesses(&manager, &name, id, site).await? {
         if manager.now() - began >= REFUSAL_GRACE {
             record(&manager, Some(&name), format!("promotion at site {site} refused: {refusal}"));
             return Err(Error::PromotionRefused { group: name, refusal });
@@ -55,15 +55,35 @@ pub(crate) async fn promote(
     })
 }
 
-async fn ask_witness(
+/// A witness that the copies have left for a standby does not know it, and just finds no image.
+async fn ask_witnesses(
     manager: &Manager,
     name: &Name,
     group: GroupId,
     site: Site,
 ) -> Result<Result<(), PromotionRefused>, Error> {
-    let no_witness = || Error::NoWitness(name.clone());
-    let in_charge = |state: &State| Some(state.reports.witness_in_charge(group, state.now)?.0);
-    let witness = manager.until(manager.patience() / 2, in_charge).await.ok_or_else(no_witness)?;
+    let heard = |state: &State| {
+        let heard = state.reports.witnesses_by_standing(group, state.now).into_iter();
+        let knowing = heard.enumerate().filter(|(rank, (_, known))| *rank == 0 || known.is_some());
+        Some(knowing.map(|(_, (id, _))| id).collect::<Vec<_>>()).filter(|ids| !ids.is_empty())
+    };
+    let witnesses = manager.until(manager.patience() / 2, heard).await;
+    for witness in witnesses.ok_or_else(|| Error::NoWitness(name.clone()))? {
+        let answer = ask_witness(manager, name, witness, group, site).await?;
+        if answer != Err(PromotionRefused::NoImage) {
+            return Ok(answer);
+        }
+    }
+    Ok(Err(PromotionRefused::NoImage))
+}
+
+async fn ask_witness(
+    manager: &Manager,
+    name: &Name,
+    witness: WitnessId,
+    group: GroupId,
+    site: Site,
+) -> Result<Result<(), PromotionRefused>, Error> {
     let mut begun = false;
     manager.update(|state| begun = state.orders.begin_promotion(witness, group, site));
     if !begun {
@@ -72,7 +92,7 @@ async fn ask_witness(
     let answer = manager.until(manager.patience(), |state| state.orders.promotion_answer(group));
     let answer = answer.await;
     manager.update(|state| state.orders.end_promotion(group));
-    answer.ok_or_else(no_witness)
+    answer.ok_or_else(|| Error::NoWitness(name.clone()))
 }
 
 /// Lets a site's hosts back in, after the losses so far but not after the next.

@@ -175,13 +175,24 @@ impl Reports {
         group: GroupId,
         now: Moment,
     ) -> Option<(WitnessId, Option<&GroupStatus>)> {
+        self.witnesses_by_standing(group, now).into_iter().next()
+    }
+
+    /// The witnesses heard now, the best placed first.
+    pub(crate) fn witnesses_by_standing(
+        &self,
+        group: GroupId,
+        now: Moment,
+    ) -> Vec<(WitnessId, Option<&GroupStatus>)> {
         let heard = self.witnesses.iter().filter(|(_, account)| account.is_fresh(now));
-        heard.map(|(id, account)| (*id, account.groups.get(&group))).max_by_key(|(id, status)| {
-            let standing = status.map(|status| {
+        let mut heard: Vec<_> =
+            heard.map(|(id, account)| (*id, account.groups.get(&group))).collect();
+        heard.sort_by_key(|(_, status)| {
+            std::cmp::Reverse(status.map(|status| {
                 (status.config.id, status.waiting_for.is_empty(), status.heard.len())
-            });
-            (standing, std::cmp::Reverse(*id))
-        })
+            }))
+        });
+        heard
     }
 }
 
