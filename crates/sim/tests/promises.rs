@@ -15,11 +15,11 @@ fn every_promise_holds() {
     let summary = sweep(0..SEEDS, Options::default(), cores(), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
     for state in [
-        "rule Preference",
-        "rule Silence",
-        "rule Unfit",
-        "rule Admission",
-        "rule Promotion",
+        "rule preference",
+        "rule silence",
+        "rule unfit",
+        "rule admission",
+        "rule promotion",
         "promotion Examined",
         "copy ResyncComparing",
         "copy Repaired",

@@ -59,7 +59,7 @@ impl Reach {
         }
     }
 
-    /// How many seeds made the mark that prints as `name`, such as `rule Promotion`.
+    /// How many seeds made the mark that prints as `name`, such as `rule promotion`.
     pub fn seeds(&self, name: &str) -> u64 {
         let found = self.0.iter().find(|(mark, _)| mark.to_string() == name);
         found.map_or(0, |(_, (seeds, _))| *seeds)
