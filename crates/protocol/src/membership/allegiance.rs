@@ -115,9 +115,13 @@ impl Allegiance {
             || admitted
             || self.is_promotion(config)
             || self.is_founded_by(config);
+        // An empty log is a true old image of a shard that we were about to found.
+        let founder = self.adopted.as_ref().filter(|grant| self.is_founded_by(grant));
+        let founded =
+            founder.is_some_and(|it| it.members.iter().all(|it| config.has_shard(it.shard)));
         self.image = match self.image {
             _ if adopted && complete => Image::Current,
-            Image::Blank if !admitted => Image::Blank,
+            Image::Blank if !admitted && !founded => Image::Blank,
             _ => Image::Stale,
         };
         if admitted || self.image == Image::Current {

@@ -208,11 +208,12 @@ impl Case {
         Some(&testimony.report).filter(|report| report.sworn == self.term)
     }
 
-    /// An empty disk may have forgotten a configuration that only it knew, so its oath is taken
+    /// A member's empty disk may have forgotten a configuration that only it knew, so its oath is taken
     /// only by a witness with a memory of its own.
     fn oath(&self, node: NodeId) -> Option<&Report> {
         let report = &self.testimonies.get(&node)?.report;
-        let counts = self.familiar || report.fitness != Fitness::Blank || report.adopted.is_some();
+        let member = self.in_force.as_ref().is_some_and(|config| config.has(node));
+        let counts = self.familiar || report.fitness != Fitness::Blank || !member;
         (report.sworn.is_some() && report.sworn == self.term && counts).then_some(report)
     }
 
@@ -422,7 +423,8 @@ impl Case {
             return Vec::new();
         };
         let open = matches!(self.phase, Phase::Calm | Phase::Granted(_, Rule::Admission))
-            && !self.admissions_held;
+            && !self.admissions_held
+            && !(self.phase == Phase::Calm && self.is_troubled());
         let current = |(_, report): &(NodeId, &Report)| report.in_force_id() == Some(in_force.id);
         if !open || self.members_present().filter(current).count() < in_force.members.len() {
             return Vec::new();
