@@ -118,7 +118,9 @@ impl Replica {
 
     fn advance_view(&mut self, cx: &mut Cx) {
         let may_serve = self.may_serve(cx);
-        let Some(view) = &mut self.view else { return };
+        // Whoever has adopted a grant commits nothing until a newer configuration is in force.
+        let bound = cx.copy.allegiance.adopted.is_some();
+        let Some(view) = self.view.as_mut().filter(|_| !bound) else { return };
         let was_established = view.is_established();
         view.commit(cx, &self.mates);
         self.stirred |= view.is_established() != was_established;

@@ -126,8 +126,10 @@ impl Replica {
         if !self.petition.is_confirmed() {
             return Stance::Unconfirmed;
         }
-        let changing =
-            promoting || cx.copy.allegiance.adopted.is_some() || self.grant(cx).is_some();
+        // Once the witness has dropped what we adopted, a view may level the logs, though no more.
+        let dropped = self.petition.ruling_on(config).is_some_and(|ruling| ruling.grant.is_none());
+        let pending = cx.copy.allegiance.adopted.is_some() && !dropped;
+        let changing = promoting || pending || self.grant(cx).is_some();
         let readiness = if changing || self.sources.is_frozen() {
             Readiness::Busy
         } else if self.mates.unreachable(cx, config).is_empty() {
