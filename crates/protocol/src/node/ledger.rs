@@ -162,6 +162,8 @@ pub(super) struct Copy {
     /// Whether durable records were lost, so that only another member can vouch for the log.
     pub(super) damaged: bool,
     pub(super) at_risk: AtRisk,
+    /// Whether it was a member until a promotion left it out.
+    pub(super) deposed: bool,
     /// What each absent copy has missed.
     pub(super) missed: BTreeMap<NodeId, Missed>,
     pub(super) staging: Option<Staging>,
@@ -195,6 +197,7 @@ impl Copy {
             era: Era::default(),
             damaged: false,
             at_risk: AtRisk::default(),
+            deposed: false,
             missed: BTreeMap::new(),
             staging: None,
             verified: layout.verify,
@@ -249,7 +252,10 @@ impl Copy {
             self.admit_staged(changes);
         }
         self.allegiance.apply(&Pledge::InForce(config.clone()));
-        if self.allegiance.image != Image::Current {
+        let current = self.allegiance.image == Image::Current;
+        self.deposed = !current
+            && (self.deposed || before.as_ref().is_some_and(|it| it.id.era != config.id.era));
+        if !current {
             return self.missed.clear();
         }
 

@@ -47,10 +47,10 @@ impl Farewell {
     pub(super) fn if_due(cx: &Cx) -> Option<Farewell> {
         let allegiance = &cx.copy.allegiance;
         let config = allegiance.in_force.as_ref()?;
-        let deposed = cx.copy.era != config.id.era && config.fallback.contains(&cx.host.id);
+        let outlived = cx.copy.era != config.id.era && config.fallback.contains(&cx.host.id);
         // One that had merely been left behind has nothing that the group lacks.
-        let ahead = cx.copy.at_risk.is_exposed() || cx.copy.damaged;
-        (deposed && ahead && allegiance.image != Image::Blank).then(Farewell::default)
+        let ahead = cx.copy.deposed || cx.copy.at_risk.is_exposed();
+        (outlived && ahead && allegiance.image != Image::Blank).then(Farewell::default)
     }
 
     pub(super) fn has_kept(&self, chunk: ChunkId) -> bool {
