@@ -25,15 +25,24 @@ struct Reached {
     at_risk: Exposure,
 }
 
+impl Reached {
+    fn raise(&mut self, committed: Index, at_risk: Exposure) {
+        self.committed = self.committed.max(committed);
+        self.at_risk.writes = self.at_risk.writes.max(at_risk.writes);
+        self.at_risk.bytes = self.at_risk.bytes.max(at_risk.bytes);
+    }
+}
+
 impl Docket {
     /// What the disk should hold before any ruling on `case` goes out, if that is not `old`.
     pub(super) fn updated(old: Option<&Docket>, case: &Case) -> Option<Docket> {
         let (in_force, familiar) = (case.in_force()?, case.to_remember().is_some());
-        match old {
-            Some(old) if (old.in_force.id, old.familiar) == (in_force.id, familiar) => None,
-            Some(old) => Some(Docket { familiar, ..old.under(in_force) }),
-            None => Some(Docket { in_force: in_force.clone(), familiar, shards: BTreeMap::new() }),
+        if old.is_some_and(|old| (old.in_force.id, old.familiar) == (in_force.id, familiar)) {
+            return None;
         }
+        let mut docket = Docket { in_force: in_force.clone(), familiar, shards: BTreeMap::new() };
+        old.into_iter().for_each(|old| docket.inherit(old));
+        Some(docket)
     }
 
     pub(super) fn reopen(&self) -> Case {
@@ -45,25 +54,22 @@ impl Docket {
         &self.in_force
     }
 
-    fn under(&self, config: &Config) -> Docket {
-        let mut next = Docket { in_force: config.clone(), ..self.clone() };
-        if config.id.era != self.in_force.id.era {
-            next.shards.clear();
+    /// Takes over as much of an older docket's progress as still holds.
+    pub(super) fn inherit(&mut self, older: &Docket) {
+        let exposed = self.in_force.continues_exposure_of(&older.in_force);
+        for (shard, old) in
+            older.shards.iter().filter(|_| older.in_force.id.era == self.in_force.id.era)
+        {
+            let at_risk = if exposed { old.at_risk } else { Exposure::default() };
+            self.shards.entry(*shard).or_default().raise(old.committed, at_risk);
         }
-        if !config.continues_exposure_of(&self.in_force) {
-            next.shards.values_mut().for_each(|shard| shard.at_risk = Exposure::default());
-        }
-        next
     }
 
     /// Takes a member's word on its shard's progress, and says whether it counted.
     pub(super) fn note(&mut self, node: NodeId, progress: Progress) -> bool {
         let current = progress.config == self.in_force.id && self.in_force.has(node);
         let Some(shard) = self.shard_of(node).filter(|_| current) else { return false };
-        let reached = self.shards.entry(shard).or_default();
-        reached.committed = reached.committed.max(progress.committed);
-        reached.at_risk.writes = reached.at_risk.writes.max(progress.at_risk.writes);
-        reached.at_risk.bytes = reached.at_risk.bytes.max(progress.at_risk.bytes);
+        self.shards.entry(shard).or_default().raise(progress.committed, progress.at_risk);
         true
     }
 

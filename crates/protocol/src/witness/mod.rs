@@ -17,7 +17,7 @@ use crate::ids::{GroupId, NodeId, Peer, Site, WitnessId, newtype};
 use crate::machine::GROUPS_PER_POLL;
 pub use crate::membership::PromotionRefused;
 use crate::membership::{Case, Circumstances, Patience, Poll, Ruling};
-use crate::message::Note;
+use crate::message::{Note, Progress};
 use crate::sabotage::{self, Bug};
 use crate::session::{Change, Heard, Sessions};
 use crate::status::{Arbitration, Changes, GroupStatus, Rule};
@@ -183,9 +183,7 @@ impl Witness {
                 self.stirred.push(group);
             }
             Note::Progress(progress) => {
-                let Some(file) = self.files.get_mut(&group) else { return };
-                let dockets = file.docket.iter_mut().chain(file.shown.iter_mut().flatten());
-                if dockets.fold(false, |noted, docket| docket.note(node, progress) | noted) {
+                if self.files.get_mut(&group).is_some_and(|file| file.note(node, progress)) {
                     self.progressed.insert(group);
                     self.changed.insert(group);
                 }
@@ -292,6 +290,18 @@ impl Witness {
 }
 
 impl File {
+    /// Counts progress under the configuration that status shows, or the one that is being saved.
+    fn note(&mut self, node: NodeId, progress: Progress) -> bool {
+        let Some(docket) = &mut self.docket else { return false };
+        if let Some(Some(shown)) = &mut self.shown
+            && shown.note(node, progress)
+        {
+            docket.inherit(shown);
+            return true;
+        }
+        docket.note(node, progress)
+    }
+
     fn waiting_since(&self, awake_since: Instant) -> Option<Instant> {
         let timed = self.timed.filter(|(awaited, _)| Some(*awaited) == self.case.awaited());
         timed.map(|(_, since)| since.max(awake_since))
