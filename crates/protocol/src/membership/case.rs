@@ -388,7 +388,10 @@ impl Case {
                 let mut kept = base.keeping(choice.members);
                 // An image that was rolled back does not go with those of the other shards.
                 let sharded = base.members.iter().any(|seat| seat.shard != base.members[0].shard);
-                let unfit = |node| base.has(node) && self.oath(node).is_some_and(Report::is_out);
+                let knows = |report: &Report| report.in_force_id() == Some(base.id);
+                let unfit = |node| {
+                    base.has(node) && self.oath(node).is_some_and(|it| knows(it) && it.is_out())
+                };
                 kept.fallback.retain(|node| !(sharded && unfit(*node)));
                 self.grant(kept, choice.rule, circumstances);
             }

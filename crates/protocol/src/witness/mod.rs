@@ -183,7 +183,9 @@ impl Witness {
                 self.stirred.push(group);
             }
             Note::Progress(progress) => {
-                if self.files.get_mut(&group).is_some_and(|file| file.note(node, progress)) {
+                let noted =
+                    self.files.get_mut(&group).is_some_and(|file| file.note(node, progress));
+                if noted {
                     self.progressed.insert(group);
                     self.changed.insert(group);
                 }
