@@ -12,14 +12,15 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     assert_eq!(read(lane, &stream, usize::from(*step) + 1), read(lane, &stream, usize::MAX));
 });
 
-/// Each part is a flag, a length and some bytes. Most are given a good header.
+/// Each part is a flag, a length and some bytes. Most are given a good header, and some of those
+/// are marked as compressed.
 fn forge(mut parts: &[u8]) -> Vec<u8> {
     let mut stream = Vec::new();
     while let [flag, len, rest @ ..] = parts {
         let body;
         (body, parts) = rest.split_at(rest.len().min(usize::from(*len)));
         if flag % 4 != 3 {
-            let len = body.len() as u32;
+            let len = body.len() as u32 | u32::from(flag % 4 == 2) << 31;
             stream.extend([len, !len, crc_fast::crc32_iscsi(body)].map(u32::to_le_bytes).concat());
         }
         stream.extend(body);
@@ -31,10 +32,12 @@ fn read(lane: Lane, stream: &[u8], step: usize) -> (Vec<Vec<u8>>, Result<(), Fra
     let (mut inbox, mut delivered) = (Inbox::new(lane), Vec::new());
     let outcome = stream.chunks(step).try_for_each(|chunk| {
         inbox.room(chunk.len()).put_slice(chunk);
-        inbox.drain(|message: Message| {
+        let mut deliver = |message: Message| {
             assert_eq!(message.lane(), lane);
             delivered.push(postcard::to_stdvec(&message).unwrap());
-        })
+        };
+        while inbox.deliver_frame(&mut deliver)?.is_some() {}
+        Ok(())
     });
     (delivered, outcome)
 }

@@ -8,7 +8,8 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::signal::unix::{SignalKind, signal};
-use twinsite_protocol::ids::Peer;
+use twinsite_net::Compression;
+use twinsite_protocol::ids::{Peer, Site};
 use twinsite_settings::NodeEntry;
 
 /// Runs a role on this thread until it fails or is told to stop.
@@ -78,4 +79,10 @@ pub(crate) async fn listen(address: &str) -> anyhow::Result<TcpListener> {
 
 pub(crate) fn node_addresses(nodes: &[NodeEntry]) -> BTreeMap<Peer, String> {
     nodes.iter().map(|node| (Peer::Node(node.id), node.address.clone())).collect()
+}
+
+/// Only the link between the sites is worth the work.
+pub(crate) fn compression(setting: Option<bool>, here: Site, nodes: &[NodeEntry]) -> Compression {
+    let far = nodes.iter().filter(|node| node.site != here).map(|node| Peer::Node(node.id));
+    if setting.unwrap_or(true) { Compression::Towards(far.collect()) } else { Compression::Off }
 }

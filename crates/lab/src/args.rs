@@ -127,6 +127,9 @@ pub(crate) struct Up {
     /// The link's speed in each direction [default: 10Gbit]
     #[arg(long, value_name = "SPEED")]
     pub(crate) bandwidth: Option<Bandwidth>,
+    /// Whether data is compressed on the link when that pays [default: true]
+    #[arg(long, value_name = "BOOL")]
+    pub(crate) compress: Option<bool>,
     /// The round trip between the witness's site and a or b [default: 10ms]
     #[arg(long, value_name = "DURATION", value_parser = round_trip)]
     pub(crate) witness_rtt: Option<Duration>,

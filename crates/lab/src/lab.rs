@@ -29,6 +29,7 @@ pub(crate) struct State {
     folder_inode: u64,
     pub(crate) topology: Topology,
     pub(crate) shape: Shape,
+    pub(crate) compress: Option<bool>,
     pub(crate) first_port: u16,
     pub(crate) cuts: CutList,
     /// Drawn by `up` and cleared by `down`.
@@ -101,10 +102,15 @@ impl Lab {
     }
 
     fn write_configs(&self) -> anyhow::Result<()> {
-        let (plan, folder, State { shape, topology, .. }) =
+        let (plan, folder, State { shape, topology, compress, .. }) =
             (&self.plan(), &self.folder, &self.state);
-        let configs =
-            Configs { plan, folder, shape: *shape, journal_bytes: topology.journal_bytes };
+        let configs = Configs {
+            plan,
+            folder,
+            shape: *shape,
+            journal_bytes: topology.journal_bytes,
+            compress: *compress,
+        };
         folder.make_subfolders()?;
         let write = |member| replace(&folder.config(member), configs.toml(member)?.as_bytes());
         plan.members().iter().try_for_each(write)
@@ -150,6 +156,7 @@ impl State {
             folder_inode: fs::metadata(folder.path())?.ino(),
             topology,
             shape: Shape::default(),
+            compress: None,
             first_port: 0,
             cuts: CutList::default(),
             session: None,

@@ -21,4 +21,4 @@ pub mod wire;
 
 pub use driver::{Host, drive};
 pub use error::Error;
-pub use network::{Arrival, Network, Options};
+pub use network::{Arrival, Compression, Network, Options};

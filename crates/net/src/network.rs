@@ -36,6 +36,15 @@ pub struct Options {
     pub addresses: BTreeMap<Peer, String>,
     /// See [`twinsite_settings::Cuts`].
     pub cuts_file: Option<PathBuf>,
+    pub compression: Compression,
+}
+
+/// Where a process compresses what it sends, for as long as that pays. It decompresses anywhere.
+#[derive(Clone, Debug)]
+pub enum Compression {
+    Off,
+    /// On the connections that it dials to these peers, and on those whose dialler asks for it.
+    Towards(BTreeSet<Peer>),
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -53,6 +62,7 @@ pub struct Network<P> {
     endpoint: Endpoint,
     undialled: BTreeMap<Peer, String>,
     dialled: BTreeSet<Peer>,
+    compression: Compression,
     openers: JoinSet<()>,
     opened: mpsc::Receiver<Opened>,
     connections: BTreeMap<Peer, Connection>,
@@ -97,6 +107,7 @@ impl<P: Payload> Network<P> {
             endpoint,
             undialled: options.addresses,
             dialled: BTreeSet::new(),
+            compression: options.compression,
             openers,
             opened,
             connections: BTreeMap::new(),
@@ -115,7 +126,9 @@ impl<P: Payload> Network<P> {
         let Some(address) = self.undialled.remove(&peer) else {
             return tracing::error!(?peer, "the configuration file gives no address for a peer");
         };
-        self.openers.spawn(dial_forever(self.endpoint.clone(), peer, address));
+        let compress =
+            matches!(&self.compression, Compression::Towards(far) if far.contains(&peer));
+        self.openers.spawn(dial_forever(self.endpoint.clone(), peer, address, compress));
     }
 
     /// Delivers a bounded batch of arrivals, beats first, and wakes `cx` when there may be more.
@@ -163,11 +176,12 @@ impl<P: Payload> Network<P> {
         }
     }
 
-    fn adopt(&mut self, Opened { peer, beat, data, in_use }: Opened) {
+    fn adopt(&mut self, Opened { peer, beat, data, compress, in_use }: Opened) {
         let replacing = self.remove(peer);
-        tracing::info!(?peer, replacing, "connected");
-        let stream = |socket, lane| Stream::new(socket, lane, self.ready.waker(peer, lane));
-        let (beat, data) = (stream(beat, Lane::Beat), stream(data, Lane::Data));
+        let compress = compress && !matches!(self.compression, Compression::Off);
+        tracing::info!(?peer, replacing, compress, "connected");
+        let beat = Stream::new(beat, Lane::Beat, false, self.ready.waker(peer, Lane::Beat));
+        let data = Stream::new(data, Lane::Data, compress, self.ready.waker(peer, Lane::Data));
         self.connections.insert(peer, Connection { beat, data, _in_use: in_use });
     }
 

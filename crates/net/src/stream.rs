@@ -14,6 +14,9 @@ use crate::wire::{Inbox, Outbox, Payload};
 /// Far more than any window of the protocol, so only a peer that has stopped reading reaches it.
 const BACKLOG_MAX: usize = 256 << 20;
 
+/// How many times its budget a read may swell to by decompression. The rest waits for the next.
+const SWELLING_MAX: usize = 4;
+
 const FRAMES_PER_WRITE: usize = 32;
 
 /// No call blocks, and each does a bounded amount of work. The waker is woken whenever another
@@ -28,10 +31,10 @@ pub(crate) struct Stream {
 }
 
 impl Stream {
-    pub(crate) fn new(socket: Socket, lane: Lane, waker: Waker) -> Stream {
+    pub(crate) fn new(socket: Socket, lane: Lane, compress: bool, waker: Waker) -> Stream {
         waker.wake_by_ref();
-        let (inbox, outbox) = (Inbox::new(lane), Outbox::default());
-        Stream { socket, waker, inbox, outbox, send_failure: None }
+        let outbox = if compress { Outbox::compressing() } else { Outbox::default() };
+        Stream { socket, waker, inbox: Inbox::new(lane), outbox, send_failure: None }
     }
 
     /// Reads up to `budget` bytes, and delivers the messages that they complete.
@@ -43,13 +46,20 @@ impl Stream {
         if let Some(error) = self.send_failure.take() {
             return Err(error);
         }
-        while budget > 0 {
+        let mut allowance = budget * SWELLING_MAX;
+        while allowance > 0 {
+            if let Some(len) = self.inbox.deliver_frame(&mut deliver)? {
+                allowance = allowance.saturating_sub(len);
+                continue;
+            }
+            if budget == 0 {
+                break;
+            }
             let Poll::Ready(read) = self.poll_read(budget) else { return Ok(()) };
             match read? {
                 0 => return Err(Error::Closed),
                 len => budget -= len,
             }
-            self.inbox.drain(&mut deliver)?;
         }
         self.waker.wake_by_ref();
         Ok(())

@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use twinsite_net::wire::{ConnectionId, Hello, Outbox, Payload};
-use twinsite_net::{Arrival, Network, Options};
+use twinsite_net::{Arrival, Compression, Network, Options};
 use twinsite_protocol::ids::{NodeId, Peer};
 use twinsite_protocol::message::Lane;
 use twinsite_settings::Cuts;
@@ -49,13 +49,27 @@ impl End {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let (listener, addresses) = (Some(listener), [].into());
-        (End::start(Options { me: ACCEPTOR, listener, addresses, cuts_file }), address)
+        (
+            End::start(Options {
+                me: ACCEPTOR,
+                listener,
+                addresses,
+                cuts_file,
+                compression: Compression::Towards([].into()),
+            }),
+            address,
+        )
     }
 
     fn dialler(address: &str) -> End {
         let addresses = [(ACCEPTOR, address.to_owned())].into();
-        let mut end =
-            End::start(Options { me: DIALLER, listener: None, addresses, cuts_file: None });
+        let mut end = End::start(Options {
+            me: DIALLER,
+            listener: None,
+            addresses,
+            cuts_file: None,
+            compression: Compression::Off,
+        });
         end.network.dial(ACCEPTOR);
         end
     }
@@ -104,7 +118,7 @@ impl Attempt {
     async fn greet(address: &str, to: Peer) -> Attempt {
         let connection = ConnectionId(rand::random());
         let greet = async |lane| {
-            let hello = Hello { from: DIALLER, to, lane, connection };
+            let hello = Hello { from: DIALLER, to, lane, connection, compress: false };
             let mut stream = TcpStream::connect(address).await.unwrap();
             stream.write_all(&hello.encode()).await.unwrap();
             let mut answer = [0; Hello::LEN];
@@ -276,4 +290,20 @@ async fn a_cut_holds_the_handshake() {
     );
     std::fs::remove_file(&file).unwrap();
     assert_eq!(dialler.next().await, Arrival::Connected(ACCEPTOR));
+}
+
+#[tokio::test]
+async fn what_swells_by_decompression_arrives_in_bounded_batches() {
+    let (mut acceptor, address) = End::acceptor(None).await;
+    let mut attempt = Attempt::open(&address, &mut acceptor).await;
+    let mut outbox = Outbox::compressing();
+    (0..16).for_each(|number| outbox.push(&data(number, 256 << 10)));
+    let bytes: Vec<u8> = outbox.chunks().flatten().copied().collect();
+    assert!(bytes.len() < 256 << 10);
+    let _keeps_it_open =
+        tokio::spawn(async move { attempt.data.write_all(&bytes).await.map(|()| attempt) });
+    for number in 0..16 {
+        assert!(acceptor.next().await == Arrival::Message(DIALLER, data(number, 256 << 10)));
+        assert!(acceptor.arrivals.len() < 4);
+    }
 }

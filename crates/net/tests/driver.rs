@@ -2,7 +2,7 @@
 
 use std::task::Context;
 
-use twinsite_net::{Host, Network, Options, clock, drive};
+use twinsite_net::{Compression, Host, Network, Options, clock, drive};
 use twinsite_protocol::ids::{NodeId, Peer};
 use twinsite_protocol::message::Message;
 use twinsite_protocol::time::Instant;
@@ -77,7 +77,14 @@ fn play(me: Peer, listener: Option<std::net::TcpListener>, address: &str) -> Vec
     let _context = runtime.enter();
     let listener = listener.map(|listener| tokio::net::TcpListener::from_std(listener).unwrap());
     let addresses = [(RETURNER, address.to_owned())].into();
-    let network = Network::start(Options { me, listener, addresses, cuts_file: None }).unwrap();
+    let network = Network::start(Options {
+        me,
+        listener,
+        addresses,
+        cuts_file: None,
+        compression: Compression::Off,
+    })
+    .unwrap();
     let player = Player { serves: me == SERVER, effects: Vec::new() };
     let rounds = if me == SERVER { ROUNDS } else { usize::MAX };
     let umpire = Umpire { rounds, hits: Vec::new() };

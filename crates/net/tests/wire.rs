@@ -18,8 +18,9 @@ impl Payload for Blob {
 }
 
 /// Takes the outbox's bytes at most `step` at a time, as a socket might.
-fn encode(blobs: &[Blob], step: usize) -> Vec<u8> {
-    let (mut outbox, mut bytes) = (Outbox::default(), Vec::new());
+fn encode(blobs: &[Blob], step: usize, compress: bool) -> Vec<u8> {
+    let mut outbox = if compress { Outbox::compressing() } else { Outbox::default() };
+    let mut bytes = Vec::new();
     let mut take_some = |outbox: &mut Outbox| {
         let before = bytes.len();
         bytes.extend(outbox.chunks().flatten().take(step));
@@ -39,13 +40,19 @@ fn decode<P: Payload>(lane: Lane, bytes: &[u8], step: usize) -> (Vec<P>, Result<
     let (mut inbox, mut messages) = (Inbox::new(lane), Vec::new());
     let outcome = bytes.chunks(step).try_for_each(|chunk| {
         inbox.room(chunk.len()).put_slice(chunk);
-        inbox.drain(|message| messages.push(message))
+        while inbox.deliver_frame(|message| messages.push(message))?.is_some() {}
+        Ok(())
     });
     (messages, outcome)
 }
 
 fn header(len: u32, checksum: u32) -> Vec<u8> {
     [len, !len, checksum].map(u32::to_le_bytes).concat()
+}
+
+fn compressed(claim: u32, block: &[u8]) -> Vec<u8> {
+    let body = [&claim.to_le_bytes(), block].concat();
+    [header(body.len() as u32 | 1 << 31, crc_fast::crc32_iscsi(&body)), body].concat()
 }
 
 fn blobs() -> impl Strategy<Value = Vec<Blob>> {
@@ -61,8 +68,14 @@ fn hello() -> impl Strategy<Value = Hello> {
             any::<u8>().prop_map(|id| Peer::Witness(WitnessId(id))),
         ]
     };
-    (peer(), peer(), prop_oneof![Just(Lane::Beat), Just(Lane::Data)], any::<u64>())
-        .prop_map(|(from, to, lane, id)| Hello { from, to, lane, connection: ConnectionId(id) })
+    (peer(), peer(), prop_oneof![Just(Lane::Beat), Just(Lane::Data)], any::<(u64, bool)>())
+        .prop_map(|(from, to, lane, (id, compress))| Hello {
+            from,
+            to,
+            lane,
+            connection: ConnectionId(id),
+            compress,
+        })
 }
 
 /// Mostly small numbers, which get past a message's tags, and now and then a huge length.
@@ -78,13 +91,17 @@ fn hostile_body() -> impl Strategy<Value = Vec<u8>> {
 
 proptest! {
     #[test]
-    fn messages_survive_any_splitting(blobs in blobs(), out in 100..70_000usize, step in 1..70_000usize) {
-        prop_assert_eq!(decode(Lane::Data, &encode(&blobs, out), step), (blobs, Ok(())));
+    fn messages_survive_any_splitting(
+        blobs in blobs(), out in 100..70_000usize, step in 1..70_000usize, compress: bool,
+    ) {
+        prop_assert_eq!(decode(Lane::Data, &encode(&blobs, out, compress), step), (blobs, Ok(())));
     }
 
     #[test]
-    fn a_flipped_bit_is_noticed(blobs in blobs(), at: prop::sample::Index, bit in 0..8) {
-        let mut bytes = encode(&blobs, usize::MAX);
+    fn a_flipped_bit_is_noticed(
+        blobs in blobs(), at: prop::sample::Index, bit in 0..8, compress: bool,
+    ) {
+        let mut bytes = encode(&blobs, usize::MAX, compress);
         *at.get_mut(&mut bytes) ^= 1u8 << bit;
         let (delivered, outcome) = decode(Lane::Data, &bytes, 1000);
         prop_assert!(outcome.is_err());
@@ -130,6 +147,15 @@ proptest! {
         });
         prop_assert!(allocated.bytes_max < 4 << 20);
     }
+
+    #[test]
+    fn a_hostile_compressed_frame_costs_little_memory(
+        claim in prop_oneof![0..300u32, any::<u32>()], block in hostile_body(),
+    ) {
+        let frame = compressed(claim, &block);
+        let allocated = allocation_counter::measure(|| drop(decode::<Blob>(Lane::Data, &frame, 99)));
+        prop_assert!(allocated.bytes_max < 2 << 20);
+    }
 }
 
 #[test]
@@ -143,8 +169,23 @@ fn a_claimed_length_reserves_nothing() {
 }
 
 #[test]
+fn a_compressed_frame_must_be_as_long_as_it_claims() {
+    let decode = |claim| decode::<Blob>(Lane::Data, &compressed(claim, b"\x30\x02ok"), 5);
+    assert_eq!(decode(3), (vec![Blob("ok".into())], Ok(())));
+    assert_eq!(decode(2), (vec![], Err(FrameError::Compression)));
+    assert_eq!(decode(4), (vec![], Err(FrameError::Compression)));
+    assert_eq!(decode(2 << 20), (vec![], Err(FrameError::TooLong(2 << 20))));
+}
+
+#[test]
+fn noise_is_sent_as_it_is() {
+    let blobs = [Blob(rand::random::<[u8; 4096]>().to_vec().into())];
+    assert_eq!(encode(&blobs, 100, true), encode(&blobs, 100, false));
+}
+
+#[test]
 fn a_message_on_the_wrong_lane_is_refused() {
-    let bytes = encode(&[Blob(Bytes::new())], 100);
+    let bytes = encode(&[Blob(Bytes::new())], 100, false);
     assert_eq!(decode::<Blob>(Lane::Beat, &bytes, 100), (vec![], Err(FrameError::WrongLane)));
 }
 
@@ -153,12 +194,13 @@ fn the_format_is_pinned() {
     // postcard gives a string of 49 bytes the prefix 49, which is the digit 1.
     let blob = Blob([b'1'; 49].as_slice().into());
     let expected = [header(50, crc_fast::crc32_iscsi(&[b'1'; 50])), vec![b'1'; 50]].concat();
-    assert_eq!(encode(&[blob], 100), expected);
+    assert_eq!(encode(&[blob], 100, false), expected);
     assert_eq!(crc_fast::crc32_iscsi(b"123456789"), 0xe306_9283);
 
     let (from, to) = (Peer::Gateway(GatewayId(1)), Peer::Node(NodeId(2)));
-    let mut bytes = Hello { from, to, lane: Lane::Data, connection: ConnectionId(3) }.encode();
-    assert_eq!(&bytes[..29], b"twinsite\x01\0g\x01\0\0\0n\x02\0\0\0\x01\x03\0\0\0\0\0\0\0");
+    let mut bytes =
+        Hello { from, to, lane: Lane::Data, connection: ConnectionId(3), compress: true }.encode();
+    assert_eq!(&bytes[..30], b"twinsite\x02\0g\x01\0\0\0n\x02\0\0\0\x01\x03\0\0\0\0\0\0\0\x01");
     bytes[8] = 9;
     assert_eq!(Hello::decode(&bytes), Err(HelloError::Version(9)));
 }

@@ -17,6 +17,8 @@ pub struct NodeSettings {
     pub listen: String,
     pub manager: String,
     pub journal_bytes: Option<u64>,
+    /// Whether data for the other site is compressed when that pays. It is unless this is false.
+    pub compress: Option<bool>,
     pub disk_faults_file: Option<PathBuf>,
     pub cuts_file: Option<PathBuf>,
     pub nodes: Vec<NodeEntry>,
@@ -31,6 +33,8 @@ pub struct GatewaySettings {
     pub dir: PathBuf,
     pub nbd: String,
     pub manager: String,
+    /// As for a node.
+    pub compress: Option<bool>,
     pub cuts_file: Option<PathBuf>,
     pub nodes: Vec<NodeEntry>,
 }

@@ -38,6 +38,7 @@ async fn serve(settings: GatewaySettings) -> anyhow::Result<Infallible> {
         listener: None,
         addresses: process::node_addresses(&settings.nodes),
         cuts_file: settings.cuts_file,
+        compression: process::compression(settings.compress, settings.site, &settings.nodes),
     })?;
     tracing::info!(volumes = volumes.current().volumes.len(), "the gateway is up");
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::Context as _;
 use tokio::sync::mpsc;
 use twinsite_api::sync::{self, NodeOrder, NodeStatus, SyncThread, Update};
-use twinsite_net::{Host, Network, Options, clock, drive};
+use twinsite_net::{Compression, Host, Network, Options, clock, drive};
 use twinsite_protocol::ids::Peer;
 use twinsite_protocol::message::Message;
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
@@ -81,11 +81,15 @@ async fn start_network(settings: &NodeSettings) -> anyhow::Result<Network<Messag
     for witness in &settings.witnesses {
         addresses.insert(Peer::Witness(witness.id), witness.address.clone());
     }
+    let me = settings.nodes.iter().find(|node| node.id == settings.id);
     Ok(Network::start(Options {
         me: Peer::Node(settings.id),
         listener: Some(process::listen(&settings.listen).await?),
         addresses,
         cuts_file: settings.cuts_file.clone(),
+        compression: me.map_or(Compression::Off, |me| {
+            process::compression(settings.compress, me.site, &settings.nodes)
+        }),
     })?)
 }
 

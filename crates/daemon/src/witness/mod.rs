@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 
 use anyhow::Context as _;
 use twinsite_api::sync::{self, Update, WitnessOrder, WitnessSync};
-use twinsite_net::{Host, Network, Options, clock, drive};
+use twinsite_net::{Compression, Host, Network, Options, clock, drive};
 use twinsite_protocol::ids::Peer;
 use twinsite_protocol::status::GroupStatus;
 use twinsite_protocol::witness::{Docket, Witness, WitnessInput, WitnessOutput};
@@ -36,6 +36,7 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
         listener: Some(process::listen(&settings.listen).await?),
         addresses: Default::default(),
         cuts_file: None,
+        compression: Compression::Off,
     })?;
     tracing::info!(dockets = known.len(), "the witness is up");
 

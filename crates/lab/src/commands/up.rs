@@ -84,6 +84,7 @@ fn prepare(lab: &mut Lab, flags: &Up) -> anyhow::Result<()> {
     let plan = lab.plan();
     processes::end(lab, &[plan.link()], Manner::Abrupt)?;
     lab.state.shape = shape(flags, lab.state.shape);
+    lab.state.compress = flags.compress.or(lab.state.compress);
     lab.begin_session()
 }
 

@@ -14,6 +14,7 @@ pub(crate) struct Configs<'a> {
     pub(crate) folder: &'a Folder,
     pub(crate) shape: Shape,
     pub(crate) journal_bytes: Option<u64>,
+    pub(crate) compress: Option<bool>,
 }
 
 impl Configs<'_> {
@@ -44,6 +45,7 @@ impl Configs<'_> {
             listen: member.address.to_string(),
             manager: self.manager(member),
             journal_bytes: self.journal_bytes,
+            compress: self.compress,
             cuts_file: Some(self.folder.cuts(member)),
             disk_faults_file: Some(self.folder.disk_faults(member)),
             nodes: self.nodes(member),
@@ -58,6 +60,7 @@ impl Configs<'_> {
             dir: self.folder.disk(member),
             nbd: member.address.to_string(),
             manager: self.manager(member),
+            compress: self.compress,
             cuts_file: Some(self.folder.cuts(member)),
             nodes: self.nodes(member),
         }

@@ -89,7 +89,7 @@ struct Pairing {
 
 impl Pairing {
     fn add(&mut self, half: Half) -> Option<Opened> {
-        let Hello { from: peer, connection, .. } = half.hello;
+        let Hello { from: peer, connection, compress, .. } = half.hello;
         let Some(other) = self.single.remove(&(peer, connection)) else {
             self.single.insert((peer, connection), half);
             return None;
@@ -104,7 +104,7 @@ impl Pairing {
             return None;
         }
         *newest = beat.answered;
-        Some(Opened { peer, beat: beat.socket, data: data.socket, in_use: None })
+        Some(Opened { peer, beat: beat.socket, data: data.socket, compress, in_use: None })
     }
 
     /// Waits until some lanes have been single for too long, and drops them.

@@ -19,18 +19,18 @@ use crate::wire::{ConnectionId, Hello};
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Opens a connection to `peer` whenever there is none, one attempt at a time.
-pub(crate) async fn dial_forever(endpoint: Endpoint, peer: Peer, address: String) {
+pub(crate) async fn dial_forever(endpoint: Endpoint, peer: Peer, address: String, compress: bool) {
     let mut last_failure = LastFailure::default();
     loop {
         endpoint.mutes.lifted(peer).await;
         let retry_at = Instant::now() + RETRY_PAUSE;
-        let attempt = timeout(HANDSHAKE_PATIENCE, dial(&endpoint, peer, &address));
+        let attempt = timeout(HANDSHAKE_PATIENCE, dial(&endpoint, peer, &address, compress));
         match attempt.await.unwrap_or(Err(Error::TimedOut)) {
             Ok((beat, data)) => {
                 last_failure = LastFailure::default();
                 let (in_use, dropped) = oneshot::channel();
-                let _ =
-                    endpoint.opened.send(Opened { peer, beat, data, in_use: Some(in_use) }).await;
+                let opened = Opened { peer, beat, data, compress, in_use: Some(in_use) };
+                let _ = endpoint.opened.send(opened).await;
                 let _ = dropped.await;
             }
             Err(error) if !last_failure.is_news(&error) => {}
@@ -43,9 +43,14 @@ pub(crate) async fn dial_forever(endpoint: Endpoint, peer: Peer, address: String
     }
 }
 
-async fn dial(endpoint: &Endpoint, peer: Peer, address: &str) -> Result<(Socket, Socket), Error> {
-    let connection = ConnectionId(rand::random());
-    let lane = |lane| greet(address, Hello { from: endpoint.me, to: peer, lane, connection });
+async fn dial(
+    endpoint: &Endpoint,
+    peer: Peer,
+    address: &str,
+    compress: bool,
+) -> Result<(Socket, Socket), Error> {
+    let (from, connection) = (endpoint.me, ConnectionId(rand::random()));
+    let lane = |lane| greet(address, Hello { from, to: peer, lane, connection, compress });
     let (mut beat, mut data) = tokio::try_join!(lane(Lane::Beat), lane(Lane::Data))?;
     endpoint.mutes.lifted(peer).await;
     beat.write_u8(CONFIRMATION).await?;

@@ -41,6 +41,8 @@ pub(crate) struct Opened {
     pub(crate) peer: Peer,
     pub(crate) beat: Socket,
     pub(crate) data: Socket,
+    /// As in the dialler's hello.
+    pub(crate) compress: bool,
     /// Dropped with the connection, which tells its dialler to dial again.
     pub(crate) in_use: Option<oneshot::Sender<()>>,
 }

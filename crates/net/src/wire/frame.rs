@@ -3,15 +3,19 @@
 //! A frame is three little-endian `u32`s (the body's length, that length's complement, and the
 //! body's CRC-32C) and a body of postcard messages laid end to end. The complement exposes a
 //! damaged length at once; without it the reader would wait for a body that never comes.
+//! The length's top bit says that the body is compressed.
 
 use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, BytesMut};
 use twinsite_protocol::message::{Lane, Message};
 
+use super::compress::{Compressor, decompress};
 use super::{Payload, crc32c};
 
 const HEADER_LEN: usize = 12;
+
+const COMPRESSED: u32 = 1 << 31;
 
 /// A frame this long takes no more messages. Its first cannot be used until its last has arrived.
 const FRAME_FULL: usize = 32 << 10;
@@ -29,6 +33,8 @@ pub enum FrameError {
     TooLong(usize),
     #[error("a frame failed its checksum")]
     Checksum,
+    #[error("a frame cannot be decompressed")]
+    Compression,
     #[error("a message is malformed: {0}")]
     Message(#[from] postcard::Error),
     #[error("a message came on the wrong lane")]
@@ -46,9 +52,15 @@ pub struct Outbox {
     /// A used buffer for the next frame.
     spare: Vec<u8>,
     len: usize,
+    compressor: Option<Compressor>,
 }
 
 impl Outbox {
+    /// One that compresses its frames while that pays.
+    pub fn compressing() -> Outbox {
+        Outbox { compressor: Some(Compressor::default()), ..Outbox::default() }
+    }
+
     pub fn push(&mut self, message: &impl Payload) {
         let before = self.open.len();
         if self.open.is_empty() {
@@ -93,25 +105,35 @@ impl Outbox {
     }
 
     fn seal(&mut self) {
-        let Some((mut header, body)) = self.open.split_at_mut_checked(HEADER_LEN) else { return };
-        assert!(body.len() <= BODY_LEN_MAX, "a message is longer than Message::LEN_MAX");
-        header.put_u32_le(body.len() as u32);
-        header.put_u32_le(!(body.len() as u32));
+        let Some(plain) = self.open.get(HEADER_LEN..) else { return };
+        assert!(plain.len() <= BODY_LEN_MAX, "a message is longer than Message::LEN_MAX");
+        let mut len = plain.len() as u32;
+        if let Some(body) = self.compressor.as_mut().and_then(|it| it.compress(plain)) {
+            self.len -= plain.len() - body.len();
+            len = body.len() as u32 | COMPRESSED;
+            self.open.truncate(HEADER_LEN);
+            self.open.put_slice(body);
+        }
+        let (mut header, body) = self.open.split_at_mut(HEADER_LEN);
+        header.put_u32_le(len);
+        header.put_u32_le(!len);
         header.put_u32_le(crc32c(body));
         self.sealed.push_back(std::mem::take(&mut self.open));
     }
 }
 
-/// Turns bytes into messages. It grows with the bytes that arrive, never with what they claim.
+/// Turns bytes into messages. It grows with the bytes that arrive, never with what they claim,
+/// except by up to 1 MiB to decompress a frame.
 pub struct Inbox {
     lane: Lane,
     buffer: BytesMut,
+    decompressed: Vec<u8>,
     outgrown: bool,
 }
 
 impl Inbox {
     pub fn new(lane: Lane) -> Inbox {
-        Inbox { lane, buffer: BytesMut::new(), outgrown: false }
+        Inbox { lane, buffer: BytesMut::new(), decompressed: Vec::new(), outgrown: false }
     }
 
     /// Room for the next `len` bytes of the stream.
@@ -121,40 +143,49 @@ impl Inbox {
         (&mut self.buffer).limit(len)
     }
 
-    /// Delivers the messages of every complete frame. After an error the stream is useless.
-    pub fn drain<P: Payload>(&mut self, mut deliver: impl FnMut(P)) -> Result<(), FrameError> {
-        while let Some(mut body) = first_body(&self.buffer)? {
-            let frame_len = HEADER_LEN + body.len();
-            while !body.is_empty() {
-                let message: P;
-                (message, body) = postcard::take_from_bytes(body)?;
-                if message.lane() != self.lane {
-                    return Err(FrameError::WrongLane);
-                }
-                deliver(message);
+    /// Delivers the messages of the first frame, if all of it is there, and returns their length.
+    /// After an error the stream is useless.
+    pub fn deliver_frame<P: Payload>(
+        &mut self,
+        mut deliver: impl FnMut(P),
+    ) -> Result<Option<usize>, FrameError> {
+        let Some(Frame { body, compressed }) = first_frame(&self.buffer)? else { return Ok(None) };
+        let mut plain = if compressed { decompress(body, &mut self.decompressed)? } else { body };
+        let (frame_len, plain_len) = (HEADER_LEN + body.len(), plain.len());
+        while !plain.is_empty() {
+            let message: P;
+            (message, plain) = postcard::take_from_bytes(plain)?;
+            if message.lane() != self.lane {
+                return Err(FrameError::WrongLane);
             }
-            self.buffer.advance(frame_len);
+            deliver(message);
         }
+        self.buffer.advance(frame_len);
         if self.outgrown && self.buffer.is_empty() {
             *self = Inbox::new(self.lane);
         }
-        Ok(())
+        Ok(Some(plain_len))
     }
 }
 
-/// The body of the frame at the start of `bytes`, if all of it is there.
-fn first_body(bytes: &[u8]) -> Result<Option<&[u8]>, FrameError> {
+struct Frame<'a> {
+    body: &'a [u8],
+    compressed: bool,
+}
+
+/// The frame at the start of `bytes`, if all of it is there.
+fn first_frame(bytes: &[u8]) -> Result<Option<Frame<'_>>, FrameError> {
     let Some((mut header, rest)) = bytes.split_at_checked(HEADER_LEN) else { return Ok(None) };
     let len = header.get_u32_le();
     if header.get_u32_le() != !len {
         return Err(FrameError::Header);
     }
-    let len = len as usize;
+    let (len, compressed) = ((len & !COMPRESSED) as usize, len & COMPRESSED != 0);
     if len > BODY_LEN_MAX {
         return Err(FrameError::TooLong(len));
     }
     match rest.get(..len) {
         Some(body) if crc32c(body) != header.get_u32_le() => Err(FrameError::Checksum),
-        body => Ok(body),
+        body => Ok(body.map(|body| Frame { body, compressed })),
     }
 }

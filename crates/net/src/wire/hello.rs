@@ -9,7 +9,7 @@ use super::crc32c;
 const MAGIC: [u8; 8] = *b"twinsite";
 
 /// Raised with every change to the hello, the frames or the messages.
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 
 /// Drawn at random for each attempt to dial. It pairs the two lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -21,6 +21,8 @@ pub struct Hello {
     pub to: Peer,
     pub lane: Lane,
     pub connection: ConnectionId,
+    /// The dialler asks for data to be compressed, since the connection joins two sites.
+    pub compress: bool,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,7 +36,7 @@ pub enum HelloError {
 }
 
 impl Hello {
-    pub const LEN: usize = 33;
+    pub const LEN: usize = 34;
     const CHECKED_LEN: usize = Hello::LEN - size_of::<u32>();
 
     pub fn encode(&self) -> [u8; Hello::LEN] {
@@ -46,6 +48,7 @@ impl Hello {
         put_peer(&mut fields, self.to);
         fields.put_u8(u8::from(self.lane == Lane::Data));
         fields.put_u64_le(self.connection.0);
+        fields.put_u8(self.compress.into());
         let (checked, mut checksum) = bytes.split_at_mut(Hello::CHECKED_LEN);
         checksum.put_u32_le(crc32c(checked));
         bytes
@@ -62,8 +65,9 @@ impl Hello {
         Ok(Hello {
             from: get_peer(&mut fields)?,
             to: get_peer(&mut fields)?,
-            lane: get_lane(&mut fields)?,
+            lane: if get_flag(&mut fields)? { Lane::Data } else { Lane::Beat },
             connection: ConnectionId(fields.get_u64_le()),
+            compress: get_flag(&mut fields)?,
         })
     }
 
@@ -92,10 +96,10 @@ fn get_peer(fields: &mut impl Buf) -> Result<Peer, HelloError> {
     }
 }
 
-fn get_lane(fields: &mut impl Buf) -> Result<Lane, HelloError> {
+fn get_flag(fields: &mut impl Buf) -> Result<bool, HelloError> {
     match fields.get_u8() {
-        0 => Ok(Lane::Beat),
-        1 => Ok(Lane::Data),
+        0 => Ok(false),
+        1 => Ok(true),
         _ => Err(HelloError::Damaged),
     }
 }

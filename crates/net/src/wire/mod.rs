@@ -1,7 +1,9 @@
 //! What a stream carries: a [`Hello`] each way, one byte of confirmation, and then frames.
 
+mod compress;
 mod frame;
 mod hello;
+mod ration;
 
 pub use frame::{FrameError, Inbox, Outbox};
 pub use hello::{ConnectionId, Hello, HelloError};

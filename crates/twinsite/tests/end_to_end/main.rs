@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod clients;
+mod compression;
 mod harness;
 mod lab_commands;
 mod overload;

@@ -1,0 +1,56 @@
+//! How much of a thread's time may go to compression.
+//!
+//! The thread also runs the machine, and LZ4 is slower than the link. Without a limit, a busy node
+//! would save bytes by sending fewer writes.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+
+/// One part in this many.
+const SHARE: u32 = 4;
+
+/// The span over which that is averaged.
+const SPAN: Duration = Duration::from_millis(400);
+
+thread_local! {
+    /// When the work done so far will have been within the share.
+    static EVEN_AT: Cell<Instant> = Cell::new(Instant::now());
+}
+
+/// Does `work`, unless this thread has used up its share.
+pub(super) fn rationed<T>(work: impl FnOnce() -> T) -> Option<T> {
+    let now = Instant::now();
+    if EVEN_AT.get() > now + SPAN {
+        return None;
+    }
+    let before = cpu_time();
+    let result = work();
+    EVEN_AT.set(EVEN_AT.get().max(now) + (cpu_time() - before) * SHARE);
+    Some(result)
+}
+
+/// Not the time of day, or a thread that was merely descheduled would be charged for it.
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a thread's time is not negative")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn endless_work_gets_its_share_and_no_more() {
+        const STEP: Duration = Duration::from_millis(1);
+        let (start, mut done) = (Instant::now(), Duration::ZERO);
+        while done < SPAN / 2 {
+            rationed(|| {
+                let until = cpu_time() + STEP;
+                while cpu_time() < until {}
+                done += STEP;
+            });
+        }
+        assert!((done - STEP) * SHARE <= start.elapsed() + SPAN);
+    }
+}
