@@ -1,6 +1,7 @@
 //! Accepts connections and takes each through its two phases.
 
 use std::cell::RefCell;
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
@@ -76,8 +77,8 @@ where
 struct Server<B> {
     backend: Rc<B>,
     limits: Limits,
-    /// The connections that have chosen an export, with its name.
-    lines: RefCell<Vec<(String, Weak<Line>)>>,
+    /// The connections that have chosen an export, by its name.
+    lines: RefCell<HashMap<String, Vec<Weak<Line>>>>,
 }
 
 impl<B: Backend> Server<B> {
@@ -103,12 +104,11 @@ impl<B: Backend> Server<B> {
 
     /// Returns the older connections to the export.
     fn enrol(&self, export: &str, line: &Rc<Line>) -> Vec<Elder> {
-        let mut lines = self.lines.borrow_mut();
-        lines.retain(|(_, line)| line.strong_count() > 0);
-        let older = lines.iter().filter(|(name, _)| name == export);
-        let elders =
-            older.filter_map(|(_, line)| line.upgrade().as_ref().map(Elder::new)).collect();
-        lines.push((export.into(), Rc::downgrade(line)));
+        let mut exports = self.lines.borrow_mut();
+        let lines = exports.entry(export.into()).or_default();
+        lines.retain(|line| line.strong_count() > 0);
+        let elders = lines.iter().filter_map(Weak::upgrade).map(|line| Elder::new(&line)).collect();
+        lines.push(Rc::downgrade(line));
         elders
     }
 }
