@@ -7,7 +7,8 @@ use tokio::io::AsyncWriteExt;
 use twinsite_nbd::memory::{Memory, Volume};
 use twinsite_nbd::wire::{allocation, magic, option};
 use twinsite_nbd::{
-    BLOCK_MIN, Backend, Command, ConnectionId, Export, Limits, PAYLOAD_MAX, Reply, serve_connection,
+    BLOCK_MIN, Backend, Command, ConnectionId, Export, Limits, Need, PAYLOAD_MAX, Reply,
+    serve_connection,
 };
 
 /// So large that a request of any length may fit.
@@ -56,6 +57,7 @@ struct Strict(Memory);
 
 impl Backend for Strict {
     type Volume = Volume;
+    type Permit = ();
 
     fn list(&self) -> Vec<String> {
         self.0.list()
@@ -65,7 +67,9 @@ impl Backend for Strict {
         self.0.find(name).await
     }
 
-    fn submit(&self, volume: &Volume, command: Command, reply: Reply) {
+    async fn permit(&self, _: &Volume, _: Need) {}
+
+    fn submit(&self, volume: &Volume, command: Command, reply: Reply, (): ()) {
         let (offset, len, len_max) = match &command {
             Command::Read { offset, len } => (*offset, *len, PAYLOAD_MAX),
             Command::Write { offset, data } => (*offset, data.len() as u64, PAYLOAD_MAX),
@@ -76,7 +80,7 @@ impl Backend for Strict {
         let aligned = (offset | len).is_multiple_of(BLOCK_MIN.into());
         let inside = offset.checked_add(len).is_some_and(|end| end <= SIZE);
         assert!(aligned && inside && (1..=len_max.into()).contains(&len), "{command:?}");
-        self.0.submit(volume, command, reply);
+        self.0.submit(volume, command, reply, ());
     }
 
     fn abandon(&self, connection: ConnectionId) {
