@@ -34,10 +34,14 @@ fn a_batch_that_is_longer_than_its_file_is_a_torn_tail() {
 
 #[test]
 fn a_senseless_checkpoint_is_refused() {
-    let inputs: [(&str, &[u8]); 3] = [
-        ("a slot is used twice", &[0xf2, 0xf3, 0xef]),
-        ("the ring has no size", &[0x00, 0x2a, 0xf9, 0x00]),
-        ("tidying never ends", &[0xcf, 0x40, 0x58, 0xf2]),
+    let inputs: [(&str, &[u8]); 7] = [
+        ("the ring has no size", &[1, 1, 1, 0]),
+        ("batches have no alignment", &[3, 1, 1, 0]),
+        ("spans have no blocks", &[13, 1, 1, 0]),
+        ("blocks lie beyond their span", &[13, 1, 1, 1]),
+        ("files have no slots", &[14, 1, 1, 0]),
+        ("a slot is used twice", &[21, 1, 1, 1]),
+        ("the store would never finish its work", &[38, 1, 1, 1]),
     ];
     for (why, input) in inputs {
         assert!(matches!(checkpoint::recover_from(input), Err(OpenError::NoCheckpoint)), "{why}");
