@@ -1,0 +1,86 @@
+# Checking the membership code exhaustively
+
+## The problem
+The simulator samples. A fork needs some fifteen particular steps by two witnesses and two nodes, and
+no number of seeds shows that there is none. A model in another language proves only the model. So
+`crates/protocol/tests/membership_model` runs the real `Case` and `Allegiance` through every
+interleaving within small bounds, and checks in each state that:
+
+- the configurations in force form one chain (**Fork**);
+- none but the newest could acknowledge a write, so never two (**TwoWinners**);
+- every trusted member of the newest holds every acknowledged write (**LostWrite**).
+
+## Options
+Only the chosen ones were built, so the comparisons are reasoned.
+- **stateright, or a search of our own.** A `Case` is kilobytes, and the same ones recur in many states.
+  Our search interns them and works out each step once. That lets it keep whole states, not hashes,
+  at about 130 bytes each in the largest runs. It visits 30,000 to 180,000 states a second.
+- **Queues of messages, or none.** Reports and rulings state a position, so an exchange is one step
+  that may come at any time or never. Only a message that outlives its sender's position is stored,
+  and it is paid for from a budget. One such delay multiplies the states by about 14.
+
+## What is not checked
+- The node round `Allegiance` is a stand-in for `node::replica`, kept in step by hand. Data is one bit
+  for each copy. Leases are taken to work. Timers and suspicion are arbitrary.
+- A witness's voucher is taken to be exact if it knows the newest configuration. In truth it lags.
+- Liveness, several shards, promotion, damaged journals, moved copies and held admissions.
+
+## Results
+`terms` is the highest term, and `polls` and `grants` are per term. The rest count events: `amnesias`
+are restarts of a witness with its own, an older or an empty disk, `reboots` with its own, and
+`restarts`, `wipes` and `rollbacks` are a node's. `aab` is two nodes in site a and one in b. "Out"
+is how many nodes have been removed at the start, which used one poll and one grant.
+
+The tests' own bounds are in `main.rs`: 21 searches of up to 583,000 states, 41 s on one core in all,
+and 300 MB at most. Each also fails unless it reaches its landmarks, such as a voided grant, rival
+grants or a source that thaws too soon. These larger ones were run once, through `MODEL_BOUNDS`, on a
+busy machine, on the code as of "Let copies move, shards be added and nodes hand over".
+**Each ran to the end and found no violation.**
+
+| Nodes | Witnesses | Out | terms, polls, grants, seals | Faults | States | Depth | CPU s |
+|---|---|---|---|---|---|---|---|
+| ab | 1 | 0 | 1, 2, 3, 2 | 2 delays, 1 cut | 6,248,016 | 38 | 35 |
+| ab | 1 | 0 | 3, 1, 2, 1 | 2 amnesias, 1 delay | 4,778,118 | 40 | 29 |
+| ab | 1 | 0 | 1, 2, 2, 1 | 2 restarts | 2,098,555 | 32 | 20 |
+| ab | 1 | 0 | 1, 2, 2, 1 | 1 rollback, 1 delay | 6,540,434 | 35 | 64 |
+| ab | 1 | 0 | 2, 1, 2, 1 | 1 rollback, 1 reboot | 1,975,682 | 42 | 20 |
+| ab | 1 | 0 | 2, 1, 2, 1 | 1 wipe, 1 reboot, 1 delay | 2,807,030 | 38 | 16 |
+| ab | 2 | 0 | 3, 1, 2, 1 | | 6,105,222 | 44 | 83 |
+| ab | 2 | 0 | 2, 1, 2, 1 | 1 delay | 11,997,278 | 38 | 130 |
+| ab | 2 | 0 | 3, 1, 1, 0 | 1 amnesia | 16,178,320 | 29 | 176 |
+| ab | 2 | 0 | 2, 1, 1, 0 | 1 restart | 16,455,358 | 29 | 161 |
+| aab | 1 | 0 | 1, 2, 2, 1 | | 2,175,820 | 34 | 57 |
+| aab | 1 | 0 | 2, 1, 1, 0 | 1 amnesia | 3,426,878 | 33 | 82 |
+| aab | 1 | 0 | 1, 1, 1, 0 | 1 wipe | 1,791,112 | 22 | 20 |
+| abb | 1 | 1 | 2, 1, 2, 1 | 1 amnesia | 814,555 | 35 | 12 |
+| abb | 1 | 2 | 2, 1, 2, 2 | 1 amnesia | 5,602,269 | 43 | 102 |
+
+Some were stopped unfinished after two to eight minutes, and show nothing: `aab` in sync with a
+rollback or with a standby, `abb` with one out, two polls and a rollback, `aab` with a standby and an
+admission, and `ab` with a standby and a rollback that spares the only member.
+
+## It can fail
+| Rule dropped | Found | Steps |
+|---|---|---|
+| A term waits for every oath (`Bug::SkipOaths`, in the real code) | Fork | 14 |
+| A copy ignores older terms | Fork | 16 |
+| Adopting ends the view | TwoWinners | 6 |
+| A restarted node waits for a witness | TwoWinners | 10 |
+| A source stands still from the seal on | LostWrite | 10 |
+| A restarted node does not trust its own disk | LostWrite | 5 |
+
+## What it found
+Both need a node to lose its disk while it deals with a witness that is behind.
+
+1. **The only member's old disk.** If it is rolled back, and turns to a witness that does not know the
+   newest configuration, an older one serves again. With a standby that took no fault at the witness
+   at all, only a cut, because standbys were told nothing until they decided. Members now tell every
+   witness what is in force. What remains, a witness that missed the news or lost its disk, cannot be
+   detected by those within reach. A test keeps it on record. The first guess, that only a rollback
+   *while* a node is the only member matters, was wrong: a rollback *to* such a time does too.
+2. **A fork that nobody uses.** A joiner and its source adopt an admission, and the witness puts it in
+   force. Then the witness goes back to an older disk, and the joiner's is wiped or rolled back. The
+   next term takes the admission for dead, and builds on the configuration before it. To see it,
+   run `a_node_and_the_witness_both_lose_their_disks` with `grants=2 seals=1`. It is not fixed. With the
+   check for forks taken out by hand, the other two held in all 1,709,318 states with a rollback, and
+   in all 2,418,024 with a wipe and a delay.
