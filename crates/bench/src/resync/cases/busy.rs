@@ -12,11 +12,9 @@ use crate::resync::watch::Watch;
 /// Promise P6.
 const STALL_MAX: Duration = Duration::from_secs(10);
 
-/// The live writes add several times as much.
-const BACKLOG_SHARE: f64 = 0.5;
-
-pub(super) fn play(scene: &Scene, live: f64) -> anyhow::Result<Vec<Finding>> {
-    let distinct_bytes = scene.long_cut(BACKLOG_SHARE)?;
+/// Only a share of the backlog is written in the cut, because live writes add many times as much.
+pub(super) fn play(scene: &Scene, live: f64, backlog: f64) -> anyhow::Result<Vec<Finding>> {
+    let distinct_bytes = scene.long_cut(backlog)?;
     let began = Instant::now();
     let resync = || Watch::heal(scene)?.until_protected();
     let (writes, watch) = scene.under_load(&scene.stale, live, Duration::ZERO, resync)?;

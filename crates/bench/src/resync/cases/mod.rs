@@ -32,7 +32,7 @@ pub(super) enum Plot {
     Copy,
     CopyAfterCrash,
     Share { live: f64 },
-    Busy { live: f64 },
+    Busy { live: f64, backlog: f64 },
     Interrupt(Fault),
 }
 
@@ -48,11 +48,11 @@ const CASES: &[Case] = &[
     case("share-50-skewed", SKEWED, Plot::Share { live: 0.50 }),
     case("share-82-uniform", UNIFORM, Plot::Share { live: 0.82 }),
     case("share-82-skewed", SKEWED, Plot::Share { live: 0.82 }),
-    case("busy-50-uniform", UNIFORM, Plot::Busy { live: 0.50 }),
-    case("busy-50-skewed", SKEWED, Plot::Busy { live: 0.50 }),
-    case("busy-82-uniform", UNIFORM, Plot::Busy { live: 0.82 }),
-    case("busy-82-skewed", SKEWED, Plot::Busy { live: 0.82 }),
-    case("outrun", UNIFORM, Plot::Busy { live: 1.25 }),
+    case("busy-50-uniform", UNIFORM, Plot::Busy { live: 0.50, backlog: 0.3 }),
+    case("busy-50-skewed", SKEWED, Plot::Busy { live: 0.50, backlog: 0.3 }),
+    case("busy-82-uniform", UNIFORM, Plot::Busy { live: 0.82, backlog: 0.3 }),
+    case("busy-82-skewed", SKEWED, Plot::Busy { live: 0.82, backlog: 0.3 }),
+    case("outrun", UNIFORM, Plot::Busy { live: 1.25, backlog: 0.1 }),
     case("interrupt-survivor", UNIFORM, Plot::Interrupt(Fault::Kill("a"))),
     case("interrupt-joiner", UNIFORM, Plot::Interrupt(Fault::Kill("b"))),
     case("interrupt-link", UNIFORM, Plot::Interrupt(Fault::Cut)),
@@ -75,7 +75,7 @@ impl Plot {
             Plot::Copy => copy::plain(scene),
             Plot::CopyAfterCrash => copy::after_crash(scene),
             Plot::Share { live } => share::play(scene, live),
-            Plot::Busy { live } => busy::play(scene, live),
+            Plot::Busy { live, backlog } => busy::play(scene, live, backlog),
             Plot::Interrupt(fault) => interrupt::play(scene, fault),
         }
     }
