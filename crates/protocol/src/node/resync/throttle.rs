@@ -2,7 +2,7 @@
 //!
 //! Chunks for one node wait in a [`Path`]. The joiner sends a receipt for each as it arrives, before
 //! its disk has any part in it, so the round trip above the least ever seen is time spent in a queue.
-//! Once per round trip the window is scaled to bring that to a small target. Resync thus fills an
+//! Every other round trip the window is scaled to bring that to a small target. Resync thus fills an
 //! idle link and makes way for live writes, down to a floor that lets it end.
 
 use std::collections::VecDeque;
@@ -34,7 +34,7 @@ pub(super) enum Urgency {
 impl Urgency {
     fn floor(self) -> u64 {
         match self {
-            Urgency::Background => 8 << 10,
+            Urgency::Background => BLOCK,
             Urgency::Pressing => 32 << 10,
             Urgency::Frozen => 256 << 10,
         }
@@ -42,7 +42,7 @@ impl Urgency {
 
     /// The queueing delay to aim for.
     fn target(self, base: Duration) -> Duration {
-        TARGET_MIN.max(if self == Urgency::Background { base / 6 } else { base / 2 })
+        TARGET_MIN.max(if self == Urgency::Background { base / 5 } else { base / 2 })
     }
 }
 
@@ -70,7 +70,8 @@ pub(super) struct Path {
 #[derive(Default)]
 struct Round {
     began: Instant,
-    round_trips: Vec<Duration>,
+    /// The shortest round trip shows a standing queue, and not a thread that was slow to wake.
+    shortest: Option<Duration>,
     /// The most urgent parcel that the window has held back, if any.
     held_back: Option<Urgency>,
 }
@@ -121,23 +122,19 @@ impl Path {
     pub(super) fn handle_receipt(&mut self, now: Instant) {
         let Some((bytes, sent)) = self.sent.pop_front() else { return };
         self.in_flight -= bytes;
-        self.base = self.base.min(now.since(sent));
-        self.round.round_trips.push(now.since(sent));
-        if sent >= self.round.began {
-            let round =
-                std::mem::replace(&mut self.round, Round { began: now, ..Round::default() });
-            self.adjust(now, round);
+        let round_trip = now.since(sent).max(Duration::from_micros(1));
+        let shortest = round_trip.min(self.round.shortest.unwrap_or(Duration::MAX));
+        (self.base, self.round.shortest) = (self.base.min(round_trip), Some(shortest));
+        if sent >= self.round.began + self.base {
+            self.adjust(now, shortest);
+            self.round = Round { began: now, ..Round::default() };
         }
     }
 
-    fn adjust(&mut self, now: Instant, mut round: Round) {
-        // The lower quartile sees a standing queue, and not a thread that was slow to wake.
-        round.round_trips.sort();
-        let round_trip =
-            round.round_trips[round.round_trips.len() / 4].max(Duration::from_micros(1));
-        let urgency = round.held_back.unwrap_or(Urgency::Background);
+    fn adjust(&mut self, now: Instant, round_trip: Duration) {
+        let urgency = self.round.held_back.unwrap_or(Urgency::Background);
         let wanted = self.base + urgency.target(self.base);
-        let most = if round.held_back.is_some() { 1.25 } else { 1.0 };
+        let most = if self.round.held_back.is_some() { 1.25 } else { 1.0 };
         let scale = wanted.div_duration_f64(round_trip).clamp(0.5, most);
         let floor = Urgency::Background.floor();
         self.window = ((self.window as f64 * scale) as u64).clamp(floor, WINDOW_MAX);
@@ -176,6 +173,18 @@ mod tests {
             let window = settle(&mut path, &mut now, capacity, BASE);
             assert!((capacity..capacity * 5 / 4).contains(&window), "{window} of {capacity}");
         }
+    }
+
+    #[test]
+    fn one_late_wake_up_is_not_taken_for_a_queue() {
+        let (mut path, mut now) = (Path::default(), Instant(0));
+        let window = settle(&mut path, &mut now, 1_000_000, BASE);
+        for round_trip in [4 * BASE, BASE] {
+            path.sent.push_back((0, now));
+            now = now + round_trip;
+            path.handle_receipt(now);
+        }
+        assert!(path.window > window * 9 / 10);
     }
 
     #[test]
