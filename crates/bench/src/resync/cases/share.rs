@@ -49,9 +49,9 @@ pub(super) fn play(scene: &Scene, live: f64) -> anyhow::Result<Vec<Finding>> {
 }
 
 fn judge(paused: &Turns, running: &Turns, link_speed: f64) -> Vec<Finding> {
-    let bytes_per_write = paused.link_bytes as f64 / paused.writes.completed as f64;
+    let bytes_per_write = paused.link_bytes as f64 / paused.writes.latency.count() as f64;
     let capacity = link_speed * running.time.as_secs_f64();
-    let live_bytes = running.writes.completed as f64 * bytes_per_write;
+    let live_bytes = running.writes.latency.count() as f64 * bytes_per_write;
     let spare_share = (running.link_bytes as f64 - live_bytes) / (capacity - live_bytes);
     let share = format!(
         "{:.0}% of what is spare beside live writes at {:.0}%",
