@@ -54,9 +54,6 @@ pub(in crate::node) struct Missed {
     pub(super) staging: Option<StagingId>,
     pub(super) staged: ChunkId,
     pub(super) dirty: DirtyMap,
-    /// Those of the dirty blocks that were written since the attempt began.
-    #[serde(skip)]
-    pub(super) recent: DirtyMap,
     in_flight: BTreeMap<ChunkId, InFlight>,
     in_flight_bytes: u64,
     /// Whether the map comes from comparing, and the block that each volume has got to.
@@ -110,7 +107,6 @@ impl Missed {
         match settled {
             Settled::Write(_, write) => {
                 self.dirty.insert(write.volume, write.piece.extent());
-                self.recent.insert(write.volume, write.piece.extent());
                 let blocks = Extent::of_blocks(write.piece.extent().blocks());
                 let data = if write.piece.payload() > 0 { blocks.len } else { 0 };
                 self.data = (self.data + data).min(self.remaining_bytes());
@@ -121,16 +117,12 @@ impl Missed {
             }
             Settled::Deleted(volume) => {
                 self.dirty.remove_volume(*volume);
-                self.recent.remove_volume(*volume);
                 self.uncompared.as_mut().map(|it| it.remove(volume));
             }
         }
     }
 
     pub(in crate::node) fn apply(&mut self, step: &MissedStep, log: &Log) {
-        if matches!(step, MissedStep::Name(_) | MissedStep::Recall) {
-            self.recent = DirtyMap::default();
-        }
         match step {
             MissedStep::Name(staging) => self.staging = Some(*staging),
             MissedStep::Compare(staging) => {
@@ -149,7 +141,6 @@ impl Missed {
             }
             MissedStep::Sent { id, volume, extents } => {
                 extents.iter().for_each(|extent| self.dirty.remove(*volume, *extent));
-                extents.iter().for_each(|extent| self.recent.remove(*volume, *extent));
                 let (volume, bytes) = (*volume, total(extents));
                 self.in_flight_bytes += bytes;
                 self.in_flight.insert(*id, InFlight { volume, extents: extents.clone(), bytes });

@@ -20,8 +20,6 @@ const SAVINGS: Duration = Duration::from_millis(50);
 pub(super) enum Rank {
     /// Hosts are waiting.
     Frozen,
-    /// Blocks that were just written, which further writes wait for.
-    Recent,
     /// By the operator's priority, and then by what is left to copy per million bytes protected.
     Live(Reverse<i32>, u64),
 }

@@ -133,12 +133,6 @@ impl Source {
         matches!(self.phase, Phase::Sealing(_) | Phase::Sealed(_))
     }
 
-    /// Whether live writes have to wait for those before them to be sent.
-    pub(super) fn is_behind(&self, cx: &Cx) -> bool {
-        let copying = self.phase == Phase::Copying && self.obstacle.is_none();
-        copying && self.missed(cx).recent.bytes() > PART_MAX
-    }
-
     pub(super) fn is_near(&self) -> bool {
         self.pace.is_near() && self.obstacle.is_none()
     }
@@ -242,7 +236,6 @@ impl Source {
         let share = u128::from(left) * 1_000_000 / u128::from(self.protects.max(1));
         let rank = match self.urgency {
             Urgency::Frozen => Rank::Frozen,
-            _ if missed.recent.bytes() > 0 => Rank::Recent,
             _ => Rank::Live(Reverse(cx.copy.layout.resync.priority), share as u64),
         };
         (self.phase == Phase::Copying && self.obstacle.is_none() && has_work).then_some(rank)
@@ -282,10 +275,11 @@ impl Source {
         let blocks = cx.host.resync.path(self.joiner).chunk_blocks(self.urgency);
         let budget = Extent::of_blocks(0..blocks).len;
         let missed = self.missed(cx);
-        let recent = missed.recent.next(Address::default(), blocks, blocks);
-        let (in_pass, stride) = (recent.is_none(), std::mem::take(&mut self.zero_stride));
-        let next = recent.or_else(|| missed.dirty.next(self.cursor, blocks.max(stride), blocks));
-        let Some((volume, extents)) = next else {
+        let Some((volume, extents)) = missed.dirty.next(
+            self.cursor,
+            blocks.max(std::mem::take(&mut self.zero_stride)),
+            blocks,
+        ) else {
             match missed.next_to_compare() {
                 Some(_) => self.cursor = Address::default(),
                 None => self.end_pass(missed.data_bytes()),
@@ -293,9 +287,7 @@ impl Source {
             return;
         };
         self.last_chunk.0 += 1;
-        if in_pass {
-            self.cursor = (volume, extents.last().map_or(0, |extent| extent.blocks().end));
-        }
+        self.cursor = (volume, extents.last().map_or(0, |extent| extent.blocks().end));
         let id = self.last_chunk;
         let cost = cost(extents.iter().map(|extent| extent.len).sum::<u64>().min(budget));
         cx.host.resync.window.take(cost);

@@ -142,7 +142,7 @@ impl Sources {
         self.running.values().any(|source| {
             let until =
                 source.pace.holds_writes_until(source.missed(cx).data_bytes() + uncommitted);
-            source.is_behind(cx) || until.is_some_and(|until| !cx.has_passed(until))
+            until.is_some_and(|until| !cx.has_passed(until))
         })
     }
 
