@@ -108,7 +108,8 @@ impl Path {
 
     pub(super) fn send(&mut self, now: Instant, to: Peer, sessions: &mut Sessions) {
         let Some(urgency) = self.waiting.iter().map(|parcel| parcel.urgency).max() else { return };
-        let window = self.window.max(urgency.floor());
+        // Only the operator's cap sets the rate. The measured window still sizes the chunks.
+        let window = WINDOW_MAX;
         while let Some(parcel) = self.waiting.pop_front_if(|_| self.in_flight < window) {
             self.in_flight += parcel.bytes;
             self.sent.push_back((parcel.bytes, now));
