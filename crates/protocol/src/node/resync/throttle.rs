@@ -108,8 +108,7 @@ impl Path {
 
     pub(super) fn send(&mut self, now: Instant, to: Peer, sessions: &mut Sessions) {
         let Some(urgency) = self.waiting.iter().map(|parcel| parcel.urgency).max() else { return };
-        // Only the operator's cap sets the rate. The measured window still sizes the chunks.
-        let window = WINDOW_MAX;
+        let window = self.window.max(urgency.floor());
         while let Some(parcel) = self.waiting.pop_front_if(|_| self.in_flight < window) {
             self.in_flight += parcel.bytes;
             self.sent.push_back((parcel.bytes, now));
