@@ -11,6 +11,7 @@ use twinsite_protocol::layout::{Layout, Resume, Seat, WhenStale};
 use crate::agenda::{Time, ms};
 use crate::dice::Dice;
 use crate::topology::Topology;
+use crate::world::Medium;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Scenario {
@@ -19,8 +20,17 @@ pub(crate) struct Scenario {
     pub(crate) weather: Weather,
     /// When faults may begin, and when they all end.
     pub(crate) storm: std::ops::Range<Time>,
-    /// Whether one volume is big enough for writes that the gateway splits.
-    pub(crate) large_writes: bool,
+    pub(crate) load: Load,
+    pub(crate) medium: Medium,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Load {
+    Small,
+    /// One volume is big enough for writes that the gateway splits.
+    Large,
+    /// Each group has a volume of many megabytes, so that windows fill and a resync takes passes.
+    Bulk,
 }
 
 #[derive(Clone, Debug)]
@@ -111,7 +121,13 @@ impl Scenario {
         let stormy = matches!(weather, Weather::Stormy { .. });
         let start = if stormy && dice.chance(0.1) { ms(0) } else { ms(3000) };
         let end = if stormy { dice.within(ms(12_000)..=ms(32_000)) } else { ms(14_000) };
-        Scenario { topology, layouts, weather, storm: start..end, large_writes: dice.chance(0.12) }
+        let (load, medium) = match dice.within(0..=999) {
+            0..8 => (Load::Bulk, Medium::Narrow(dice.one_of(&[4, 12, 40]) << 20)),
+            8..130 => (Load::Large, Medium::Values),
+            130..230 => (Load::Small, Medium::Bytes),
+            _ => (Load::Small, Medium::Values),
+        };
+        Scenario { topology, layouts, weather, storm: start..end, load, medium }
     }
 
     pub(crate) fn is_stormy(&self) -> bool {

@@ -46,11 +46,11 @@ impl Simulation {
     pub(crate) fn new(seed: u64, trace: Trace) -> Simulation {
         let mut dice = Dice::new(seed);
         let scenario = Scenario::draw(&mut dice);
-        let mut world = World::new(scenario.topology, dice, trace);
+        let mut world = World::new(scenario.topology, scenario.medium, dice, trace);
         trace!(world, "seed", "{seed} {scenario:?}");
         Simulation {
             referee: Referee::default(),
-            clients: Clients::new(scenario.storm.end + ms(1000)),
+            clients: Clients::new(scenario.storm.end + ms(1000), scenario.load),
             manager: Manager::new(scenario.is_stormy()),
             nemesis: Nemesis::new(&mut world, &scenario),
             evidence: Evidence::new(scenario),

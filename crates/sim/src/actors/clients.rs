@@ -7,6 +7,7 @@ use twinsite_protocol::ids::{GatewayId, Peer, VolumeId};
 use crate::agenda::{Agenda, Time, ms, us};
 use crate::dice::Dice;
 use crate::evidence::{Evidence, Request, Verb, sector};
+use crate::scenario::Load;
 use crate::trace::trace;
 use crate::world::{Input, World};
 
@@ -17,6 +18,9 @@ const OPEN_REQUESTS_MAX: usize = 64;
 
 /// Writes at least this long are meant to be split by the gateway.
 const LARGE: u64 = 272 << 10;
+
+/// Only zeros are ever longer.
+const DATA_MAX: u64 = 2 << 20;
 
 pub(crate) struct Clients {
     agenda: Agenda<Urge>,
@@ -34,10 +38,11 @@ enum Urge {
 }
 
 impl Clients {
-    pub(crate) fn new(closing_time: Time) -> Clients {
+    pub(crate) fn new(closing_time: Time, load: Load) -> Clients {
         let mut agenda = Agenda::default();
         agenda.add(OPENING_TIME, Urge::Idle);
-        Clients { agenda, closing_time, large_writes_left: 4 }
+        let large_writes_left = if load == Load::Bulk { 24 } else { 4 };
+        Clients { agenda, closing_time, large_writes_left }
     }
 
     pub(crate) fn next_at(&self) -> Time {
@@ -97,9 +102,13 @@ impl Clients {
             63..98 => Verb::Read,
             _ => Verb::Map,
         };
-        let large = volume.size > LARGE && self.large_writes_left > 0 && dice.chance(0.1);
+        // Bulk is saved for when it makes work for a resync.
+        let missed = !evidence.membership(volume.address.group).newest().absent.is_empty();
+        let share = if missed && evidence.scenario.load == Load::Bulk { 0.8 } else { 0.1 };
+        let large = volume.size > LARGE && self.large_writes_left > 0 && dice.chance(share);
         self.large_writes_left -= u32::from(large && verb == Verb::Write);
-        let extent = draw_extent(dice, volume.size, large);
+        let longest = if verb == Verb::Zero { volume.size } else { volume.size.min(DATA_MAX) };
+        let extent = draw_extent(dice, volume.size, large.then_some(longest));
         self.issue_anywhere(world, evidence, volume.address.volume, verb, extent);
     }
 
@@ -148,16 +157,17 @@ impl Clients {
     }
 }
 
-/// Half the requests go to a few hot sectors, which straddle the end of the first block.
-fn draw_extent(dice: &mut Dice, size: u64, large: bool) -> Extent {
+/// Half the requests go to a few hot sectors, which straddle the end of the first block. A large
+/// one is given the greatest length that it may have.
+fn draw_extent(dice: &mut Dice, size: u64, large: Option<u64>) -> Extent {
     let (sectors, per_block) = (size / SECTOR, BLOCK / SECTOR);
-    let (first, count) = match dice.within(0..=9) {
-        _ if large => {
-            let count = dice.within(LARGE / SECTOR..=sectors);
+    let (first, count) = match (large, dice.within(0..=9)) {
+        (Some(longest), _) => {
+            let count = dice.within(LARGE / SECTOR..=longest / SECTOR);
             (dice.within(0..=sectors - count), count)
         }
-        0..5 => (dice.within(per_block - 2..=per_block), dice.within(1..=3)),
-        5..8 => (dice.within(0..=(sectors - 1) / per_block) * per_block, per_block),
+        (_, 0..5) => (dice.within(per_block - 2..=per_block), dice.within(1..=3)),
+        (_, 5..8) => (dice.within(0..=(sectors - 1) / per_block) * per_block, per_block),
         _ => (dice.within(0..=sectors - 1), dice.within(1..=3 * per_block)),
     };
     Extent { offset: first * SECTOR, len: count.min(sectors - first) * SECTOR }

@@ -9,6 +9,7 @@ use twinsite_protocol::status::CopyStatus;
 
 use crate::agenda::{Agenda, Time, ms};
 use crate::evidence::{Evidence, Volume};
+use crate::scenario::Load;
 use crate::trace::trace;
 use crate::world::{Input, World};
 
@@ -115,8 +116,11 @@ impl Manager {
         layout.founded = true;
         let shards = layout.seats.iter().map(|seat| seat.shard.0 + 1).max().unwrap_or(0);
         for shard in 0..shards + world.dice.within(0..=1) {
-            let large = evidence.scenario.large_writes && evidence.history.volumes.is_empty();
-            let blocks = world.dice.within(if large { 80..=150 } else { 3..=16 });
+            let blocks = world.dice.within(match evidence.scenario.load {
+                Load::Bulk if shard == 0 => 1500..=4000,
+                Load::Large if evidence.history.volumes.is_empty() => 80..=150,
+                _ => 3..=16,
+            });
             create_volume(evidence, group, ShardIndex(shard % shards), blocks * BLOCK);
         }
         self.publish(world, evidence, group);

@@ -9,6 +9,7 @@ mod network;
 mod process;
 mod program;
 mod salvage;
+mod wire;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -25,6 +26,7 @@ pub(crate) use self::network::{Obstacle, Route};
 pub(crate) use self::process::Death;
 pub(crate) use self::program::Input;
 pub(crate) use self::salvage::Salvage;
+pub(crate) use self::wire::Medium;
 use crate::agenda::{Agenda, Time, ms, us};
 use crate::coverage::{Coverage, Mark};
 use crate::dice::Dice;
@@ -98,7 +100,7 @@ enum Happening {
 }
 
 impl World {
-    pub(crate) fn new(topology: Topology, mut dice: Dice, trace: Trace) -> World {
+    pub(crate) fn new(topology: Topology, medium: Medium, mut dice: Dice, trace: Trace) -> World {
         World {
             now: Time::ZERO,
             topology,
@@ -108,7 +110,7 @@ impl World {
             trace_beats: false,
             wall_origin: WallTime(1 << 40),
             agenda: Agenda::default(),
-            network: network::Network::new(topology),
+            network: network::Network::new(topology, medium),
             processes: topology.peers().map(|_| Default::default()).collect(),
             disk_health: topology.peers().map(|_| DiskHealth::Good).collect(),
             drives: topology.nodes().map(|_| drive::Drive::new(&mut dice)).collect(),

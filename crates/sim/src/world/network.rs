@@ -10,6 +10,7 @@ use twinsite_protocol::Event;
 use twinsite_protocol::ids::Peer;
 use twinsite_protocol::message::{Lane, Message};
 
+use super::wire::{Medium, Wire};
 use super::{Happening, World};
 use crate::agenda::{Time, ms, us};
 use crate::topology::{Name, Topology, site_of};
@@ -44,6 +45,7 @@ pub(super) struct Network {
     size: usize,
     paths: Vec<Path>,
     connections: u64,
+    wire: Wire,
 }
 
 /// The state of a route, and of the end that it starts from.
@@ -72,10 +74,10 @@ struct Packet {
 }
 
 impl Network {
-    pub(super) fn new(topology: Topology) -> Network {
+    pub(super) fn new(topology: Topology, medium: Medium) -> Network {
         let size = topology.peers().count();
         let paths = (0..size * size).map(|_| Path::default()).collect();
-        Network { topology, size, paths, connections: 0 }
+        Network { topology, size, paths, connections: 0, wire: Wire::new(medium) }
     }
 
     fn index(&self, route: Route) -> usize {
@@ -216,7 +218,9 @@ impl World {
     }
 
     fn transmit(&mut self, route: Route, lane: Lane, connection: u64, message: Option<Message>) {
-        let due = self.now + self.latency(route);
+        let carry = |message| self.network.wire.carry(self.now, route, message);
+        let (message, sent) = message.map(carry).unzip();
+        let due = sent.unwrap_or(self.now) + self.latency(route);
         let pipe = &mut self.network.path(route).lanes[lane as usize];
         pipe.packets.push_back(Packet { due, connection, message });
         if !std::mem::replace(&mut pipe.moving, true) {
