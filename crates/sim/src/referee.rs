@@ -177,6 +177,10 @@ impl Referee {
     }
 
     fn on_promotion(&mut self, now: Time, evidence: &mut Evidence, group: GroupId, config: Config) {
+        // What is left on a harmed disk is whatever it is, but it must stay that.
+        if config.members.iter().any(|seat| evidence.harmed.contains(&(seat.node, group))) {
+            return evidence.history.forfeit(group, Time::ZERO, now);
+        }
         let out_since = |site| evidence.membership(group).out_since(site);
         let split = config.sole_site().and_then(out_since).unwrap_or(now);
         let history = evidence.history.clone();

@@ -78,12 +78,14 @@ pub(crate) enum Fault {
     EmptyWitnessDisk,
     /// A site goes off until the operator has promoted the other.
     SurvivorLoss,
+    /// Several disks are harmed at once, perhaps all.
+    Calamity,
 }
 
 impl Fault {
     const CLEAN: [Fault; 4] = [Fault::LinkCut, Fault::OneWayCut, Fault::SiteLoss, Fault::NodeKill];
     const BENIGN: [Fault; 3] = [Fault::Lag, Fault::SlowDisk, Fault::WitnessKill];
-    const OTHERS: [Fault; 20] = [
+    const OTHERS: [Fault; 21] = [
         Fault::PairCut,
         Fault::WitnessCut,
         Fault::Isolation,
@@ -104,6 +106,7 @@ impl Fault {
         Fault::OldWitnessDisk,
         Fault::EmptyWitnessDisk,
         Fault::SurvivorLoss,
+        Fault::Calamity,
     ];
 }
 

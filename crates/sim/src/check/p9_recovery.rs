@@ -2,11 +2,12 @@
 
 use twinsite_protocol::gateway::Failure;
 use twinsite_protocol::ids::{GroupId, Peer};
-use twinsite_protocol::layout::Resume;
+use twinsite_protocol::layout::{Resume, Seat};
 use twinsite_protocol::status::CopyStatus;
 
 use super::{Verdict, require, unless};
 use crate::agenda::NEVER;
+use crate::evidence::sector::Value;
 use crate::evidence::{Evidence, Image, Request};
 use crate::topology::Name;
 use crate::world::World;
@@ -122,7 +123,11 @@ pub(crate) fn at_end(world: &mut World, evidence: &Evidence, group: GroupId) -> 
             "{image}"
         );
         for twin in images.iter().filter(|twin| twin.seat.shard == image.seat.shard) {
-            let difference = image.sectors().zip(twin.sectors()).find(|(one, other)| one != other);
+            // The recovery that takes an image may write again what its node has lost for good.
+            let forgiven = evidence.calamity.is_some() && may_have_lost_data(evidence, group);
+            let difference = image.sectors().zip(twin.sectors()).find(|(one, other)| {
+                one != other && !(forgiven && [one.2, other.2].contains(&Value::Lost))
+            });
             require!(
                 difference.is_none(),
                 "P9 copies differ",
@@ -133,10 +138,11 @@ pub(crate) fn at_end(world: &mut World, evidence: &Evidence, group: GroupId) -> 
     Ok(())
 }
 
-/// Whether a copy with rot in it has since been its shard's only member.
+/// Whether a shard has since had no members but those with rot in them.
 fn may_have_lost_data(evidence: &Evidence, group: GroupId) -> bool {
     evidence.rot.iter().any(|(at, node)| {
-        let seat = evidence.seat(group, *node);
-        evidence.membership(group).since(*at).any(|config| config.members_of(seat.shard).eq([seat]))
+        let shard = evidence.seat(group, *node).shard;
+        let rotten = |seat: Seat| evidence.rot.contains(&(*at, seat.node));
+        evidence.membership(group).since(*at).any(|config| config.members_of(shard).all(rotten))
     })
 }

@@ -36,6 +36,8 @@ pub(crate) struct Evidence {
     pub(crate) harmed: BTreeSet<(NodeId, GroupId)>,
     /// Each time that bits rotted, and where.
     pub(crate) rot: Vec<(Time, NodeId)>,
+    /// When more disks were harmed than any system could survive.
+    pub(crate) calamity: Option<Time>,
     pub(crate) first_fault: Option<Time>,
 }
 
@@ -49,6 +51,7 @@ impl Evidence {
             verdicts: scenario.topology.witnesses().map(|_| Vec::new()).collect(),
             harmed: BTreeSet::new(),
             rot: Vec::new(),
+            calamity: None,
             first_fault: None,
             scenario,
         }

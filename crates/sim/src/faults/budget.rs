@@ -12,6 +12,7 @@
 //!    seen if the witness was never told of anything newer, so it must go back further than that.
 //!    Nor can rot in the last journal batch be told from a torn write, so a survivor does not rot.
 //! 5. The operator promotes only while the survivor is off, and it stays off until that is in force.
+//! 6. A calamity breaks rules 3 to 5, and rots journals wherever that shows. No harm follows it.
 
 use std::time::Duration;
 
@@ -32,6 +33,7 @@ pub(super) enum Harm {
     WitnessDisk(WitnessId),
     /// A witness that forgets a promotion could not keep the old survivor from serving.
     Promotion,
+    Calamity,
 }
 
 #[derive(Default)]
@@ -54,6 +56,8 @@ impl Budget {
             }
             Harm::WitnessDisk(_) => true,
             Harm::Promotion => no_standby,
+            // A witness that has never decided for a group takes no oath from an empty disk.
+            Harm::Calamity => no_standby && knows_all(world, evidence, WitnessId(0)),
         };
         let founded = evidence.layouts.iter().all(|layout| layout.founded);
         let spent = allowed && founded && self.is_free(world, evidence);
@@ -110,22 +114,25 @@ fn serving(world: &World, group: GroupId, node: NodeId) -> Option<CopyStatus> {
     copies.find(|copy| copy.group == group && copy.state == CopyState::Serving)
 }
 
+/// Whether the witness can decide for every group, and would remember that after a crash.
+fn knows_all(world: &World, evidence: &Evidence, witness: WitnessId) -> bool {
+    world.has_saved_all(witness)
+        && evidence.groups().all(|group| {
+            evidence.verdict(group, witness).is_some_and(|verdict| {
+                verdict.waiting_for.is_empty()
+                    && verdict.config == *evidence.membership(group).newest()
+            })
+        })
+}
+
 fn is_repaired(harm: Harm, world: &mut World, evidence: &Evidence) -> bool {
     if !evidence.harmed.is_empty() || !evidence.is_all_in_sync() {
         return false;
     }
-    let knows_all = |witness, world: &World| {
-        world.has_saved_all(witness)
-            && evidence.groups().all(|group| {
-                evidence.verdict(group, witness).is_some_and(|verdict| {
-                    verdict.waiting_for.is_empty()
-                        && verdict.config == *evidence.membership(group).newest()
-                })
-            })
-    };
     match harm {
-        Harm::NodeDisk(_) | Harm::Promotion => knows_all(WitnessId(0), world),
-        Harm::WitnessDisk(witness) => knows_all(witness, world),
+        Harm::NodeDisk(_) | Harm::Promotion => knows_all(world, evidence, WitnessId(0)),
+        Harm::Calamity => false,
+        Harm::WitnessDisk(witness) => knows_all(world, evidence, witness),
         Harm::Rot(node) => {
             let mut salvage = world.salvage(node);
             let mut volumes = evidence.history.live_volumes();

@@ -24,7 +24,8 @@ pub(super) struct Snapshot {
 impl Nemesis {
     pub(super) fn snapshot(&mut self, world: &mut World, evidence: &Evidence) {
         let Weather::Stormy { faults, .. } = &self.scenario.weather else { return };
-        let uses = [Fault::OldNodeDisk, Fault::OldWitnessDisk, Fault::SurvivorLoss];
+        let uses =
+            [Fault::OldNodeDisk, Fault::OldWitnessDisk, Fault::SurvivorLoss, Fault::Calamity];
         if !uses.iter().any(|fault| faults.contains(fault)) {
             return;
         }
@@ -63,7 +64,7 @@ impl Nemesis {
                 let disk = snapshot.map(|index| &self.snapshots[index]);
                 swap_disk(world, evidence, node, disk);
             }
-            Harm::WitnessDisk(_) | Harm::Promotion => {
+            Harm::WitnessDisk(_) | Harm::Promotion | Harm::Calamity => {
                 self.fell(world, [Peer::Witness(witness)], Death::Kill, blow.until);
                 trace!(world, "fault", "{witness:?} gets the disk of {taken:?}");
                 let old =

@@ -1,6 +1,7 @@
 //! The nemesis, who decides what goes wrong and when.
 
 mod budget;
+mod calamity;
 mod harm;
 mod network;
 mod siege;
@@ -44,6 +45,7 @@ enum Step {
     Cure(Peer),
     Snapshot,
     Besiege,
+    Rescue(Site),
 }
 
 /// One fault as it strikes.
@@ -103,6 +105,7 @@ impl Nemesis {
             }
             Some(Step::Snapshot) if stormy => self.snapshot(world, evidence),
             Some(Step::Besiege) => self.besiege(world, evidence),
+            Some(Step::Rescue(site)) => self.rescue(world, evidence, site),
             _ => {}
         }
         false
@@ -171,6 +174,7 @@ impl Nemesis {
             | Fault::EmptyNodeDisk
             | Fault::OldWitnessDisk
             | Fault::EmptyWitnessDisk => self.harm(world, evidence, blow),
+            Fault::Calamity => self.bring_calamity(world, evidence, blow),
             Fault::SurvivorLoss => self.lay_siege(world, evidence, blow),
             _ => {
                 self.disturb(world, blow);

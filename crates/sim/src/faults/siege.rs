@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::ids::{Peer, Site, WitnessId};
+use twinsite_protocol::ids::{GroupId, Peer, Site, WitnessId};
 use twinsite_protocol::witness::WitnessInput;
 
 use super::budget::{Harm, may_destroy_site, rollback_shows};
@@ -82,14 +82,11 @@ impl Nemesis {
                 return self.switch_on(world, site);
             }
             Some(since) => {
-                let witness = Peer::Witness(WitnessId(0));
                 for group in stranded {
                     let hopeless =
                         newest(group).sole_site().is_some() || world.now > since + PATIENCE;
-                    if hopeless && world.is_awake(witness) {
-                        trace!(world, "manager", "promote {group:?} at {}", site.other());
-                        let order = WitnessInput::Promote { group, site: site.other() };
-                        world.tell(witness, Input::Witness(order));
+                    if hopeless {
+                        promote(world, evidence, group, site.other());
                     }
                 }
             }
@@ -111,5 +108,17 @@ impl Nemesis {
         for peer in world.topology.peers_at(Some(site)) {
             self.agenda.add(world.now + world.dice.spread(ms(10)..=ms(1500)), Step::Start(peer));
         }
+    }
+}
+
+/// Asks one of the witnesses that know of the group.
+pub(super) fn promote(world: &mut World, evidence: &Evidence, group: GroupId, site: Site) {
+    let able = |id: &WitnessId| {
+        world.is_awake(Peer::Witness(*id)) && evidence.verdict(group, *id).is_some()
+    };
+    let able: Vec<_> = world.topology.witnesses().filter(able).collect();
+    if let Some(witness) = world.dice.pick(able) {
+        trace!(world, "manager", "promote {group:?} at {site} by {witness:?}");
+        world.tell(Peer::Witness(witness), Input::Witness(WitnessInput::Promote { group, site }));
     }
 }

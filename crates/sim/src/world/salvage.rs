@@ -1,11 +1,16 @@
 //! Reading a copy of a node's disk, with no node running on it.
 
+use std::time::Duration;
+
 use twinsite_protocol::extent::{Extent, Piece};
 use twinsite_protocol::ids::{GroupId, NodeId, VolumeId};
+use twinsite_protocol::node::{Node, NodeOptions};
 use twinsite_protocol::store::{Answer, Query};
+use twinsite_protocol::time::Instant;
 use twinsite_storage::{DiskError, Geometry, Recovered, SimDisk, Store, recover};
 
 pub(crate) struct Salvage {
+    node: NodeId,
     disk: SimDisk,
     recovered: Recovered,
 }
@@ -13,11 +18,20 @@ pub(crate) struct Salvage {
 impl Salvage {
     pub(super) fn new(mut disk: SimDisk, geometry: Geometry, node: NodeId) -> Salvage {
         let recovered = recover(&mut disk, geometry, node, 0).expect("recovery failed");
-        Salvage { disk, recovered }
+        Salvage { node, disk, recovered }
     }
 
     pub(crate) fn is_damaged(&self) -> bool {
         self.recovered.damaged
+    }
+
+    /// The groups of which a node would find volumes on the disk.
+    pub(crate) fn into_groups(self) -> Vec<GroupId> {
+        let Recovered { ledger, last, .. } = self.recovered;
+        let (id, scrub_pause, now) = (self.node, Duration::ZERO, Instant(0));
+        let options = NodeOptions { id, witnesses: Vec::new(), seed: 0, scrub_pause };
+        let copies = Node::new(options, ledger, last, now).status(now);
+        copies.iter().filter(|copy| !copy.volumes.is_empty()).map(|copy| copy.group).collect()
     }
 
     /// Makes the store hold a copy's whole image, by applying its unsettled log.

@@ -1,0 +1,144 @@
+//! More harm than any system could survive: several disks at once, perhaps all of them.
+//!
+//! Hosts may then get errors but never wrong data. A group that one site still holds whole must
+//! recover by itself. For the others the operator promotes what is left, whatever that loses.
+
+use std::time::Duration;
+
+use twinsite_protocol::ids::{GroupId, NodeId, Peer, Site};
+use twinsite_storage::{FileKind, SimDisk};
+
+use super::budget::{Harm, rollback_shows};
+use super::siege::promote;
+use super::{Blow, Nemesis, Step};
+use crate::agenda::ms;
+use crate::coverage::Mark;
+use crate::evidence::Evidence;
+use crate::topology::{Name, site_of};
+use crate::trace::trace;
+use crate::world::{Death, World};
+
+/// How long after the storm the operator leaves the groups to themselves.
+const PATIENCE: Duration = ms(6000);
+
+/// How many bits are flipped in search of one that matters.
+const FLIPS_MAX: usize = 24;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+enum Fate {
+    Spared,
+    Restarted,
+    RottenData,
+    RottenJournal,
+    RolledBack,
+    Wiped,
+}
+
+impl Fate {
+    const RUINS: [Fate; 4] = [Fate::RottenData, Fate::RottenJournal, Fate::RolledBack, Fate::Wiped];
+}
+
+impl Nemesis {
+    /// Says whether the budget allowed it.
+    pub(super) fn bring_calamity(
+        &mut self,
+        world: &mut World,
+        evidence: &mut Evidence,
+        blow: Blow,
+    ) -> bool {
+        if self.siege.is_some() || !self.budget.spend(Harm::Calamity, world, evidence) {
+            return false;
+        }
+        evidence.calamity = Some(world.now);
+        let shows = |index: &usize| {
+            let taken = self.snapshots[*index].taken;
+            Site::BOTH.into_iter().all(|site| rollback_shows(world, evidence, site, taken))
+        };
+        let backups: Vec<_> = (0..self.snapshots.len()).filter(shows).collect();
+        let common = world.dice.one_of(&Fate::RUINS);
+        for node in world.topology.nodes() {
+            let fate = match world.dice.within(0..=9) {
+                0..5 => common,
+                5..8 => world.dice.one_of(&Fate::RUINS),
+                _ => world.dice.one_of(&[Fate::Spared, Fate::Restarted]),
+            };
+            // One site keeps its images, so that there is something to promote.
+            let kept = fate == Fate::Wiped && site_of(Peer::Node(node)) != Some(blow.site);
+            let fate = if kept { Fate::RottenJournal } else { fate };
+            if !matches!(fate, Fate::Spared | Fate::RottenData) {
+                let until = self.within_storm(world.now + world.dice.spread(ms(10)..=ms(2000)));
+                self.fell(world, [Peer::Node(node)], Death::PowerLoss, until);
+            }
+            let backup = world.dice.pick(&backups).map(|index| &self.snapshots[*index]);
+            if befall(world, evidence, node, fate, backup.map(|it| &it.nodes[node.0 as usize])) {
+                trace!(world, "fault", "{} is {fate:?}", Name::from(node));
+                world.coverage.count(Mark::of("fate", &fate));
+            }
+        }
+        let first = world.dice.one_of(&Site::BOTH);
+        self.agenda.add(self.scenario.storm.end + PATIENCE, Step::Rescue(first));
+        true
+    }
+
+    /// The operator's round, at each site in turn. One promotion must be enough for a group.
+    pub(super) fn rescue(&mut self, world: &mut World, evidence: &Evidence, site: Site) {
+        let promoted = |group| Some(evidence.membership(group).era_began()) > evidence.calamity;
+        let ruined = evidence.groups().filter(|it| !promoted(*it) && is_ruined(evidence, *it));
+        let ruined: Vec<_> = ruined.collect();
+        for group in &ruined {
+            promote(world, evidence, *group, site);
+        }
+        if !ruined.is_empty() {
+            self.agenda.add(world.now + ms(1500), Step::Rescue(site.other()));
+        }
+    }
+}
+
+/// Says whether it came about.
+fn befall(
+    world: &mut World,
+    evidence: &mut Evidence,
+    node: NodeId,
+    fate: Fate,
+    backup: Option<&SimDisk>,
+) -> bool {
+    let intact = world.copy_disk(node);
+    match fate {
+        Fate::Spared | Fate::Restarted => return true,
+        Fate::RottenData => {
+            evidence.rot.push((world.now, node));
+            (0..FLIPS_MAX).for_each(|_| world.rot(node, FileKind::Data));
+            return true;
+        }
+        Fate::RolledBack if backup.is_none() => return false,
+        Fate::RolledBack => world.swap_disk(node, backup),
+        Fate::Wiped => world.swap_disk(node, None),
+        Fate::RottenJournal => evidence.rot.push((world.now, node)),
+    }
+    // Rot in the last batch alone cannot be told from a torn write.
+    let mut flip = |_| {
+        world.rot(node, FileKind::Journal);
+        world.salvage(node).is_damaged()
+    };
+    let shows = fate != Fate::RottenJournal || (0..FLIPS_MAX).any(&mut flip);
+    let held = world.salvage(node).into_groups();
+    let has_images = evidence.groups().all(|group| held.contains(&group));
+    if !shows || (fate != Fate::Wiped && !has_images) {
+        world.swap_disk(node, Some(&intact));
+        return false;
+    }
+    evidence.harmed.extend(evidence.groups().map(|group| (node, group)));
+    true
+}
+
+/// Whether neither site has a sound member for every shard.
+fn is_ruined(evidence: &Evidence, group: GroupId) -> bool {
+    let config = evidence.membership(group).newest();
+    let is_whole = |site| {
+        config.members.iter().all(|member| {
+            let mut copies = config.members_of(member.shard);
+            copies.any(|seat| seat.site == site && !evidence.harmed.contains(&(seat.node, group)))
+        })
+    };
+    !Site::BOTH.into_iter().any(is_whole)
+}
