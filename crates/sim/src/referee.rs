@@ -54,6 +54,10 @@ impl Referee {
             }
         };
         world.coverage.count(Mark::of("answer", outcome));
+        // Its promotions are no longer followed, so there is nothing to judge an answer by.
+        if evidence.is_deleted(request.address.group) {
+            return Ok(());
+        }
         p3_fresh_reads::on_outcome(evidence, &request, outcome, now)?;
         p5_one_winner::on_success(evidence, &request)?;
         if let Some(server) = server {
@@ -126,7 +130,10 @@ impl Referee {
         evidence.memberships[group.0 as usize].reigns.push(reign);
         for seat in &config.absent {
             let copies = world.copies(seat.node);
-            copies.iter().try_for_each(|copy| p5_one_winner::on_copy(evidence, copy))?;
+            copies
+                .iter()
+                .filter(|copy| !evidence.is_deleted(copy.group))
+                .try_for_each(|copy| p5_one_winner::on_copy(evidence, copy))?;
         }
         Ok(true)
     }

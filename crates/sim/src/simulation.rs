@@ -71,6 +71,7 @@ impl Simulation {
         for group in self.evidence.groups() {
             p9_recovery::at_end(&mut self.world, &self.evidence, group)?;
         }
+        p9_recovery::after_deletions(&mut self.world, &self.evidence)?;
         p6_short_stall::at_end(&self.evidence)
     }
 
@@ -206,6 +207,9 @@ impl Simulation {
             for mark in coverage::news(old, copy) {
                 self.mark(Peer::Node(node), mark);
             }
+            if self.evidence.is_deleted(copy.group) {
+                continue;
+            }
             if let Some(config) = &copy.config {
                 self.take_config(copy.group, config)?;
             }
@@ -226,6 +230,10 @@ impl Simulation {
                     "{witness:?} {group:?} {what:?} hears {heard:?} awaits {waiting_for:?}"
                 );
             }
+            if self.evidence.is_deleted(status.group) {
+                self.manager.on_ghost(&mut self.world, witness, status.group);
+                continue;
+            }
             // What it has not saved yet, it may never tell a node.
             if self.world.has_saved_all(witness) {
                 self.take_config(status.group, &status.config)?;
@@ -238,7 +246,7 @@ impl Simulation {
 
     fn take_config(&mut self, group: GroupId, config: &Config) -> Verdict {
         let Simulation { world, evidence, .. } = self;
-        if self.referee.on_config(world, evidence, group, config)? {
+        if !evidence.is_deleted(group) && self.referee.on_config(world, evidence, group, config)? {
             self.manager.on_config(world, evidence, group);
             self.clients.burst(&mut world.dice, world.now);
         }

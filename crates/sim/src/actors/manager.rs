@@ -1,13 +1,17 @@
 //! A stand-in for the manager, and for the operator's everyday orders.
 
+use std::collections::BTreeSet;
+
 use twinsite_protocol::extent::{BLOCK, SECTOR};
 use twinsite_protocol::gateway::{GatewayInput, VolumeAddress};
-use twinsite_protocol::ids::{GroupId, NodeId, Peer, ShardIndex, VolumeId};
+use twinsite_protocol::ids::{GroupId, NodeId, Peer, ShardIndex, VolumeId, WitnessId};
 use twinsite_protocol::layout::{Resume, ResyncLimit, VolumeSpec};
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::status::CopyStatus;
+use twinsite_protocol::witness::WitnessInput;
 
 use crate::agenda::{Agenda, Time, ms};
+use crate::coverage::Mark;
 use crate::evidence::{Evidence, Volume};
 use crate::scenario::Load;
 use crate::trace::trace;
@@ -15,14 +19,17 @@ use crate::world::{Input, World};
 
 pub(crate) struct Manager {
     agenda: Agenda<Task>,
+    burials: BTreeSet<(WitnessId, GroupId)>,
 }
 
 enum Task {
     /// Send a node the layouts as they are by then.
     Brief(NodeId),
+    /// Tell a witness to forget a group, as often as it turns out to know it.
+    Bury(WitnessId, GroupId),
     /// Let the hosts of a site that lost use the group again.
     Acknowledge(GroupId),
-    /// Create, grow or delete a volume, or have a group verified.
+    /// Create, grow or delete a volume, or have a group verified or deleted.
     Chore,
 }
 
@@ -32,7 +39,7 @@ impl Manager {
         if with_chores {
             agenda.add(ms(2500), Task::Chore);
         }
-        Manager { agenda }
+        Manager { agenda, burials: BTreeSet::new() }
     }
 
     pub(crate) fn next_at(&self) -> Time {
@@ -50,8 +57,16 @@ impl Manager {
                 for layout in &evidence.layouts {
                     world.tell(Peer::Node(node), Input::Node(NodeInput::Layout(layout.clone())));
                 }
+                for group in evidence.deleted_groups() {
+                    world.tell(Peer::Node(node), Input::Node(NodeInput::DeleteGroup(group)));
+                }
             }
-            Some(Task::Acknowledge(group)) => {
+            Some(Task::Bury(witness, group)) => {
+                self.burials.remove(&(witness, group));
+                let order = WitnessInput::DeleteGroup(group);
+                world.tell(Peer::Witness(witness), Input::Witness(order));
+            }
+            Some(Task::Acknowledge(group)) if !evidence.is_deleted(group) => {
                 let losses = evidence.membership(group).newest().losses;
                 let resume = &mut evidence.layouts[group.0 as usize].resume;
                 if let Resume::Manual { acknowledged } = resume {
@@ -63,7 +78,7 @@ impl Manager {
                 self.agenda.add(world.now + world.dice.within(ms(100)..=ms(7000)), Task::Chore);
                 self.chore(world, evidence);
             }
-            Some(Task::Chore) | None => {}
+            Some(Task::Chore | Task::Acknowledge(_)) | None => {}
         }
     }
 
@@ -106,6 +121,14 @@ impl Manager {
         }
     }
 
+    /// A witness still knows a group that has been deleted.
+    pub(crate) fn on_ghost(&mut self, world: &mut World, witness: WitnessId, group: GroupId) {
+        if self.burials.insert((witness, group)) {
+            let delay = world.dice.spread(ms(5)..=ms(1000));
+            self.agenda.add(world.now + delay, Task::Bury(witness, group));
+        }
+    }
+
     pub(crate) fn verify(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {
         evidence.layouts[group.0 as usize].verify += 1;
         self.publish(world, evidence, group);
@@ -128,6 +151,12 @@ impl Manager {
 
     fn chore(&mut self, world: &mut World, evidence: &mut Evidence) {
         let dice = &mut world.dice;
+        if evidence.layouts.len() > 1 && dice.chance(0.04) {
+            trace!(world, "manager", "the last group is deleted");
+            world.coverage.count(Mark::new("manager", "GroupDeleted"));
+            evidence.delete_last_group();
+            return world.topology.nodes().for_each(|node| self.brief_soon(world, evidence, node));
+        }
         let founded = evidence.layouts.iter_mut().filter(|layout| layout.founded);
         let Some(layout) = dice.pick(founded) else { return };
         let (group, count) = (layout.group, layout.volumes.len());

@@ -1,5 +1,6 @@
 //! P9: faults cost time, never answers. Once they stop, everything comes right by itself.
 
+use twinsite_protocol::extent::{Content, Extent, VOLUME_SIZE_MAX};
 use twinsite_protocol::gateway::Failure;
 use twinsite_protocol::ids::{GroupId, Peer};
 use twinsite_protocol::layout::{Resume, Seat};
@@ -47,24 +48,27 @@ pub(crate) fn on_copy(evidence: &Evidence, copy: &CopyStatus) -> Verdict {
 
 /// Whether every seat serves, has done all that the manager asked, and no site is held.
 pub(crate) fn has_converged(evidence: &Evidence) -> bool {
-    evidence.layouts.iter().all(|layout| {
-        let losses = evidence.membership(layout.group).newest().losses;
-        let is_held = matches!(layout.resume, Resume::Manual { acknowledged }
+    let copies = evidence.copies.iter().flatten().map(|copy| copy.group);
+    let mut known = copies.chain(evidence.verdicts.iter().flatten().map(|status| status.group));
+    known.all(|group| !evidence.is_deleted(group))
+        && evidence.layouts.iter().all(|layout| {
+            let losses = evidence.membership(layout.group).newest().losses;
+            let is_held = matches!(layout.resume, Resume::Manual { acknowledged }
             if acknowledged[0] < losses[0] || acknowledged[1] < losses[1]);
-        let obeys = |copy: &CopyStatus| {
-            let wanted = layout.volumes.iter().filter(|volume| volume.shard == copy.seat.shard);
-            copy.layout_revision == layout.revision
-                && wanted.clone().count() == copy.volumes.len()
-                && wanted.clone().all(|volume| copy.volumes.contains(&(volume.id, volume.size)))
-        };
-        layout.founded
-            && !is_held
-            && evidence.is_in_sync(layout.group)
-            && layout
-                .seats
-                .iter()
-                .all(|seat| evidence.copy(layout.group, seat.node).is_some_and(obeys))
-    })
+            let obeys = |copy: &CopyStatus| {
+                let wanted = layout.volumes.iter().filter(|volume| volume.shard == copy.seat.shard);
+                copy.layout_revision == layout.revision
+                    && wanted.clone().count() == copy.volumes.len()
+                    && wanted.clone().all(|volume| copy.volumes.contains(&(volume.id, volume.size)))
+            };
+            layout.founded
+                && !is_held
+                && evidence.is_in_sync(layout.group)
+                && layout
+                    .seats
+                    .iter()
+                    .all(|seat| evidence.copy(layout.group, seat.node).is_some_and(obeys))
+        })
 }
 
 /// Whether every shard has been compared since the manager last asked.
@@ -132,6 +136,24 @@ pub(crate) fn at_end(world: &mut World, evidence: &Evidence, group: GroupId) -> 
                 difference.is_none(),
                 "P9 copies differ",
                 "{image} and {twin}: {difference:?}"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// A deleted volume, or one of a deleted group, takes no space anywhere.
+pub(crate) fn after_deletions(world: &mut World, evidence: &Evidence) -> Verdict {
+    let deleted = || evidence.history.volumes.iter().filter(|volume| volume.deleted);
+    for node in world.topology.nodes().filter(|_| deleted().next().is_some()) {
+        let mut salvage = world.salvage(node);
+        for volume in deleted().map(|volume| volume.address.volume) {
+            let pieces = salvage.read(volume, Extent { offset: 0, len: VOLUME_SIZE_MAX });
+            require!(
+                pieces.iter().all(|piece| matches!(piece.content, Content::Zero(_))),
+                "P9 a deleted volume takes space",
+                "{} {volume:?}",
+                Name(Peer::Node(node))
             );
         }
     }

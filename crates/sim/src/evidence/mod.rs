@@ -24,7 +24,7 @@ use crate::world::World;
 pub(crate) struct Evidence {
     pub(crate) scenario: Scenario,
     pub(crate) history: History,
-    /// What the manager wants now, indexed by group.
+    /// What the manager wants now, indexed by group. Only the last group is ever deleted.
     pub(crate) layouts: Vec<Layout>,
     /// Indexed by group.
     pub(crate) memberships: Vec<Membership>,
@@ -59,6 +59,21 @@ impl Evidence {
 
     pub(crate) fn groups(&self) -> impl Iterator<Item = GroupId> + use<> {
         (0..self.layouts.len() as u64).map(GroupId)
+    }
+
+    pub(crate) fn is_deleted(&self, group: GroupId) -> bool {
+        group.0 >= self.layouts.len() as u64
+    }
+
+    pub(crate) fn deleted_groups(&self) -> impl Iterator<Item = GroupId> + use<> {
+        (self.layouts.len() as u64..self.scenario.layouts.len() as u64).map(GroupId)
+    }
+
+    pub(crate) fn delete_last_group(&mut self) {
+        let Some(Layout { group, .. }) = self.layouts.pop() else { return };
+        self.harmed.retain(|(_, harmed)| *harmed != group);
+        let doomed = self.history.volumes.iter_mut().filter(|it| it.address.group == group);
+        doomed.for_each(|volume| volume.deleted = true);
     }
 
     pub(crate) fn layout(&self, group: GroupId) -> &Layout {

@@ -34,7 +34,8 @@ impl Nemesis {
         evidence: &mut Evidence,
         blow: Blow,
     ) -> bool {
-        let survivors = evidence.memberships.iter().filter_map(|group| group.newest().sole_site());
+        let survivors =
+            evidence.groups().filter_map(|group| evidence.membership(group).newest().sole_site());
         let Some(site) = world.dice.pick(survivors) else {
             // Make a survivor, and try again.
             self.disturb(world, Blow { fault: Fault::LinkCut, ..blow });
