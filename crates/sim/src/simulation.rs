@@ -6,6 +6,7 @@ use twinsite_protocol::config::Config;
 use twinsite_protocol::extent::{Extent, SECTOR};
 use twinsite_protocol::ids::{GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::status::{CopyStatus, GroupStatus};
+use twinsite_protocol::witness::PromotionRefused;
 
 use crate::actors::{Clients, Manager};
 use crate::agenda::{Time, ms};
@@ -185,7 +186,10 @@ impl Simulation {
                 self.mark(Peer::Witness(witness), Mark::of("rule", &arbitration.rule));
                 self.take_config(arbitration.group, &arbitration.config)?;
             }
-            Notice::Promotion(witness, result) => {
+            Notice::Promotion(witness, group, result) => {
+                if result == Err(PromotionRefused::NoImage) {
+                    self.nemesis.promotions.ask_next(world, group);
+                }
                 self.mark(Peer::Witness(witness), Mark::of("promotion", &result));
             }
             Notice::Answer { tag, result, from } => {

@@ -4,14 +4,15 @@
 //! what any system could survive, or at least detect:
 //!
 //! 1. One [`Harm`] is outstanding at a time, until the system has repaired it.
-//! 2. A listed standby may take over at any moment, knowing nothing. That is a witness with an empty
-//!    disk, so a run with a standby harms nothing but witnesses.
+//! 2. A listed standby may take over at any moment. One that nobody could reach is a witness with an
+//!    old disk, so nodes are harmed only while every witness has been in touch with the members.
 //! 3. A node's disk is harmed only while every group has another current copy of its shard.
 //! 4. The exception is the lone survivor, whose disks may be emptied or rolled back. Until the
 //!    operator promotes the other site it must give errors, never wrong data. A rollback cannot be
 //!    seen if the witness was never told of anything newer, so it must go back further than that.
 //!    Nor can rot in the last journal batch be told from a torn write, so a survivor does not rot.
-//! 5. The operator promotes only while the survivor is off, and it stays off until that is in force.
+//! 5. The operator promotes only while the survivor is off, and it stays off until that is in force
+//!    and every witness could have been told.
 //! 6. A calamity breaks rules 3 to 5, and rots journals wherever that shows. No harm follows it.
 
 use std::time::Duration;
@@ -21,7 +22,7 @@ use twinsite_protocol::status::{CopyState, CopyStatus};
 
 use crate::agenda::{Time, ms};
 use crate::evidence::{Evidence, Image};
-use crate::world::World;
+use crate::world::{Route, World};
 
 /// A write that is this old has been reported to the witness by a survivor that still serves.
 const REPORTING_TIME: Duration = ms(2000);
@@ -49,15 +50,17 @@ impl Budget {
 
     /// Takes the budget for `harm`, if the rules allow.
     pub(super) fn spend(&mut self, harm: Harm, world: &mut World, evidence: &Evidence) -> bool {
-        let no_standby = world.topology.witnesses == 1;
+        let informed = could_inform_standbys(world, evidence);
         let allowed = match harm {
             Harm::NodeDisk(node) | Harm::Rot(node) => {
-                no_standby && evidence.groups().all(|group| is_spare(world, evidence, group, node))
+                informed && evidence.groups().all(|group| is_spare(world, evidence, group, node))
             }
             Harm::WitnessDisk(_) => true,
-            Harm::Promotion => no_standby,
+            Harm::Promotion => informed,
             // A witness that has never decided for a group takes no oath from an empty disk.
-            Harm::Calamity => no_standby && knows_all(world, evidence, WitnessId(0)),
+            Harm::Calamity => {
+                informed && world.topology.witnesses().any(|id| knows_all(world, evidence, id))
+            }
         };
         let founded = evidence.layouts.iter().all(|layout| layout.founded);
         let spent = allowed && founded && self.is_free(world, evidence);
@@ -66,6 +69,24 @@ impl Budget {
         }
         spent
     }
+}
+
+/// Whether the members have had time to tell every witness how things stand. What the witnesses
+/// did learn is not asked, so that failing to tell them shows.
+pub(super) fn could_inform_standbys(world: &World, evidence: &Evidence) -> bool {
+    let since = world.now.saturating_sub(REPORTING_TIME);
+    let informed = |group, witness| {
+        let membership = evidence.membership(group);
+        let route = |node| Route { from: Peer::Node(node), to: Peer::Witness(witness) };
+        let tells =
+            |node| world.is_in_touch(route(node), since) && serving(world, group, node).is_some();
+        membership.since(since).count() == 1
+            && membership.newest().members.iter().all(|seat| tells(seat.node))
+            && world.has_saved_all(witness)
+    };
+    let mut witnesses = world.topology.witnesses();
+    world.topology.witnesses == 1
+        || witnesses.all(|witness| evidence.groups().all(|group| informed(group, witness)))
 }
 
 /// Whether every disk of a site may be destroyed: no group counts on both sites.
@@ -130,7 +151,9 @@ fn is_repaired(harm: Harm, world: &mut World, evidence: &Evidence) -> bool {
         return false;
     }
     match harm {
-        Harm::NodeDisk(_) | Harm::Promotion => knows_all(world, evidence, WitnessId(0)),
+        Harm::NodeDisk(_) | Harm::Promotion => {
+            world.topology.witnesses().any(|id| knows_all(world, evidence, id))
+        }
         Harm::Calamity => false,
         Harm::WitnessDisk(witness) => knows_all(world, evidence, witness),
         Harm::Rot(node) => {

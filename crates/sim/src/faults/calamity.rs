@@ -9,7 +9,6 @@ use twinsite_protocol::ids::{GroupId, NodeId, Peer, Site};
 use twinsite_storage::{FileKind, SimDisk};
 
 use super::budget::{Harm, rollback_shows};
-use super::siege::promote;
 use super::{Blow, Nemesis, Step};
 use crate::agenda::ms;
 use crate::coverage::Mark;
@@ -86,7 +85,7 @@ impl Nemesis {
         let ruined = evidence.groups().filter(|it| !promoted(*it) && is_ruined(evidence, *it));
         let ruined: Vec<_> = ruined.collect();
         for group in &ruined {
-            promote(world, evidence, *group, site);
+            self.promotions.order(world, evidence, *group, site);
         }
         if !ruined.is_empty() {
             self.agenda.add(world.now + ms(1500), Step::Rescue(site.other()));

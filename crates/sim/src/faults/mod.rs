@@ -4,6 +4,7 @@ mod budget;
 mod calamity;
 mod harm;
 mod network;
+mod promotion;
 mod siege;
 
 use std::time::Duration;
@@ -12,6 +13,7 @@ use twinsite_protocol::ids::{NodeId, Peer, Site};
 
 use self::budget::Budget;
 use self::harm::Snapshots;
+use self::promotion::Promotions;
 use self::siege::Siege;
 use crate::agenda::{Agenda, NEVER, Time, ms, us};
 use crate::coverage::Mark;
@@ -30,6 +32,7 @@ pub(crate) struct Nemesis {
     budget: Budget,
     snapshots: Snapshots,
     siege: Option<Siege>,
+    pub(crate) promotions: Promotions,
     ambushes: u32,
 }
 
@@ -68,6 +71,7 @@ impl Nemesis {
             budget: Budget::default(),
             snapshots: Snapshots::default(),
             siege: None,
+            promotions: Promotions::default(),
             ambushes: 0,
         }
     }

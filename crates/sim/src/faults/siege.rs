@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::ids::{GroupId, Peer, Site, WitnessId};
-use twinsite_protocol::witness::WitnessInput;
+use twinsite_protocol::ids::{Peer, Site, WitnessId};
 
-use super::budget::{Harm, may_destroy_site, rollback_shows};
+use super::budget::{Harm, could_inform_standbys, may_destroy_site, rollback_shows};
 use super::harm::swap_disk;
 use super::{Blow, Nemesis, Step};
 use crate::agenda::{Time, ms};
@@ -13,8 +12,7 @@ use crate::coverage::Mark;
 use crate::evidence::Evidence;
 use crate::scenario::Fault;
 use crate::topology::site_of;
-use crate::trace::trace;
-use crate::world::{Death, Input, World};
+use crate::world::{Death, World};
 
 /// How long the operator leaves a group that had both sites to find its own way.
 const PATIENCE: Duration = ms(4000);
@@ -78,7 +76,7 @@ impl Nemesis {
             evidence.groups().filter(|group| newest(*group).has_site(site)).collect();
         match off_since {
             None => self.switch_off(world, site),
-            Some(_) if stranded.is_empty() => {
+            Some(_) if stranded.is_empty() && could_inform_standbys(world, evidence) => {
                 self.siege = None;
                 return self.switch_on(world, site);
             }
@@ -87,7 +85,7 @@ impl Nemesis {
                     let hopeless =
                         newest(group).sole_site().is_some() || world.now > since + PATIENCE;
                     if hopeless {
-                        promote(world, evidence, group, site.other());
+                        self.promotions.order(world, evidence, group, site.other());
                     }
                 }
             }
@@ -109,17 +107,5 @@ impl Nemesis {
         for peer in world.topology.peers_at(Some(site)) {
             self.agenda.add(world.now + world.dice.spread(ms(10)..=ms(1500)), Step::Start(peer));
         }
-    }
-}
-
-/// Asks one of the witnesses that know of the group.
-pub(super) fn promote(world: &mut World, evidence: &Evidence, group: GroupId, site: Site) {
-    let able = |id: &WitnessId| {
-        world.is_awake(Peer::Witness(*id)) && evidence.verdict(group, *id).is_some()
-    };
-    let able: Vec<_> = world.topology.witnesses().filter(able).collect();
-    if let Some(witness) = world.dice.pick(able) {
-        trace!(world, "manager", "promote {group:?} at {site} by {witness:?}");
-        world.tell(Peer::Witness(witness), Input::Witness(WitnessInput::Promote { group, site }));
     }
 }

@@ -61,8 +61,8 @@ impl World {
             WitnessOutput::Arbitration(arbitration) => {
                 self.notices.push_back(Notice::Arbitration(witness, arbitration));
             }
-            WitnessOutput::Promotion(_, result) => {
-                self.notices.push_back(Notice::Promotion(witness, result));
+            WitnessOutput::Promotion(group, result) => {
+                self.notices.push_back(Notice::Promotion(witness, group, result));
             }
         }
     }

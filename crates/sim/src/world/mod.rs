@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use twinsite_protocol::gateway::{Failure, Outcome, Tag};
-use twinsite_protocol::ids::{NodeId, Peer, WitnessId};
+use twinsite_protocol::ids::{GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::message::Lane;
 use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
 use twinsite_protocol::time::WallTime;
@@ -64,7 +64,7 @@ pub(crate) enum Notice {
     Copies(NodeId, Vec<CopyStatus>),
     Groups(WitnessId, Vec<GroupStatus>),
     Arbitration(WitnessId, Arbitration),
-    Promotion(WitnessId, Result<(), PromotionRefused>),
+    Promotion(WitnessId, GroupId, Result<(), PromotionRefused>),
     Answer {
         tag: Tag,
         result: Result<Outcome, Failure>,

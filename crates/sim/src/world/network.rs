@@ -56,6 +56,8 @@ struct Path {
     wants_connection: bool,
     dialling: bool,
     obstacles: Vec<Obstacle>,
+    /// When it last connected, or was last relieved of an obstacle or a pause.
+    disturbed: Time,
     lanes: [Pipe; 2],
 }
 
@@ -115,6 +117,7 @@ impl World {
     }
 
     pub(crate) fn clear(&mut self, route: Route, obstacle: Obstacle) {
+        self.network.path(route).disturbed = self.now;
         let obstacles = &mut self.network.path(route).obstacles;
         if let Some(index) = obstacles.iter().position(|other| *other == obstacle) {
             obstacles.remove(index);
@@ -131,6 +134,15 @@ impl World {
 
     pub(crate) fn is_cut(&self, route: Route) -> bool {
         self.network.paths[self.network.index(route)].blocks(Lane::Beat)
+    }
+
+    /// Whether the two ends have been free to talk ever since `time`.
+    pub(crate) fn is_in_touch(&self, route: Route, time: Time) -> bool {
+        [route, route.back()].into_iter().all(|way| {
+            let path = &self.network.paths[self.network.index(way)];
+            let open = path.connection.is_some() && path.obstacles.is_empty();
+            open && path.disturbed <= time && self.is_awake(way.from)
+        })
     }
 
     /// Breaks the connection at the end that `route` starts from.
@@ -181,6 +193,13 @@ impl World {
         }
     }
 
+    /// A process has woken from a pause.
+    pub(super) fn unfreeze(&mut self, from: Peer) {
+        for to in self.topology.peers() {
+            self.network.path(Route { from, to }).disturbed = self.now;
+        }
+    }
+
     fn dial_after(&mut self, route: Route, pause: Duration) {
         let path = self.network.path(route);
         if path.wants_connection && path.connection.is_none() && !path.dialling {
@@ -209,7 +228,7 @@ impl World {
         trace!(self, "net", "{} connects {}", Name(route.from), Name(route.to));
         for way in ways {
             let path = self.network.path(way);
-            path.connection = connection;
+            (path.connection, path.disturbed) = (connection, self.now);
             path.lanes.iter_mut().for_each(|pipe| pipe.packets.clear());
         }
         for way in ways {

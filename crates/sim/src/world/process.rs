@@ -134,6 +134,7 @@ impl World {
             return;
         }
         self.notices.push_back(Notice::Resumed(peer));
+        self.unfreeze(peer);
         self.poll(peer);
         while let Some(event) = self.process(peer).inbox.pop_front() {
             self.deliver(peer, event);
