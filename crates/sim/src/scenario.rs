@@ -8,6 +8,7 @@ use std::time::Duration;
 use twinsite_protocol::ids::{GroupId, NodeId, ShardIndex, Site};
 use twinsite_protocol::layout::{Layout, Resume, Seat, WhenStale};
 
+use crate::actors::draw_first_seats;
 use crate::agenda::{Time, ms};
 use crate::dice::Dice;
 use crate::topology::Topology;
@@ -16,7 +17,12 @@ use crate::world::Medium;
 #[derive(Clone, Debug)]
 pub(crate) struct Scenario {
     pub(crate) topology: Topology,
+    /// As each group is founded.
     pub(crate) layouts: Vec<Layout>,
+    /// For each group, the one seat that each node may have in it.
+    pub(crate) seats: Vec<Vec<Seat>>,
+    /// Whether the manager moves copies, adds shards and changes the preferred site.
+    pub(crate) moves: bool,
     pub(crate) weather: Weather,
     /// When faults may begin, and when they all end.
     pub(crate) storm: std::ops::Range<Time>,
@@ -61,6 +67,8 @@ pub(crate) enum Fault {
     StuckDataLane,
     WallClockJump,
     NodeKill,
+    /// A node is shut down cleanly.
+    Departure,
     WitnessKill,
     GatewayKill,
     PowerLoss,
@@ -83,7 +91,8 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    const CLEAN: [Fault; 4] = [Fault::LinkCut, Fault::OneWayCut, Fault::SiteLoss, Fault::NodeKill];
+    const CLEAN: [Fault; 5] =
+        [Fault::LinkCut, Fault::OneWayCut, Fault::SiteLoss, Fault::NodeKill, Fault::Departure];
     const BENIGN: [Fault; 3] = [Fault::Lag, Fault::SlowDisk, Fault::WitnessKill];
     const OTHERS: [Fault; 21] = [
         Fault::PairCut,
@@ -119,18 +128,26 @@ impl Scenario {
             gateways: 2 * one_or_two(0.3),
             witnesses: one_or_two(0.15) as u8,
         };
-        let layouts = (0..groups).map(|group| draw_layout(dice, group, topology, shards)).collect();
+        let mut layouts: Vec<_> =
+            (0..groups).map(|group| draw_layout(dice, group, topology, shards)).collect();
         let weather = Weather::draw(dice);
         let stormy = matches!(weather, Weather::Stormy { .. });
         let start = if stormy && dice.chance(0.1) { ms(0) } else { ms(3000) };
         let end = if stormy { dice.within(ms(12_000)..=ms(32_000)) } else { ms(14_000) };
         let (load, medium) = match dice.within(0..=999) {
+            // Where stalls are timed, the link must be able to carry what the hosts offer.
+            0..8 if !stormy => (Load::Bulk, Medium::Narrow(250 << 20)),
             0..8 => (Load::Bulk, Medium::Narrow(dice.one_of(&[4, 12, 40]) << 20)),
             8..130 => (Load::Large, Medium::Values),
             130..230 => (Load::Small, Medium::Bytes),
             _ => (Load::Small, Medium::Values),
         };
-        Scenario { topology, layouts, weather, storm: start..end, load, medium }
+        let seats = layouts.iter().map(|layout| layout.seats.clone()).collect();
+        let moves = stormy && dice.chance(if topology.nodes > 2 { 0.35 } else { 0.05 });
+        for layout in layouts.iter_mut().filter(|_| moves) {
+            layout.seats = draw_first_seats(dice, &layout.seats);
+        }
+        Scenario { topology, layouts, seats, moves, weather, storm: start..end, load, medium }
     }
 
     pub(crate) fn is_stormy(&self) -> bool {
@@ -156,7 +173,7 @@ impl Weather {
     }
 }
 
-/// Every node has a seat in every group, but the groups deal the shards out differently.
+/// Every node may have a seat in every group, but the groups deal the shards out differently.
 fn draw_layout(dice: &mut Dice, group: u32, topology: Topology, shards: u32) -> Layout {
     let seat = |node: NodeId| Seat {
         shard: ShardIndex(((node.0 / 2 + group * (node.0 % 2)) % shards) as u16),

@@ -52,7 +52,7 @@ impl Simulation {
         Simulation {
             referee: Referee::default(),
             clients: Clients::new(scenario.storm.end + ms(1000), scenario.load),
-            manager: Manager::new(scenario.is_stormy()),
+            manager: Manager::new(&scenario),
             nemesis: Nemesis::new(&mut world, &scenario),
             evidence: Evidence::new(scenario),
             events: 0,

@@ -4,16 +4,17 @@ use std::collections::BTreeSet;
 
 use twinsite_protocol::extent::{BLOCK, SECTOR};
 use twinsite_protocol::gateway::{GatewayInput, VolumeAddress};
-use twinsite_protocol::ids::{GroupId, NodeId, Peer, ShardIndex, VolumeId, WitnessId};
+use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, VolumeId, WitnessId};
 use twinsite_protocol::layout::{Resume, ResyncLimit, VolumeSpec};
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::status::CopyStatus;
 use twinsite_protocol::witness::WitnessInput;
 
+use super::mover;
 use crate::agenda::{Agenda, Time, ms};
 use crate::coverage::Mark;
 use crate::evidence::{Evidence, Volume};
-use crate::scenario::Load;
+use crate::scenario::{Load, Scenario};
 use crate::trace::trace;
 use crate::world::{Input, World};
 
@@ -31,13 +32,20 @@ enum Task {
     Acknowledge(GroupId),
     /// Create, grow or delete a volume, or have a group verified or deleted.
     Chore,
+    /// Move copies about, or at the end of the storm put them all back.
+    Move,
+    /// Tell a gateway where the copies are by then.
+    Direct(GatewayId),
 }
 
 impl Manager {
-    pub(crate) fn new(with_chores: bool) -> Manager {
+    pub(crate) fn new(scenario: &Scenario) -> Manager {
         let mut agenda = Agenda::default();
-        if with_chores {
+        if scenario.is_stormy() {
             agenda.add(ms(2500), Task::Chore);
+        }
+        if scenario.moves {
+            agenda.add(ms(3000), Task::Move);
         }
         Manager { agenda, burials: BTreeSet::new() }
     }
@@ -78,6 +86,8 @@ impl Manager {
                 self.agenda.add(world.now + world.dice.within(ms(100)..=ms(7000)), Task::Chore);
                 self.chore(world, evidence);
             }
+            Some(Task::Move) => self.move_copies(world, evidence),
+            Some(Task::Direct(gateway)) => direct(world, evidence, gateway),
             Some(Task::Chore | Task::Acknowledge(_)) | None => {}
         }
     }
@@ -85,12 +95,7 @@ impl Manager {
     pub(crate) fn on_start(&mut self, world: &mut World, evidence: &Evidence, peer: Peer) {
         match peer {
             Peer::Node(node) => self.brief_soon(world, evidence, node),
-            Peer::Gateway(_) => {
-                for layout in &evidence.layouts {
-                    let seats = GatewayInput::Seats(layout.group, layout.seats.clone());
-                    world.tell(peer, Input::Gateway(seats));
-                }
-            }
+            Peer::Gateway(gateway) => direct(world, evidence, gateway),
             Peer::Witness(_) => {}
         }
     }
@@ -107,7 +112,8 @@ impl Manager {
         let group = copy.group;
         let has_config =
             |node| evidence.copy(group, node).is_some_and(|copy| copy.config.is_some());
-        if !evidence.layout(group).founded && world.topology.nodes().all(has_config) {
+        let layout = evidence.layout(group);
+        if !layout.founded && layout.seats.iter().all(|seat| has_config(seat.node)) {
             self.found(world, evidence, group);
         }
     }
@@ -149,6 +155,29 @@ impl Manager {
         self.publish(world, evidence, group);
     }
 
+    fn move_copies(&mut self, world: &mut World, evidence: &mut Evidence) {
+        let calm = world.now >= evidence.scenario.storm.end;
+        for group in evidence.groups() {
+            let index = group.0 as usize;
+            let (layout, possible) =
+                (&mut evidence.layouts[index], &evidence.scenario.seats[index]);
+            if !layout.founded {
+                continue;
+            } else if calm {
+                mover::want(layout, possible.clone());
+            } else if !mover::tidy(layout, evidence.memberships[index].newest()) {
+                mover::rearrange(&mut world.dice, layout, possible);
+            }
+            self.publish(world, evidence, group);
+        }
+        for gateway in world.topology.gateways() {
+            self.agenda.add(world.now + world.dice.spread(ms(5)..=ms(1000)), Task::Direct(gateway));
+        }
+        if !calm || evidence.layouts.iter().any(|layout| !layout.founded) {
+            self.agenda.add(world.now + world.dice.spread(ms(100)..=ms(5000)), Task::Move);
+        }
+    }
+
     fn chore(&mut self, world: &mut World, evidence: &mut Evidence) {
         let dice = &mut world.dice;
         if evidence.layouts.len() > 1 && dice.chance(0.04) {
@@ -164,7 +193,8 @@ impl Manager {
         match dice.within(0..=4) {
             4 if evidence.scenario.is_stormy() => return self.hinder_resync(world),
             0 if count < 4 => {
-                let shard = dice.one_of(&layout.seats).shard;
+                let shard =
+                    dice.one_of(&evidence.memberships[group.0 as usize].newest().members).shard;
                 create_volume(evidence, group, shard, sectors * SECTOR);
             }
             1 => layout.volumes[index].size += sectors * SECTOR,
@@ -207,6 +237,14 @@ impl Manager {
         let delay =
             world.dice.spread(if out_of_reach { ms(500)..=ms(4000) } else { ms(5)..=ms(100) });
         self.agenda.add(world.now + delay, Task::Brief(node));
+    }
+}
+
+fn direct(world: &mut World, evidence: &Evidence, gateway: GatewayId) {
+    for layout in &evidence.layouts {
+        let seats =
+            GatewayInput::Seats(layout.group, [&layout.seats[..], &layout.vacating].concat());
+        world.tell(Peer::Gateway(gateway), Input::Gateway(seats));
     }
 }
 

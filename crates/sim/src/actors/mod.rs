@@ -2,6 +2,8 @@
 
 mod clients;
 mod manager;
+mod mover;
 
 pub(crate) use self::clients::Clients;
 pub(crate) use self::manager::Manager;
+pub(crate) use self::mover::draw_first_seats;

@@ -12,7 +12,8 @@ use crate::evidence::{Evidence, Request};
 pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) -> Verdict {
     let membership = evidence.membership(group);
     for site in Site::BOTH.into_iter().filter(|site| config.has_site(*site)) {
-        let mut seats = evidence.layout(group).seats.iter();
+        let earlier = membership.reigns.iter().filter(|reign| reign.config.id < config.id);
+        let mut seats = earlier.flat_map(|reign| &reign.config.members).chain(&config.members);
         require!(
             seats.all(|seat| config.lead(seat.shard, site).is_some()),
             "P5 a site has only part of a group",

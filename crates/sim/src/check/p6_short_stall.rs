@@ -65,7 +65,7 @@ fn after_clean_fault(evidence: &Evidence, group: GroupId, fault: Fault) -> Verdi
     {
         require!(succeeded, "P6 the winner gave an error", "{fault:?}: {request}");
         require!(
-            waited <= CLEAN_STALL,
+            waited <= if fault == Fault::Departure { CLEAN_STALL / 4 } else { CLEAN_STALL },
             "P6 the winner stalled",
             "{fault:?}: {request} took {waited:.3?}"
         );

@@ -63,6 +63,7 @@ pub(crate) fn has_converged(evidence: &Evidence) -> bool {
             };
             layout.founded
                 && !is_held
+                && evidence.membership(layout.group).newest().prefer == layout.prefer
                 && evidence.is_in_sync(layout.group)
                 && layout
                     .seats

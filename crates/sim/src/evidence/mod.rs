@@ -85,7 +85,7 @@ impl Evidence {
     }
 
     pub(crate) fn seat(&self, group: GroupId, node: NodeId) -> Seat {
-        self.layout(group).seat_of(node).expect("every node has a seat in every group")
+        self.scenario.seats[group.0 as usize][node.0 as usize]
     }
 
     pub(crate) fn copy(&self, group: GroupId, node: NodeId) -> Option<&CopyStatus> {

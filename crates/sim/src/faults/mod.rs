@@ -10,6 +10,7 @@ mod siege;
 use std::time::Duration;
 
 use twinsite_protocol::ids::{NodeId, Peer, Site};
+use twinsite_protocol::node::NodeInput;
 
 use self::budget::Budget;
 use self::harm::Snapshots;
@@ -21,7 +22,7 @@ use crate::evidence::Evidence;
 use crate::scenario::{Fault, Scenario, Weather};
 use crate::topology::{Name, site_of};
 use crate::trace::trace;
-use crate::world::{Death, DiskHealth, Obstacle, Route, World};
+use crate::world::{Death, DiskHealth, Input, Obstacle, Route, World};
 
 /// More than this in one run, and the system is never well enough to be worth ambushing.
 const AMBUSHES_MAX: u32 = 8;
@@ -44,6 +45,8 @@ enum Step {
     Obstruct(Vec<Route>, Obstacle),
     Clear(Vec<Route>, Obstacle),
     Start(Peer),
+    /// Ends a node once it has handed over, or at the first time. It is off until the second.
+    SeeOff(NodeId, Time, Time),
     Resume(Peer),
     Cure(Peer),
     Snapshot,
@@ -99,6 +102,13 @@ impl Nemesis {
                 return world.dice.chance(0.3);
             }
             Some(Step::Start(peer)) if !self.holds_off(peer) => world.start(peer),
+            Some(Step::SeeOff(node, latest, until)) => {
+                if world.has_departed(node) || world.now >= latest {
+                    self.fell(world, [Peer::Node(node)], Death::Kill, until.max(world.now));
+                } else {
+                    self.agenda.add(world.now + ms(25), Step::SeeOff(node, latest, until));
+                }
+            }
             Some(Step::Resume(peer)) => {
                 trace!(world, "heal", "{} resumes", Name(peer));
                 world.resume(peer);
@@ -199,6 +209,12 @@ impl Nemesis {
         let has_disk = |peer| !matches!(peer, Peer::Gateway(_));
         match blow.fault {
             Fault::NodeKill => self.fell_one(world, blow, Death::Kill, is_node),
+            Fault::Departure => {
+                let node = blow.node(world);
+                trace!(world, "fault", "{} departs", Name::from(node));
+                world.tell(Peer::Node(node), Input::Node(NodeInput::Depart));
+                self.agenda.add(world.now, Step::SeeOff(node, world.now + ms(2000), until));
+            }
             Fault::PowerLoss => self.fell_one(world, blow, Death::PowerLoss, has_disk),
             Fault::GatewayKill => {
                 let death = world.dice.one_of(&[Death::Kill, Death::PowerLoss]);

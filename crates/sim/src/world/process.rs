@@ -82,6 +82,11 @@ impl World {
         }
     }
 
+    pub(crate) fn has_departed(&self, node: NodeId) -> bool {
+        let process = &self.processes[self.topology.index(Peer::Node(node))];
+        matches!(&process.program, Some(Program::Node(node)) if node.has_departed())
+    }
+
     pub(crate) fn start(&mut self, peer: Peer) {
         if self.is_up(peer) {
             return;
