@@ -41,6 +41,23 @@ admission) last milliseconds in a run of half a minute, so random times would se
 hand-written list of windows would miss those that nobody thought of. Instead any message, record
 or change of status can trigger a fault, with a chance that falls as the run sees more of that kind.
 
-Faults that destroy information are rationed by `faults/budget.rs`. It is stricter than it need be
-in two ways: one harm at a time in the whole deployment, and no harm to a node's disk and no
-promotion in a run that has a standby witness.
+Faults that destroy information are rationed by `faults/budget.rs`: one harm at a time, of a kind that
+a mirror can survive. A standby that nobody could reach is a witness with an old disk, so with a standby
+listed, nodes are harmed only once the members have had the chance to inform it.
+
+## Beyond the budget
+The first 100,000 seeds all passed, and every one kept to that budget, with tiny volumes and fixed
+seats. Unlike the rest of this entry, what follows was run. Each widening found faults within 30,000 seeds:
+
+| Added | Found |
+|---|---|
+| A calamity: several disks rolled back, rotten or wiped at once. Errors are allowed, wrong data is not | A rolled-back log vouching for a damaged one; two damaged copies promoted together; two states that nothing could get out of |
+| Harm to nodes, and promotion, with a standby listed | A deposed witness that kept a joiner, and that the manager took to be in charge |
+| Moves, new shards, a change of preferred site, clean shutdowns | Three more stuck states, and exposure that went back to zero |
+| Volumes of up to 16 MiB over a narrow link; the wire encoding; deleting a group | Nothing |
+
+After a calamity nobody can say what a harmed disk should hold, so a promotion of one makes every
+earlier write optional. What it serves must then stay, and the copies must end up alike.
+
+Still out of reach: more than two groups, so the bound on groups per poll; throughput that would fill
+a shard's window; and harm to a witness's disk and a node's at the same time.
