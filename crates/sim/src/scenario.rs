@@ -65,6 +65,8 @@ pub(crate) enum Fault {
     Reset,
     Lag,
     StuckDataLane,
+    /// Writes are held up between the sites, and arrive after their hosts have been given errors.
+    Stragglers,
     WallClockJump,
     NodeKill,
     /// A node is shut down cleanly.
@@ -94,13 +96,14 @@ impl Fault {
     const CLEAN: [Fault; 5] =
         [Fault::LinkCut, Fault::OneWayCut, Fault::SiteLoss, Fault::NodeKill, Fault::Departure];
     const BENIGN: [Fault; 3] = [Fault::Lag, Fault::SlowDisk, Fault::WitnessKill];
-    const OTHERS: [Fault; 21] = [
+    const OTHERS: [Fault; 22] = [
         Fault::PairCut,
         Fault::WitnessCut,
         Fault::Isolation,
         Fault::Flapping,
         Fault::Reset,
         Fault::StuckDataLane,
+        Fault::Stragglers,
         Fault::WallClockJump,
         Fault::GatewayKill,
         Fault::PowerLoss,

@@ -44,6 +44,8 @@ enum Step {
     Strike(Fault, Option<Peer>),
     Obstruct(Vec<Route>, Obstacle),
     Clear(Vec<Route>, Obstacle),
+    /// A site's hosts give up on their requests.
+    Desert(Site),
     Start(Peer),
     /// Ends a node once it has handed over, or at the first time. It is off until the second.
     SeeOff(NodeId, Time, Time),
@@ -101,6 +103,7 @@ impl Nemesis {
                 network::clear(world, &routes, obstacle);
                 return world.dice.chance(0.3);
             }
+            Some(Step::Desert(site)) => network::desert(world, evidence, site),
             Some(Step::Start(peer)) if !self.holds_off(peer) => world.start(peer),
             Some(Step::SeeOff(node, latest, until)) => {
                 if world.has_departed(node) || world.now >= latest {

@@ -1,13 +1,15 @@
 //! Faults of the network.
 
+use twinsite_protocol::gateway::GatewayInput;
 use twinsite_protocol::ids::{Peer, Site};
 
 use super::{Blow, Nemesis, Step};
 use crate::agenda::{Time, ms};
+use crate::evidence::Evidence;
 use crate::scenario::Fault;
 use crate::topology::{Name, Topology};
 use crate::trace::trace;
-use crate::world::{Obstacle, Route, World};
+use crate::world::{Input, Obstacle, Route, World};
 
 impl Nemesis {
     pub(super) fn disturb_network(&mut self, world: &mut World, blow: Blow) {
@@ -31,6 +33,7 @@ impl Nemesis {
                 let routes = some_ways(link, world);
                 return self.flap(world, &routes, blow.until);
             }
+            Fault::Stragglers => return self.hold_up_writes(world, link, blow.site),
             Fault::Reset => {
                 let routes = if world.dice.chance(0.7) { pair(world, blow) } else { link };
                 return routes.into_iter().for_each(|route| world.reset(route));
@@ -39,6 +42,16 @@ impl Nemesis {
         };
         obstruct(world, &routes, obstacle);
         self.agenda.add(blow.until, Step::Clear(routes, obstacle));
+    }
+
+    /// For longer than a write lives, but not so long that the connection is given up.
+    fn hold_up_writes(&mut self, world: &mut World, mut routes: Vec<Route>, site: Site) {
+        routes.retain(|route| is_node(route.from) && is_node(route.to));
+        obstruct(world, &routes, Obstacle::StuckDataLane);
+        let [desertion, end] = [ms(100)..=ms(600), ms(1800)..=ms(2900)]
+            .map(|span| self.within_storm(world.now + world.dice.within(span)));
+        self.agenda.add(desertion, Step::Desert(site));
+        self.agenda.add(end, Step::Clear(routes, Obstacle::StuckDataLane));
     }
 
     fn flap(&mut self, world: &mut World, routes: &[Route], until: Time) {
@@ -60,6 +73,18 @@ pub(super) fn obstruct(world: &mut World, routes: &[Route], obstacle: Obstacle) 
 pub(super) fn clear(world: &mut World, routes: &[Route], obstacle: Obstacle) {
     trace!(world, "heal", "{obstacle:?} {}", describe(routes));
     routes.iter().for_each(|route| world.clear(*route, obstacle));
+}
+
+/// The gateways lose their connections as well, so they need not wait for answers.
+pub(super) fn desert(world: &mut World, evidence: &Evidence, site: Site) {
+    trace!(world, "fault", "the hosts at {site} give up");
+    let open = evidence.history.open.iter().map(|tag| evidence.history.request(*tag));
+    for request in open.filter(|request| request.site() == site) {
+        let abandon = Input::Gateway(GatewayInput::Abandon(request.tag));
+        world.tell(Peer::Gateway(request.gateway), abandon);
+    }
+    let routes = between(world.topology, Some(site), Some(site));
+    routes.into_iter().filter(|route| !is_node(route.from)).for_each(|route| world.reset(route));
 }
 
 fn describe(routes: &[Route]) -> String {
