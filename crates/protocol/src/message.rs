@@ -62,7 +62,10 @@ pub enum Note {
     // Between a node and a witness.
     Report(Box<Report>),
     /// For every witness, so that a standby is never far behind.
-    InForce(Box<Config>),
+    InForce {
+        config: Box<Config>,
+        sworn: Option<Term>,
+    },
     Progress(Progress),
     Ruling(Box<Ruling>),
 

@@ -60,6 +60,8 @@ pub struct Case {
     pub(super) term: Option<Term>,
     pub(super) phase: Phase,
     admissions_held: bool,
+    /// Whether a member has gone to another witness, and none has turned to this one since.
+    deposed: bool,
     poll: Poll,
     /// The last epoch granted in this term.
     epoch: u32,
@@ -94,7 +96,7 @@ impl Case {
     /// Names the poll or grant that is being waited for, so that the caller can time it.
     pub fn awaited(&self) -> Option<(Term, Poll, u32)> {
         let waiting = matches!(self.phase, Phase::Polling | Phase::Granted(..));
-        self.term.filter(|_| waiting).map(|term| (term, self.poll, self.epoch))
+        self.term.filter(|_| waiting && !self.deposed).map(|term| (term, self.poll, self.epoch))
     }
 
     /// Takes the word of a copy that is not asking for anything. If `config` is news, the group
@@ -102,6 +104,16 @@ impl Case {
     pub fn overhear(&mut self, config: &Config) {
         if self.learn(config) {
             self.testimonies.values_mut().for_each(|testimony| testimony.live = false);
+        }
+    }
+
+    /// A member says whom it is sworn to. If that is another witness, the copies that are still
+    /// with us had better follow it.
+    pub fn overhear_oath(&mut self, node: NodeId, sworn: Option<Term>) {
+        let (Some(ours), Some(theirs)) = (self.term, sworn) else { return };
+        if theirs > ours && theirs.witness != ours.witness {
+            self.lose(node);
+            self.deposed = true;
         }
     }
 
@@ -118,6 +130,7 @@ impl Case {
         if let Some(config) = &report.in_force {
             self.learn(config);
         }
+        self.deposed &= !self.in_force.as_ref().is_some_and(|config| config.has(node));
         let mut oaths = self.testimonies.remove(&node).map(|old| old.oaths).unwrap_or_default();
         if report.sworn.is_some() && report.sworn == self.term && !oaths.contains(&report.boot) {
             oaths.insert(0, report.boot);
@@ -135,6 +148,9 @@ impl Case {
 
     /// Goes as far as the reports allow. Returns why, if a configuration came into force.
     pub fn deliberate(&mut self, circumstances: &Circumstances) -> Option<Rule> {
+        if self.deposed {
+            return None;
+        }
         if self.needs_term(circumstances) {
             self.start_term(circumstances);
         }
@@ -156,7 +172,7 @@ impl Case {
     /// The ruling for `node`. The caller adds the voucher.
     pub fn ruling(&self, node: NodeId, connected: &dyn Fn(NodeId) -> bool) -> Option<Ruling> {
         let grant = match &self.phase {
-            Phase::Granted(grant, _) => Some(grant.clone()),
+            Phase::Granted(grant, _) if !self.deposed => Some(grant.clone()),
             _ => None,
         };
         Some(Ruling {
@@ -186,7 +202,7 @@ impl Case {
     }
 
     pub fn decides(&self) -> bool {
-        !matches!(self.phase, Phase::Swearing | Phase::Granted(_, Rule::Promotion))
+        !self.deposed && !matches!(self.phase, Phase::Swearing | Phase::Granted(_, Rule::Promotion))
     }
 
     /// The nodes whose oaths are missing.
@@ -196,7 +212,7 @@ impl Case {
         }
         let needed = self.in_force.iter().chain(self.newest_adopted());
         let mut nodes: Vec<_> = needed.flat_map(|config| &config.members).map(|s| s.node).collect();
-        nodes.retain(|node| self.oath(*node).is_none());
+        nodes.retain(|node| self.deposed || self.oath(*node).is_none());
         nodes.sort();
         nodes.dedup();
         nodes
@@ -241,6 +257,7 @@ impl Case {
         let (witness, nonce) = (circumstances.witness, circumstances.nonce);
         self.term = Some(Term { counter: highest.counter.saturating_add(1), witness, nonce });
         (self.phase, self.poll, self.epoch) = (Phase::Swearing, Poll(0), 0);
+        self.deposed = false;
         for testimony in self.testimonies.values_mut() {
             testimony.oaths.clear();
         }

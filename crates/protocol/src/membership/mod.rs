@@ -10,7 +10,7 @@
 //! disk is only a lower bound: a restart, an old disk, an empty disk and a standby are one case.
 //!
 //! [`Allegiance`] is a copy's side and [`Case`] is the witness's. Neither knows of time, logs or
-//! connections, so that `tests/membership_model.rs` can explore them exhaustively.
+//! connections, so that `tests/membership_model` can explore them exhaustively.
 
 mod allegiance;
 mod case;

@@ -88,6 +88,7 @@ impl Petition {
     pub(super) fn pledge(&mut self, cx: &mut Cx, pledge: Pledge) {
         if matches!(pledge, Pledge::Swear(_)) {
             (self.ruling, self.undecided_since, self.answered) = (None, None, Poll(0));
+            self.repeat_progress();
         }
         self.pledged = cx.record_and_wait(Step::Pledge(Box::new(pledge)));
     }
@@ -155,7 +156,10 @@ impl Petition {
         let committed = cx.copy.log.committed().index;
         let progress = Progress { config: config.id, committed, at_risk: cx.copy.at_risk.total };
         let urgent = self.progress.is_none_or(|last| last.config != progress.config);
-        let news = urgent.then(|| Note::InForce(Box::new(config.clone())));
+        let news = urgent.then(|| Note::InForce {
+            config: Box::new(config.clone()),
+            sworn: cx.copy.allegiance.sworn,
+        });
         if self.progress != Some(progress) && (urgent || cx.has_passed(self.next_progress)) {
             // The first write after a change is worth telling of at once.
             self.next_progress = if urgent { cx.now } else { cx.now + period };

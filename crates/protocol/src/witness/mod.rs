@@ -177,8 +177,10 @@ impl Witness {
                 file.case.hear(node, *report);
                 self.stirred.push(group);
             }
-            Note::InForce(config) => {
-                self.files.entry(group).or_default().case.overhear(&config);
+            Note::InForce { config, sworn } => {
+                let case = &mut self.files.entry(group).or_default().case;
+                case.overhear(&config);
+                case.overhear_oath(node, sworn);
                 self.file_docket(now, group, None);
                 self.stirred.push(group);
             }
