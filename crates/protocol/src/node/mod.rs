@@ -217,6 +217,9 @@ impl Node {
         while let Some(group) = self.host.alarms.pop_due(now) {
             self.wake(now, group);
         }
+        for group in self.host.freezer.call() {
+            self.wake(now, group);
+        }
         if now >= self.scrub.next_step {
             self.scrub.next_step = now + self.scrub.pause;
             if self.with(now, self.scrub.group, Replica::scrub) != Some(true) {

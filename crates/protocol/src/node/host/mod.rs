@@ -9,7 +9,7 @@ pub(super) use self::clients::{Caller, Clients};
 use self::journal::Journal;
 use super::ledger::{Copy, Record, Step};
 use super::replica::Purpose;
-use super::resync::{GivenUp, Room, Scheduler};
+use super::resync::{Freezer, GivenUp, Room, Scheduler};
 use super::{GiveUpId, NodeOptions, NodeOutput};
 use crate::alarms::Alarms;
 use crate::config::Config;
@@ -40,6 +40,7 @@ pub(super) struct Host {
     pub(super) write_window: Window,
     pub(super) writers: Turns<GroupId>,
     pub(super) resync: Scheduler,
+    pub(super) freezer: Freezer,
     /// The space that staging may take.
     pub(super) room: Room,
     /// What has been given up and not yet saved, and the outputs that ask for that.
@@ -76,6 +77,7 @@ impl Host {
             write_window: Window::for_requests(),
             writers: Turns::default(),
             resync: Scheduler::new(now, limit),
+            freezer: Freezer::default(),
             room: Room::default(),
             giving_up: VecDeque::new(),
             last_give_up: GiveUpId(0),

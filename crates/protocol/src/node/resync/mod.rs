@@ -12,6 +12,7 @@
 
 mod dirty;
 mod farewell;
+mod freezer;
 mod joiner;
 mod missed;
 mod pace;
@@ -25,6 +26,7 @@ mod throttle;
 
 pub use self::dirty::DirtyMap;
 pub use self::farewell::GivenUp;
+pub(super) use self::freezer::Freezer;
 pub(super) use self::joiner::Joiner;
 pub(super) use self::missed::Missed;
 pub use self::missed::MissedStep;

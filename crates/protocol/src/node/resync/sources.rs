@@ -47,6 +47,7 @@ impl Sources {
     }
 
     pub(in crate::node) fn stop(&mut self, cx: &mut Cx) {
+        cx.host.freezer.leave(cx.group);
         std::mem::take(self).running.into_values().for_each(|source| source.stop(cx));
     }
 
@@ -99,7 +100,7 @@ impl Sources {
         self.resting_until.take_if(|until| cx.has_passed(*until));
         let wanted = self.offers().iter().any(|(joiner, _)| sealing.contains(joiner));
         let span = FREEZE * (1 << self.failures.min(2));
-        if wanted {
+        if wanted && cx.host.freezer.enter(cx.group) {
             let until = *self.frozen_until.get_or_insert(cx.now + span);
             if !cx.has_passed(until) {
                 return;
@@ -107,6 +108,7 @@ impl Sources {
             self.failures += 1;
         }
         if self.frozen_until.take().is_some() {
+            cx.host.freezer.leave(cx.group);
             self.resting_until = Some(cx.now + span).filter(|until| !cx.has_passed(*until));
             for (_, source) in self.running.extract_if(.., |_, source| source.is_sealing()) {
                 source.stop(cx);
