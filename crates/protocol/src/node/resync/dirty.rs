@@ -45,7 +45,13 @@ impl DirtyMap {
             let bitmap = Arc::make_mut(self.spans.entry((volume, span)).or_default());
             self.blocks += match blocks.len() {
                 1 => u64::from(bitmap.insert(blocks.start)),
-                _ => bitmap.insert_range(blocks),
+                // A range that opened a container would start a list of runs, which never turns
+                // into a bitmap and can grow to sixteen times the size of one.
+                _ => {
+                    let ends =
+                        [blocks.start, blocks.end - 1].map(|end| u64::from(bitmap.insert(end)));
+                    ends[0] + ends[1] + bitmap.insert_range(blocks)
+                }
             };
         }
     }
