@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::Write;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -22,18 +22,30 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     allow_many_sockets();
     let mut link = Link::start(settings.shape)?;
     link.set_cuts(&read_cuts(&settings.cuts_file)?);
-    for route in &settings.routes {
-        link.add_route(route).with_context(|| format!("cannot listen on {}", route.listen))?;
-    }
+    let mut open = BTreeSet::new();
+    open_routes(&mut link, &settings, &mut open)?;
     let control = TcpListener::bind(settings.control)
         .with_context(|| format!("cannot listen on {}", settings.control))?;
     eprintln!("carrying {} routes, {:?}", settings.routes.len(), settings.shape);
     loop {
         let (mut asker, _) = control.accept().context("cannot take a control request")?;
+        open_routes(&mut link, &twinsite_settings::load(&args.config)?, &mut open)?;
         link.set_cuts(&read_cuts(&settings.cuts_file)?);
         // An asker that has left wanted no answer.
         let _ = asker.write_all(&serde_json::to_vec(&link.stats())?);
     }
+}
+
+/// Opens those that are not `open` yet.
+fn open_routes(
+    link: &mut Link,
+    settings: &LinkSettings,
+    open: &mut BTreeSet<SocketAddr>,
+) -> anyhow::Result<()> {
+    for route in settings.routes.iter().filter(|route| open.insert(route.listen)) {
+        link.add_route(route).with_context(|| format!("cannot listen on {}", route.listen))?;
+    }
+    Ok(())
 }
 
 fn read_cuts(path: &Path) -> anyhow::Result<BTreeSet<Cut>> {

@@ -9,6 +9,7 @@
 //! - [`Network`] holds the open connections.
 //! - [`drive`] runs a [`Machine`](twinsite_protocol::Machine) on a network.
 
+mod addresses;
 pub mod clock;
 mod cuts;
 mod driver;
@@ -19,6 +20,7 @@ mod ready;
 mod stream;
 pub mod wire;
 
+pub use addresses::Destination;
 pub use driver::{Host, drive};
 pub use error::Error;
 pub use network::{Arrival, Compression, Network, Options};

@@ -13,6 +13,7 @@ use twinsite_protocol::ids::Peer;
 use twinsite_protocol::message::Lane;
 
 use crate::Error;
+use crate::addresses::{AddressBook, Destination};
 use crate::cuts::Mutes;
 use crate::open::{Endpoint, Opened, accept_forever, dial_forever};
 use crate::ready::Ready;
@@ -47,6 +48,12 @@ pub enum Compression {
     Towards(BTreeSet<Peer>),
 }
 
+impl Compression {
+    pub fn applies_to(&self, peer: Peer) -> bool {
+        matches!(self, Compression::Towards(far) if far.contains(&peer))
+    }
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub enum Arrival<P> {
     /// It replaces any earlier connection to that peer.
@@ -63,6 +70,7 @@ pub struct Network<P> {
     undialled: BTreeMap<Peer, String>,
     dialled: BTreeSet<Peer>,
     compression: Compression,
+    address_book: AddressBook,
     openers: JoinSet<()>,
     opened: mpsc::Receiver<Opened>,
     connections: BTreeMap<Peer, Connection>,
@@ -108,6 +116,7 @@ impl<P: Payload> Network<P> {
             undialled: options.addresses,
             dialled: BTreeSet::new(),
             compression: options.compression,
+            address_book: AddressBook::default(),
             openers,
             opened,
             connections: BTreeMap::new(),
@@ -118,17 +127,29 @@ impl<P: Payload> Network<P> {
         })
     }
 
+    /// Has `look_up` asked for the peers that [`Options::addresses`] lacks. It may block.
+    pub fn with_address_book(
+        self,
+        look_up: impl Fn(Peer) -> Option<Destination> + Send + Sync + 'static,
+    ) -> Network<P> {
+        Network { address_book: AddressBook::new(look_up), ..self }
+    }
+
     /// From now on keeps a connection open to `peer`. Repeats are harmless.
     pub fn dial(&mut self, peer: Peer) {
         if !self.dialled.insert(peer) {
             return;
         }
-        let Some(address) = self.undialled.remove(&peer) else {
-            return tracing::error!(?peer, "the configuration file gives no address for a peer");
-        };
-        let compress =
-            matches!(&self.compression, Compression::Towards(far) if far.contains(&peer));
-        self.openers.spawn(dial_forever(self.endpoint.clone(), peer, address, compress));
+        let compress = self.compression.applies_to(peer);
+        let known = self.undialled.remove(&peer).map(|address| Destination { address, compress });
+        let (endpoint, book) = (self.endpoint.clone(), self.address_book.clone());
+        self.openers.spawn(async move {
+            let Destination { address, compress } = match known {
+                Some(known) => known,
+                None => book.find(peer).await,
+            };
+            dial_forever(endpoint, peer, address, compress).await;
+        });
     }
 
     /// Delivers a bounded batch of arrivals, beats first, and wakes `cx` when there may be more.

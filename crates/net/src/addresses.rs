@@ -1,0 +1,50 @@
+//! Finds the peers that were added after this process started.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use twinsite_protocol::ids::Peer;
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+pub struct Destination {
+    pub address: String,
+    pub compress: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct AddressBook(Arc<dyn Fn(Peer) -> Option<Destination> + Send + Sync>);
+
+impl Default for AddressBook {
+    fn default() -> AddressBook {
+        AddressBook::new(|_| None)
+    }
+}
+
+impl AddressBook {
+    pub(crate) fn new(
+        look_up: impl Fn(Peer) -> Option<Destination> + Send + Sync + 'static,
+    ) -> Self {
+        AddressBook(Arc::new(look_up))
+    }
+
+    /// Looks until it is there.
+    pub(crate) async fn find(self, peer: Peer) -> Destination {
+        let mut found = self.look_up(peer).await;
+        if found.is_none() {
+            tracing::error!(?peer, "the configuration file gives no address for a peer; add it");
+        }
+        loop {
+            if let Some(destination) = found {
+                return destination;
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+            found = self.look_up(peer).await;
+        }
+    }
+
+    async fn look_up(&self, peer: Peer) -> Option<Destination> {
+        let book = self.clone();
+        tokio::task::spawn_blocking(move || book.0(peer)).await.ok()?
+    }
+}
