@@ -36,11 +36,15 @@ enum Command {
     /// List the groups.
     List,
     /// Change a group.
+    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
     Set {
         name: Name,
+        /// The site that carries on when the two cannot reach each other.
+        #[arg(long, value_name = "a|b", group = "change")]
+        prefer: Option<Site>,
         /// Groups with a higher one resync first. A new group has 0.
-        #[arg(long, value_name = "N", allow_negative_numbers = true)]
-        priority: i32,
+        #[arg(long, value_name = "N", allow_negative_numbers = true, group = "change")]
+        priority: Option<i32>,
     },
     /// Delete a group that has no volumes.
     Delete { name: Name },
@@ -72,7 +76,7 @@ pub(crate) struct Options {
     /// Each copy is on a node of its own.
     #[arg(long, default_value_t = 1, value_name = "1|2")]
     copies_per_site: u8,
-    /// Spread the group's volumes over this many sets of nodes.
+    /// Start with the volumes spread over this many sets of nodes. A big group gets more unasked.
     #[arg(long, default_value_t = 1)]
     shards: u16,
     /// What a gateway does when only the other site has a current copy.
@@ -125,10 +129,13 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
             let groups = client.status()?.groups;
             format.print(&json!({"groups": groups}), |_| list(&groups))
         }
-        Command::Set { name, priority } => {
-            let request = SetGroup { priority: Some(priority), ..SetGroup::default() };
+        Command::Set { name, prefer, priority } => {
+            let request = SetGroup { prefer, priority, ..SetGroup::default() };
+            let prefer = prefer.map(|site| format!("prefers site {site}"));
+            let priority = priority.map(|priority| format!("has priority {priority}"));
+            let changes = Vec::from_iter(prefer.into_iter().chain(priority)).join(" and ");
             format.print(&client.set_group(&name, request)?, |ordered| {
-                format!("Group {name} has priority {priority}.{}", resync::unheard(ordered))
+                format!("Group {name} {changes}.{}", resync::unheard(ordered))
             })
         }
         Command::GivenUp(args) => given_up::run(client, args, format),

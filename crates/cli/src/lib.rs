@@ -3,6 +3,7 @@
 mod given_up;
 mod group;
 mod import;
+pub mod node;
 mod output;
 mod resync;
 mod size;
@@ -32,6 +33,11 @@ pub enum Command {
     Volume(volume::Args),
     /// Watch and steer the copying that brings a site back in sync.
     Resync(resync::Args),
+    /// Move copies, online, until the nodes are evenly loaded and a site's copies are apart.
+    Rebalance {
+        #[command(flatten)]
+        format: Format,
+    },
     /// Wait for something to come about.
     #[command(subcommand)]
     Wait(Wait),
@@ -54,6 +60,13 @@ pub enum Wait {
         #[command(flatten)]
         format: Format,
     },
+    /// Wait until repair, draining and rebalancing have nothing left to move, and all is in sync.
+    Settled {
+        #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+        timeout: Duration,
+        #[command(flatten)]
+        format: Format,
+    },
 }
 
 pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
@@ -68,6 +81,8 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
             format
                 .print(&serde_json::json!({"in_sync": true}), |_| "All groups are in sync.".into())
         }
+        Command::Wait(Wait::Settled { timeout, format }) => node::wait(&client, timeout, format),
+        Command::Rebalance { format } => node::rebalance(&client, format),
         Command::Events { group, format } => status::events(&client, group.as_ref(), format),
     }
 }

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::path::PathBuf;
 
 use anyhow::Context;
 use rustix::process::{Resource, getrlimit, setrlimit};
+use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::signal::unix::{SignalKind, signal};
-use twinsite_net::Compression;
+use twinsite_net::{Compression, Destination};
 use twinsite_protocol::ids::{Peer, Site};
 use twinsite_settings::NodeEntry;
 
@@ -75,6 +77,20 @@ pub(crate) async fn listen(address: &str) -> anyhow::Result<TcpListener> {
     let listener = bound.with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!("listening on {}", listener.local_addr()?);
     Ok(listener)
+}
+
+/// Reads the settings file afresh, so that a node can be added with no restart.
+pub(crate) fn address_book<Settings: DeserializeOwned>(
+    file: PathBuf,
+    read: fn(Settings) -> (Compression, Vec<NodeEntry>),
+) -> impl Fn(Peer) -> Option<Destination> + Send + Sync {
+    move |peer| {
+        let settings =
+            twinsite_settings::load(&file).inspect_err(|error| tracing::warn!("{error}"));
+        let (compression, nodes) = read(settings.ok()?);
+        let address = node_addresses(&nodes).remove(&peer)?;
+        Some(Destination { address, compress: compression.applies_to(peer) })
+    }
 }
 
 pub(crate) fn node_addresses(nodes: &[NodeEntry]) -> BTreeMap<Peer, String> {

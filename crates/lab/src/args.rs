@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::{Subcommand, value_parser};
 use twinsite_link::Bandwidth;
+use twinsite_protocol::ids::Site;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -53,6 +54,13 @@ pub(crate) enum Command {
     PowerLoss(Target),
     /// Empty the folder of a stopped process.
     Wipe(Target),
+    /// Start one more node, and add it to the running deployment.
+    AddNode {
+        #[command(flatten)]
+        at: Dir,
+        #[arg(long, value_name = "a|b")]
+        site: Site,
+    },
     /// Make a node's disk misbehave until further notice.
     DiskFault {
         #[command(flatten)]
@@ -121,6 +129,9 @@ pub(crate) struct Up {
     /// The size of each node's journal, such as 64MiB
     #[arg(long, value_name = "SIZE")]
     pub(crate) journal_size: Option<ByteSize>,
+    /// How long a node may be away before it is rebuilt elsewhere [default: 10m]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub(crate) repair_after: Option<Duration>,
     /// The round trip between a and b [default: 1.5ms]
     #[arg(long, value_name = "DURATION", value_parser = round_trip)]
     pub(crate) rtt: Option<Duration>,

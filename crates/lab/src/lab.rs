@@ -30,6 +30,7 @@ pub(crate) struct State {
     pub(crate) topology: Topology,
     pub(crate) shape: Shape,
     pub(crate) compress: Option<bool>,
+    pub(crate) repair_after: Option<Duration>,
     pub(crate) first_port: u16,
     pub(crate) cuts: CutList,
     /// Drawn by `up` and cleared by `down`.
@@ -101,8 +102,8 @@ impl Lab {
         self.save()
     }
 
-    fn write_configs(&self) -> anyhow::Result<()> {
-        let (plan, folder, State { shape, topology, compress, .. }) =
+    pub(crate) fn write_configs(&self) -> anyhow::Result<()> {
+        let (plan, folder, State { shape, topology, compress, repair_after, .. }) =
             (&self.plan(), &self.folder, &self.state);
         let configs = Configs {
             plan,
@@ -110,6 +111,7 @@ impl Lab {
             shape: *shape,
             journal_bytes: topology.journal_bytes,
             compress: *compress,
+            repair_after: *repair_after,
         };
         folder.make_subfolders()?;
         let write = |member| replace(&folder.config(member), configs.toml(member)?.as_bytes());
@@ -157,6 +159,7 @@ impl State {
             topology,
             shape: Shape::default(),
             compress: None,
+            repair_after: None,
             first_port: 0,
             cuts: CutList::default(),
             session: None,

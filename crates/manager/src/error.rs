@@ -33,6 +33,8 @@ pub(crate) enum Error {
     NoSuchGroup(Name),
     #[error("there is no volume {0}; `twinsite volume list` shows those there are")]
     NoSuchVolume(Name),
+    #[error("there is no node {0}; `twinsite node list` shows those there are")]
+    NoSuchNode(Name),
 
     #[error("group {0} already exists; choose another name")]
     GroupExists(Name),
@@ -59,6 +61,23 @@ pub(crate) enum Error {
          it has {configured}; add nodes, or ask for fewer copies or shards"
     )]
     TooFewNodes { site: Site, needed: usize, configured: usize },
+    #[error("{name} is node {id} of site {site}; a new node needs a name and an id of its own")]
+    NodeExists { name: String, id: u32, site: Site },
+    #[error(
+        "{node} cannot be drained: group {group} needs {needed} other node(s) in site {site}; \
+         add a node first"
+    )]
+    NowhereToGo { node: Name, group: Name, site: Site, needed: usize },
+    #[error(
+        "{node} still has copies of {copies} group(s), and is not lost; run `twinsite node drain \
+         {node}` and `twinsite wait settled` first"
+    )]
+    NodeNotEmpty { node: Name, copies: usize },
+    #[error(
+        "{node} keeps extents that group {group} gave up; export and discard them first, with \
+         `twinsite group given-up {group}`"
+    )]
+    NodeKeepsGivenUp { node: Name, group: Name },
     #[error("group {0} resumes by itself; only one created with --resume manual is ever held")]
     ResumesByItself(Name),
     #[error("group {0} is already being promoted or deleted; see `twinsite status`")]
@@ -95,6 +114,11 @@ pub(crate) enum Error {
         "group {0} will resume, but its nodes have not all heard so yet; see `twinsite status`"
     )]
     ResumeUnheard(Name),
+    #[error(
+        "group {group} still has its old preference ({reason}); the new one stays ordered, and \
+         `twinsite wait in-sync` waits for it"
+    )]
+    PreferencePending { group: Name, reason: String },
     #[error("the copies of group {group} could not be compared ({reason}); see `twinsite status`")]
     NotCompared { group: Name, reason: String },
     #[error("timed out with {count} of {total} group(s) not in sync, such as {group} ({reason})")]

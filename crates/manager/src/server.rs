@@ -12,6 +12,10 @@ use twinsite_settings::ManagerSettings;
 
 use crate::catalog::Embedded;
 use crate::manager::Manager;
+use crate::ops::upkeep;
+
+/// Long enough for a machine to reboot, after which it copies only what it missed.
+const REPAIR_AFTER: Duration = Duration::from_secs(600);
 
 /// A running manager. Dropping it stops it as abruptly as a crash would.
 pub struct Server {
@@ -33,6 +37,8 @@ impl Server {
         // Only a connection that has already failed refuses the option.
         let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
         runtime.spawn(manager.clone().keep_reconciling());
+        let repair_after = settings.repair_after_seconds.map_or(REPAIR_AFTER, Duration::from_secs);
+        runtime.spawn(upkeep::keep_up(manager.clone(), repair_after));
         runtime.spawn(axum::serve(listener, crate::http::router(manager)).into_future());
         Ok(Server { runtime, address })
     }

@@ -54,6 +54,8 @@ pub struct ManagerSettings {
     pub dir: PathBuf,
     /// Serves the API to operators and to the other roles.
     pub listen: String,
+    /// A node that stays away this long is rebuilt elsewhere. Ten minutes if not given.
+    pub repair_after_seconds: Option<u64>,
     pub nodes: Vec<NodeEntry>,
 }
 
@@ -64,6 +66,10 @@ pub struct NodeEntry {
     pub name: String,
     pub site: Site,
     pub address: String,
+    /// The manager keeps a site's copies in different racks. Other roles ignore it.
+    pub rack: Option<String>,
+    /// Likewise. A machine with several disks runs a node for each, and they share this label.
+    pub host: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

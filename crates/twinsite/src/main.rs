@@ -25,8 +25,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run a storage node.
-    Node(twinsite_daemon::Args),
+    /// Run a storage node, or manage the nodes.
+    Node(NodeArgs),
     /// Run a gateway, which serves volumes over NBD.
     Gateway(twinsite_daemon::Args),
     /// Run a witness, which decides who goes on after a failure.
@@ -43,6 +43,15 @@ enum Command {
     Lab(twinsite_lab::Args),
 }
 
+#[derive(clap::Args)]
+#[command(subcommand_negates_reqs = true, arg_required_else_help = true)]
+struct NodeArgs {
+    #[command(flatten)]
+    run: Option<twinsite_daemon::Args>,
+    #[command(subcommand)]
+    manage: Option<twinsite_cli::node::Command>,
+}
+
 fn main() -> ExitCode {
     start_logging();
     match run(Cli::parse()) {
@@ -56,7 +65,13 @@ fn main() -> ExitCode {
 
 fn run(cli: Cli) -> anyhow::Result<()> {
     match cli.command {
-        Command::Node(args) => twinsite_daemon::node::run(&args),
+        Command::Node(NodeArgs { run, manage }) => match (run, manage) {
+            (Some(args), None) => twinsite_daemon::node::run(&args),
+            (None, Some(command)) => {
+                twinsite_cli::node::run(&Target { lab: cli.lab, api: cli.api }, command)
+            }
+            _ => anyhow::bail!("give either --config FILE, to run a node, or a command"),
+        },
         Command::Gateway(args) => twinsite_daemon::gateway::run(&args),
         Command::Witness(args) => twinsite_daemon::witness::run(&args),
         Command::Bench(args) => twinsite_bench::run(&args, cli.lab.as_deref()),

@@ -85,6 +85,32 @@ impl Client {
         self.post(&format!("groups/{group}/set"), &request, Some(CHANGE_TIMEOUT))
     }
 
+    pub fn nodes(&self) -> Result<Nodes, Error> {
+        self.get("nodes")
+    }
+
+    pub fn add_node(&self, request: &AddNode) -> Result<Nodes, Error> {
+        self.post("nodes", request, Some(CHANGE_TIMEOUT))
+    }
+
+    /// Returns at once. The copies move afterwards.
+    pub fn drain_node(&self, node: &Name) -> Result<Nodes, Error> {
+        self.post(&format!("nodes/{node}/drain"), &(), Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn undrain_node(&self, node: &Name) -> Result<Nodes, Error> {
+        self.post(&format!("nodes/{node}/undrain"), &(), Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn remove_node(&self, node: &Name) -> Result<Nodes, Error> {
+        self.delete(&format!("nodes/{node}"))
+    }
+
+    /// Returns at once. The copies move afterwards.
+    pub fn rebalance(&self) -> Result<Nodes, Error> {
+        self.post("rebalance", &(), Some(CHANGE_TIMEOUT))
+    }
+
     pub fn resyncs(&self) -> Result<Resyncs, Error> {
         self.get("resync")
     }

@@ -1,11 +1,13 @@
 //! What operators ask of the manager, as JSON under `/v1`.
 
 mod client;
+mod nodes;
 mod request;
 mod resync;
 mod view;
 
 pub use client::{Client, Error};
+pub use nodes::*;
 pub use request::*;
 pub use resync::*;
 pub use view::*;

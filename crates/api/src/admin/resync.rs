@@ -68,6 +68,7 @@ pub enum ControlResync {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SetGroup {
+    pub prefer: Option<Site>,
     pub priority: Option<i32>,
     pub resync_paused: Option<bool>,
 }

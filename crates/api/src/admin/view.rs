@@ -39,7 +39,7 @@ pub struct GroupView {
     pub copies: Vec<CopyView>,
     pub at_risk: Option<AtRisk>,
     pub resync: Option<Resync>,
-    /// Why it is not in sync, in words.
+    /// Why it is not in sync, or what is being rearranged, in words.
     pub reason: Option<String>,
     /// Who an unavailable group waits for: names of nodes, `witness` or `operator`.
     pub waiting_for: Vec<String>,
@@ -90,6 +90,8 @@ pub struct CopyView {
     pub shard: u16,
     /// A member of the newest configuration that has just said that it serves.
     pub in_sync: bool,
+    /// It is being replaced, and goes once its replacement is in sync.
+    pub leaving: bool,
     /// Bytes that failed their checksum and were mended from another copy, since the node started.
     pub repaired_bytes: u64,
     /// It carried on alone after a restart, and nobody could check that its disk was not older.
@@ -171,6 +173,8 @@ pub struct Event {
 pub enum EventKind {
     Arbitration,
     Administration,
+    /// The manager has moved copies or added shards.
+    Placement,
     /// Data has been lost or given up, or may have been.
     Warning,
 }

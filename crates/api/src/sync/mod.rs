@@ -17,4 +17,4 @@ pub use exchange::SyncThread;
 pub use given_up::{Delivery, Errand, Excerpt, GivenUpStatus, Parcel, ParcelStatus, Porter};
 pub use roles::{NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;
-pub use wire::{NodeOrder, WitnessOrder};
+pub use wire::{DiskUse, NodeOrder, WitnessOrder};

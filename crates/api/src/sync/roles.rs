@@ -10,7 +10,7 @@ use twinsite_protocol::witness::PromotionRefused;
 use super::exchange::{self, Role, SyncThread};
 use super::tracker::{Tracker, Update};
 use super::wire::{self, GatewayOrder, NodeNews, NodeOrder, Notice, WitnessNews, WitnessOrder};
-use super::{Directory, GivenUpStatus};
+use super::{Directory, DiskUse, GivenUpStatus};
 
 /// How many notices a witness keeps for a manager that is away: a few stampedes' worth.
 const NOTICES_MAX: usize = 65_536;
@@ -20,6 +20,7 @@ const NOTICES_MAX: usize = 65_536;
 pub struct NodeStatus {
     pub copies: Update<CopyStatus>,
     pub given_up: Vec<GivenUpStatus>,
+    pub disk: Option<DiskUse>,
 }
 
 /// Keeps a node in step with the manager at `HOST:PORT`.
@@ -132,10 +133,11 @@ impl Role for Node {
     type Order = NodeOrder;
 
     fn news(&mut self, whole: bool) -> Option<Self::News> {
-        let NodeStatus { copies, given_up } = (self.status)()?;
+        let NodeStatus { copies, given_up, disk } = (self.status)()?;
         Some(NodeNews {
             copies: self.copies.changes(copies, whole),
             given_up: self.given_up.changes(given_up, whole),
+            disk,
         })
     }
 

@@ -14,7 +14,7 @@ use super::{Errand, GivenUpStatus, Listing, Parcel};
 use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
-pub const NODE_PATH: &str = "/sync/2/node";
+pub const NODE_PATH: &str = "/sync/3/node";
 pub const EXCERPT_PATH: &str = "/sync/1/excerpt";
 pub const GATEWAY_PATH: &str = "/sync/1/gateway";
 pub const WITNESS_PATH: &str = "/sync/1/witness";
@@ -75,6 +75,15 @@ pub struct Reply<Order> {
 pub struct NodeNews {
     pub copies: Changes<CopyStatus>,
     pub given_up: Changes<GivenUpStatus>,
+    pub disk: Option<DiskUse>,
+}
+
+/// Of the file system that holds a node's folder.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskUse {
+    pub capacity_bytes: u64,
+    /// What the node may yet take.
+    pub free_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -11,11 +11,12 @@ mod translate;
 mod turnstile;
 
 use std::convert::Infallible;
+use std::path::PathBuf;
 use std::rc::Rc;
 
 use tokio::task::spawn_local;
 use twinsite_nbd::Limits;
-use twinsite_net::{Network, Options, clock, drive};
+use twinsite_net::{Compression, Network, Options, clock, drive};
 use twinsite_protocol::gateway::Gateway;
 use twinsite_protocol::ids::Peer;
 use twinsite_settings::GatewaySettings;
@@ -26,10 +27,10 @@ use self::directory::Volumes;
 use crate::{Args, process};
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    process::run(serve(twinsite_settings::load(&args.config)?))
+    process::run(serve(twinsite_settings::load(&args.config)?, args.config.clone()))
 }
 
-async fn serve(settings: GatewaySettings) -> anyhow::Result<Infallible> {
+async fn serve(settings: GatewaySettings, file: PathBuf) -> anyhow::Result<Infallible> {
     let _folder = Folder::claim(&settings.dir, Owner::Gateway(settings.id))?;
     let listener = process::listen(&settings.nbd).await?;
     let (volumes, _manager) = Volumes::follow(&settings);
@@ -37,9 +38,10 @@ async fn serve(settings: GatewaySettings) -> anyhow::Result<Infallible> {
         me: Peer::Gateway(settings.id),
         listener: None,
         addresses: process::node_addresses(&settings.nodes),
+        compression: compression(&settings),
         cuts_file: settings.cuts_file,
-        compression: process::compression(settings.compress, settings.site, &settings.nodes),
-    })?;
+    })?
+    .with_address_book(process::address_book(file, |now| (compression(&now), now.nodes)));
     tracing::info!(volumes = volumes.current().volumes.len(), "the gateway is up");
 
     let desk = Rc::new(Desk::new(volumes));
@@ -47,4 +49,8 @@ async fn serve(settings: GatewaySettings) -> anyhow::Result<Infallible> {
     spawn_local(twinsite_nbd::serve(listener, desk.clone(), Limits::default()));
     let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now());
     match drive(gateway, network, &*desk).await? {}
+}
+
+fn compression(settings: &GatewaySettings) -> Compression {
+    process::compression(settings.compress, settings.site, &settings.nodes)
 }

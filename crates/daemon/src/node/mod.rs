@@ -6,6 +6,7 @@ mod space;
 
 use std::convert::Infallible;
 use std::mem::ManuallyDrop;
+use std::path::PathBuf;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -33,10 +34,15 @@ const COMPLETIONS_PER_TURN: usize = 64;
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let (farewell, departure) = departure();
-    process::run_with_farewell(serve(twinsite_settings::load(&args.config)?, departure), farewell)
+    let settings = twinsite_settings::load(&args.config)?;
+    process::run_with_farewell(serve(settings, args.config.clone(), departure), farewell)
 }
 
-async fn serve(settings: NodeSettings, departure: Departure) -> anyhow::Result<Infallible> {
+async fn serve(
+    settings: NodeSettings,
+    file: PathBuf,
+    departure: Departure,
+) -> anyhow::Result<Infallible> {
     // The engine must not block on it. It is bounded all the same, by what the node has asked for.
     let (deliver, completions) = mpsc::unbounded_channel();
     let options = engine_options(&settings);
@@ -46,12 +52,14 @@ async fn serve(settings: NodeSettings, departure: Departure) -> anyhow::Result<I
 
     let (courier, mailbox) = mailbox();
     let (for_space, for_saves) = (courier.clone(), courier.clone());
-    Space::new(&settings).watch(move |bytes| for_space.order(NodeInput::FreeSpace(bytes)))?;
+    let space = Space::new(&settings);
+    space.clone().watch(move |bytes| for_space.order(NodeInput::FreeSpace(bytes)))?;
     let keeper = Keeper::start(&settings, move |id| for_saves.order(NodeInput::GivenUpSaved(id)))?;
 
-    let network = start_network(&settings).await?;
+    let address_book = process::address_book(file, |now| (compression(&now), now.nodes));
+    let network = start_network(&settings).await?.with_address_book(address_book);
     tracing::info!(last_record = last.0, "the node is up");
-    let _manager = follow_manager(&settings, courier, keeper.clone());
+    let _manager = follow_manager(&settings, courier, keeper.clone(), space);
     let node = Node::new(node_options(&settings), ledger, last, clock::now());
     let host = NodeHost { engine, outputs: Vec::new(), completions, keeper, mailbox, departure };
     let failed = drive(node, network, host).await;
@@ -81,25 +89,36 @@ async fn start_network(settings: &NodeSettings) -> anyhow::Result<Network<Messag
     for witness in &settings.witnesses {
         addresses.insert(Peer::Witness(witness.id), witness.address.clone());
     }
-    let me = settings.nodes.iter().find(|node| node.id == settings.id);
     Ok(Network::start(Options {
         me: Peer::Node(settings.id),
         listener: Some(process::listen(&settings.listen).await?),
         addresses,
         cuts_file: settings.cuts_file.clone(),
-        compression: me.map_or(Compression::Off, |me| {
-            process::compression(settings.compress, me.site, &settings.nodes)
-        }),
+        compression: compression(settings),
     })?)
+}
+
+fn compression(settings: &NodeSettings) -> Compression {
+    let me = settings.nodes.iter().find(|node| node.id == settings.id);
+    me.map_or(Compression::Off, |me| {
+        process::compression(settings.compress, me.site, &settings.nodes)
+    })
 }
 
 fn follow_manager(
     settings: &NodeSettings,
     courier: Courier<NodeInput, Update<CopyStatus>>,
     keeper: Keeper,
+    space: Space,
 ) -> SyncThread {
     let (asker, kept) = (courier.clone(), keeper.clone());
-    let status = move || Some(NodeStatus { copies: asker.status()?, given_up: kept.status() });
+    let status = move || {
+        Some(NodeStatus {
+            copies: asker.status()?,
+            given_up: kept.status(),
+            disk: space.last_seen(),
+        })
+    };
     let obey = move |order| match order {
         NodeOrder::Layout(layout) => courier.order(NodeInput::Layout(layout)),
         NodeOrder::DeleteGroup(group) => {

@@ -1,5 +1,6 @@
 //! The subcommands of `twinsite lab`.
 
+mod add_node;
 mod disks;
 mod network;
 mod processes;
@@ -20,6 +21,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Command::Kill(target) | Command::PowerLoss(target) => processes::kill(&target),
         Command::Pause(target) => processes::pause(&target),
         Command::Resume(target) => processes::resume(&target),
+        Command::AddNode { at, site } => add_node::add_node(&at.dir, site),
         Command::Wipe(target) => disks::wipe(&target),
         Command::DiskFault { target, fault } => disks::disk_fault(&target, fault),
         Command::Keep(target) => keeper::keep(&target.at.dir, &target.name),

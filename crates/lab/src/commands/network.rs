@@ -56,8 +56,8 @@ fn enforce(lab: &mut Lab, cuts: CutList) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// A link that is stopped reads the cuts when it starts, and a paused one when it resumes.
-fn tell_link(lab: &Lab) -> anyhow::Result<()> {
+/// A link that is stopped reads its routes and cuts when it starts, and a paused one when it resumes.
+pub(super) fn tell_link(lab: &Lab) -> anyhow::Result<()> {
     let plan = lab.plan();
     let Some(link) = lab.process(plan.link()) else { return Ok(()) };
     let told = if link.is_paused() {

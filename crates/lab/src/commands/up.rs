@@ -67,6 +67,7 @@ fn topology(flags: &Up, former: Topology) -> Topology {
         gateways_per_site: flags.gateways_per_site.unwrap_or(former.gateways_per_site),
         witnesses: flags.witnesses.unwrap_or(former.witnesses),
         journal_bytes: flags.journal_size.map(|size| size.as_u64()).or(former.journal_bytes),
+        added_nodes: former.added_nodes,
     }
 }
 
@@ -85,6 +86,7 @@ fn prepare(lab: &mut Lab, flags: &Up) -> anyhow::Result<()> {
     processes::end(lab, &[plan.link()], Manner::Abrupt)?;
     lab.state.shape = shape(flags, lab.state.shape);
     lab.state.compress = flags.compress.or(lab.state.compress);
+    lab.state.repair_after = flags.repair_after.or(lab.state.repair_after);
     lab.begin_session()
 }
 
@@ -149,11 +151,11 @@ fn awaited_by(launch: &Launch, manager: &Client, all: &[Member]) -> anyhow::Resu
         Ok(roles) => roles,
         Err(error) => return Ok(Some(format!("the manager ({error})"))),
     };
-    let reported = [
-        (Role::Node, roles.nodes),
-        (Role::Gateway, roles.gateways),
-        (Role::Witness, roles.witnesses),
-    ];
+    // A node that has been removed still runs, but is no longer listed.
+    if roles.nodes.iter().any(|node| !node.reachable) {
+        return Ok(Some("every node to report to the manager".to_owned()));
+    }
+    let reported = [(Role::Gateway, roles.gateways), (Role::Witness, roles.witnesses)];
     let incomplete = |(role, views): &(Role, Vec<RoleView>)| {
         let expected = all.iter().filter(|member| member.role == *role).count();
         views.iter().filter(|view| view.reachable).count() < expected

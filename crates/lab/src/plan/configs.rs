@@ -1,5 +1,7 @@
 //! Each process's configuration file, with the addresses as that process has to see them.
 
+use std::time::Duration;
+
 use twinsite_link::{LinkSettings, Place, Shape};
 use twinsite_protocol::ids::{GatewayId, NodeId, Peer};
 use twinsite_settings::{
@@ -15,6 +17,7 @@ pub(crate) struct Configs<'a> {
     pub(crate) shape: Shape,
     pub(crate) journal_bytes: Option<u64>,
     pub(crate) compress: Option<bool>,
+    pub(crate) repair_after: Option<Duration>,
 }
 
 impl Configs<'_> {
@@ -26,9 +29,12 @@ impl Configs<'_> {
             Some(Peer::Witness(id)) => {
                 toml::to_string(&WitnessSettings { id, dir, listen, manager: self.manager(member) })
             }
-            None if member.role == Role::Manager => {
-                toml::to_string(&ManagerSettings { dir, listen, nodes: self.nodes(member) })
-            }
+            None if member.role == Role::Manager => toml::to_string(&ManagerSettings {
+                dir,
+                listen,
+                repair_after_seconds: self.repair_after.map(|span| span.as_secs()),
+                nodes: self.nodes(member),
+            }),
             None => toml::to_string(&LinkSettings {
                 control: member.address,
                 cuts_file: self.folder.cuts(member),
@@ -74,7 +80,8 @@ impl Configs<'_> {
         let entry = |node: &Member| {
             let Some(Peer::Node(id)) = node.peer else { return None };
             let (name, site) = (node.name.clone(), node.place?.data_site()?);
-            Some(NodeEntry { id, name, site, address: self.plan.address(viewer, node).to_string() })
+            let address = self.plan.address(viewer, node).to_string();
+            Some(NodeEntry { id, name, site, address, rack: None, host: None })
         };
         self.plan.members.iter().filter_map(entry).collect()
     }

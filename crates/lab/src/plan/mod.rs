@@ -13,25 +13,36 @@ use twinsite_protocol::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
 pub(crate) use configs::Configs;
 pub(crate) use cuts::{CutList, Party};
 
-/// What a lab is made of. The disks depend on it, so it is fixed for the lab's life.
+/// How many nodes `add-node` can add to each site. Their ports are claimed from the start.
+pub(crate) const ADDED_NODES_MAX: u16 = 8;
+
+/// What a lab is made of. The disks depend on it, so nothing but `add-node` changes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Topology {
     pub(crate) nodes_per_site: u16,
     pub(crate) gateways_per_site: u16,
     pub(crate) witnesses: u8,
     pub(crate) journal_bytes: Option<u64>,
+    #[serde(default)]
+    pub(crate) added_nodes: [u16; 2],
 }
 
 impl Default for Topology {
     fn default() -> Topology {
-        Topology { nodes_per_site: 1, gateways_per_site: 1, witnesses: 1, journal_bytes: None }
+        Topology {
+            nodes_per_site: 1,
+            gateways_per_site: 1,
+            witnesses: 1,
+            journal_bytes: None,
+            added_nodes: [0; 2],
+        }
     }
 }
 
 impl Topology {
-    /// One for each process and one for each site's floor server.
+    /// One for each process that there may be, and one for each site's floor server.
     pub(crate) fn ports_needed(self) -> u16 {
-        Plan::new(self, 0).members.len() as u16 + 2
+        Plan::new(self, 0).floor_slot as u16 + 2
     }
 }
 
@@ -98,11 +109,13 @@ pub(crate) struct Plan {
     /// In the order in which they are best started.
     members: Vec<Member>,
     first_port: u16,
+    /// The first port, counted from `first_port`, that is beyond every process.
+    floor_slot: usize,
 }
 
 impl Plan {
     pub(crate) fn new(topology: Topology, first_port: u16) -> Plan {
-        let mut plan = Plan { members: Vec::new(), first_port };
+        let mut plan = Plan { members: Vec::new(), first_port, floor_slot: 0 };
         plan.add(Role::Link, 0, None, None);
         plan.add(Role::Manager, 0, Some(Place::Witness), None);
         for index in 0..topology.witnesses {
@@ -110,7 +123,7 @@ impl Plan {
             plan.add(Role::Witness, index.into(), Some(Place::Witness), Some(peer));
         }
         for site in Site::BOTH {
-            let id = |index: u16| 1000 * (site.index() as u32 + 1) + u32::from(index);
+            let id = |index| id(site, index);
             for index in 0..topology.nodes_per_site {
                 plan.add(Role::Node, index, Some(site.into()), Some(Peer::Node(NodeId(id(index)))));
             }
@@ -119,7 +132,28 @@ impl Plan {
                 plan.add(Role::Gateway, index, Some(site.into()), Some(peer));
             }
         }
+        plan.add_late_nodes(topology);
         plan
+    }
+
+    /// Each has the same port whatever is added after it.
+    fn add_late_nodes(&mut self, topology: Topology) {
+        let (first_slot, per_site) = (self.members.len(), usize::from(ADDED_NODES_MAX));
+        for site in Site::BOTH {
+            for added in 0..topology.added_nodes[site.index()] {
+                let index = topology.nodes_per_site + added;
+                let address =
+                    self.local_address(first_slot + site.index() * per_site + usize::from(added));
+                self.add(
+                    Role::Node,
+                    index,
+                    Some(site.into()),
+                    Some(Peer::Node(NodeId(id(site, index)))),
+                );
+                self.members.last_mut().expect("it has just been added").address = address;
+            }
+        }
+        self.floor_slot = first_slot + 2 * per_site;
     }
 
     fn add(&mut self, role: Role, index: u16, place: Option<Place>, peer: Option<Peer>) {
@@ -197,10 +231,15 @@ impl Plan {
     /// From the benchmark in `site` to its bare server in the other.
     pub(crate) fn floor_route(&self, site: Site) -> Route {
         let end = |site: Site| End { name: format!("{site}-floor"), place: site.into() };
-        let target = self.local_address(self.members.len() + site.index());
+        let target = self.local_address(self.floor_slot + site.index());
         let listen = (Ipv4Addr::new(127, 1, 0, 1), target.port()).into();
         Route { listen, target, from: end(site), to: end(site.other()) }
     }
+}
+
+/// Of a site's node or gateway.
+fn id(site: Site, index: u16) -> u32 {
+    1000 * (site.index() as u32 + 1) + u32::from(index)
 }
 
 pub(crate) fn names<'a>(members: impl IntoIterator<Item = &'a Member>) -> String {
@@ -220,6 +259,7 @@ mod tests {
             gateways_per_site: 64,
             witnesses: 8,
             journal_bytes: None,
+            added_nodes: [ADDED_NODES_MAX; 2],
         };
         let plan = Plan::new(topology, 20_000);
         let routes = plan.routes();

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
 use twinsite_api::admin::{GroupOptions, ResumeMode};
-use twinsite_protocol::ids::{GroupId, ShardIndex, Site, VolumeId};
+use twinsite_protocol::ids::{GroupId, NodeId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::layout::{Layout, Resume, ResyncPolicy, Seat, VolumeSpec};
 
 use crate::clock;
@@ -14,8 +14,12 @@ pub(crate) struct Group {
     pub name: Name,
     pub revision: u64,
     pub prefer: Site,
+    /// Its `shards` are those in force. Any further ones in `seats` are still to be founded.
     pub options: GroupOptions,
     pub seats: Vec<Seat>,
+    /// Seats that have been replaced, but that the newest configuration still counts on.
+    #[serde(default)]
+    pub vacating: Vec<Seat>,
     pub founded: bool,
     pub volumes: Vec<Volume>,
     /// Tombstones, kept for the nodes and gateways that have been away.
@@ -56,6 +60,7 @@ impl Group {
             prefer,
             options,
             seats,
+            vacating: Vec::new(),
             founded: false,
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
@@ -76,16 +81,31 @@ impl Group {
         (0..self.options.shards).map(ShardIndex)
     }
 
-    /// Puts a new volume in the shard that holds the fewest bytes.
-    pub(crate) fn add_volume(&mut self, name: Name, size: u64) {
-        let bytes_in = |shard: &ShardIndex| {
-            let specs = self.volumes.iter().map(|volume| volume.spec);
-            specs
-                .filter(|spec| spec.shard == *shard)
-                .map(|spec| u128::from(spec.size))
-                .sum::<u128>()
-        };
-        let shard = self.shards().min_by_key(bytes_in).expect("a group has a shard");
+    /// With those that are still to be founded.
+    pub(crate) fn shards_seated(&self) -> u16 {
+        self.seats.iter().map(|seat| seat.shard.0 + 1).fold(self.options.shards, u16::max)
+    }
+
+    /// The seats that are wanted, and those that are being vacated.
+    pub(crate) fn holders(&self) -> impl Iterator<Item = &Seat> {
+        self.seats.iter().chain(&self.vacating)
+    }
+
+    pub(crate) fn wants(&self, node: NodeId) -> bool {
+        self.seats.iter().any(|seat| seat.node == node)
+    }
+
+    pub(crate) fn is_moving(&self) -> bool {
+        !self.vacating.is_empty()
+    }
+
+    pub(crate) fn reseat(&mut self, from: Seat, to: NodeId) {
+        self.seats.retain(|seat| *seat != from);
+        self.seats.push(Seat { node: to, ..from });
+        self.seats.sort();
+    }
+
+    pub(crate) fn add_volume(&mut self, name: Name, shard: ShardIndex, size: u64) {
         let spec = VolumeSpec { id: VolumeId(rand::random()), shard, size };
         self.volumes.push(Volume { name, spec, committed: None, deleted_in: None });
     }
@@ -109,13 +129,13 @@ impl Group {
             deleted_volumes: deleted.chain(deleting.iter().map(|volume| volume.spec.id)).collect(),
             verify: self.verify,
             resync: ResyncPolicy { priority: self.priority, paused: self.resync_paused },
-            vacating: Vec::new(),
+            vacating: self.vacating.clone(),
         }
     }
 
     pub(crate) fn tombstone(&self) -> Tombstone {
-        let Group { id, seats, deleted_volumes, .. } = self.clone();
-        Tombstone { id, seats, deleted_volumes }
+        let seats = self.holders().copied().collect();
+        Tombstone { id: self.id, seats, deleted_volumes: self.deleted_volumes.clone() }
     }
 }
 

@@ -3,13 +3,15 @@
 mod embedded;
 mod group;
 mod memory;
+mod node;
 
 pub(crate) use embedded::Embedded;
 pub(crate) use group::{Group, Tombstone, Volume};
 pub(crate) use memory::{Finding, Memory};
+pub(crate) use node::Node;
 use serde::{Deserialize, Serialize};
 use twinsite_api::admin::{Event, ResyncControl};
-use twinsite_protocol::ids::GroupId;
+use twinsite_protocol::ids::{GroupId, NodeId};
 
 pub(crate) trait Catalog: Send {
     fn load(&mut self) -> Result<Vec<Record>, CatalogError>;
@@ -30,6 +32,7 @@ pub(crate) enum Record {
     Memory(GroupId, Memory),
     Event(u64, Event),
     ResyncControl(ResyncControl),
+    Node(Node),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +42,7 @@ pub(crate) enum Key {
     Memory(GroupId),
     Event(u64),
     ResyncControl,
+    Node(NodeId),
 }
 
 #[derive(Clone, Debug)]
@@ -55,6 +59,7 @@ impl Record {
             Record::Memory(group, _) => Key::Memory(*group),
             Record::Event(number, _) => Key::Event(*number),
             Record::ResyncControl(_) => Key::ResyncControl,
+            Record::Node(node) => Key::Node(node.id),
         }
     }
 }
@@ -66,6 +71,7 @@ impl std::fmt::Display for Key {
             Key::Memory(group) => write!(f, "memory/{:016x}", group.0),
             Key::Event(number) => write!(f, "event/{number:016x}"),
             Key::ResyncControl => f.write_str("resync"),
+            Key::Node(node) => write!(f, "node/{:08x}", node.0),
         }
     }
 }

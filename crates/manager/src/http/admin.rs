@@ -12,7 +12,7 @@ use twinsite_api::admin::*;
 
 use crate::error::Error;
 use crate::manager::{Manager, joined};
-use crate::ops::{given_up, groups, import, inspect, recovery, resync, verify, volumes};
+use crate::ops::{given_up, groups, import, inspect, nodes, recovery, resync, verify, volumes};
 
 // Rejections reach the handlers, so that they are answered as every other error is.
 type Body<T> = Result<Json<T>, JsonRejection>;
@@ -34,6 +34,11 @@ pub(super) fn routes(manager: &Manager) -> Router<Manager> {
         .route("/groups/{group}/set", post(set_group))
         .route("/groups/{group}/given-up", get(list_given_up).delete(discard_given_up))
         .route("/given-up/read", post(read_given_up))
+        .route("/nodes", get(list_nodes).post(add_node))
+        .route("/nodes/{node}", delete(remove_node))
+        .route("/nodes/{node}/drain", post(drain_node))
+        .route("/nodes/{node}/undrain", post(undrain_node))
+        .route("/rebalance", post(rebalance))
         .route("/resync", get(resyncs).post(control_resync))
         .route("/volumes", get(volumes).post(create_volume))
         .route("/volumes/{volume}", delete(delete_volume))
@@ -116,6 +121,30 @@ async fn set_group(
     body: Body<SetGroup>,
 ) -> Answer<Ordered> {
     to_the_end(resync::set_group(manager, name?.0, body?.0)).await
+}
+
+async fn list_nodes(State(manager): State<Manager>) -> Json<Nodes> {
+    Json(nodes::list(&manager.state()))
+}
+
+async fn add_node(State(manager): State<Manager>, body: Body<AddNode>) -> Answer<Nodes> {
+    to_the_end(nodes::add(manager, body?.0)).await
+}
+
+async fn drain_node(State(manager): State<Manager>, name: Named) -> Answer<Nodes> {
+    to_the_end(nodes::drain(manager, name?.0)).await
+}
+
+async fn undrain_node(State(manager): State<Manager>, name: Named) -> Answer<Nodes> {
+    to_the_end(nodes::undrain(manager, name?.0)).await
+}
+
+async fn remove_node(State(manager): State<Manager>, name: Named) -> Answer<Nodes> {
+    to_the_end(nodes::remove(manager, name?.0)).await
+}
+
+async fn rebalance(State(manager): State<Manager>) -> Json<Nodes> {
+    Json(nodes::rebalance(&manager))
 }
 
 async fn resyncs(State(manager): State<Manager>) -> Json<Resyncs> {

@@ -36,7 +36,7 @@ fn status_of(error: &Error) -> StatusCode {
         | MixedPreference { .. }
         | CapTooLow
         | LossNotAccepted => StatusCode::BAD_REQUEST,
-        NoSuchGroup(_) | NoSuchVolume(_) => StatusCode::NOT_FOUND,
+        NoSuchGroup(_) | NoSuchVolume(_) | NoSuchNode(_) => StatusCode::NOT_FOUND,
         GroupExists(_)
         | VolumeExists { .. }
         | StillFounding(_)
@@ -45,6 +45,10 @@ fn status_of(error: &Error) -> StatusCode {
         | UnlistedVolumes(_)
         | Shrink { .. }
         | TooFewNodes { .. }
+        | NodeExists { .. }
+        | NowhereToGo { .. }
+        | NodeNotEmpty { .. }
+        | NodeKeepsGivenUp { .. }
         | ResumesByItself(_)
         | PromotionUnderWay(_)
         | StillGivingUp(_)
@@ -56,6 +60,7 @@ fn status_of(error: &Error) -> StatusCode {
         | KeeperSilent(_)
         | PromotionUnfinished { .. }
         | ResumeUnheard(_)
+        | PreferencePending { .. }
         | NotCompared { .. }
         | NotInSync { .. } => StatusCode::SERVICE_UNAVAILABLE,
         GivenUpUnreadable { .. } | Catalog(_) => StatusCode::INTERNAL_SERVER_ERROR,

@@ -4,22 +4,29 @@ use std::collections::BTreeSet;
 
 use twinsite_api::Name;
 use twinsite_api::admin::GroupOptions;
-use twinsite_protocol::ids::{GroupId, NodeId, Site};
-use twinsite_settings::NodeEntry;
+use twinsite_protocol::ids::{GroupId, NodeId, ShardIndex, Site};
 
 use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::placement::{Placer, nodes_per_site};
+use crate::rules::placement::shape::Bulk;
+use crate::rules::seating;
 use crate::state::State;
 
 /// How many of those who are missing an error names.
 const NAMES_MAX: usize = 8;
 
+pub(crate) struct Newcomer {
+    pub name: Name,
+    pub prefer: Site,
+    /// The volumes that it is about to be given.
+    pub bulk: Bulk,
+}
+
 /// Returns once every group is durably founded, and so may have volumes.
 pub(crate) async fn found(
     manager: &Manager,
-    groups: Vec<(Name, Site)>,
+    groups: Vec<Newcomer>,
     options: GroupOptions,
 ) -> Result<Vec<GroupId>, Error> {
     if groups.is_empty() {
@@ -50,16 +57,16 @@ pub(crate) async fn undo(manager: &Manager, ids: Vec<GroupId>) -> Result<(), Err
     manager.edit(bury).await
 }
 
-fn check(state: &State, groups: &[(Name, Site)], options: GroupOptions) -> Result<(), Error> {
-    if let Some((name, _)) = groups.iter().find(|(name, _)| state.wanted.find(name).is_some()) {
-        return Err(Error::GroupExists(name.clone()));
+fn check(state: &State, groups: &[Newcomer], options: GroupOptions) -> Result<(), Error> {
+    if let Some(group) = groups.iter().find(|group| state.wanted.find(&group.name).is_some()) {
+        return Err(Error::GroupExists(group.name.clone()));
     }
     if !(1..=2).contains(&options.copies_per_site) || options.shards == 0 {
         return Err(Error::BadShape);
     }
     let needed = nodes_per_site(options);
     for site in Site::BOTH {
-        let configured = nodes_in(state, site).count();
+        let configured = state.fleet.in_service(site).count();
         if configured < needed {
             return Err(Error::TooFewNodes { site, needed, configured });
         }
@@ -69,7 +76,7 @@ fn check(state: &State, groups: &[(Name, Site)], options: GroupOptions) -> Resul
 
 fn plan(
     state: &State,
-    groups: Vec<(Name, Site)>,
+    mut groups: Vec<Newcomer>,
     options: GroupOptions,
 ) -> Result<(Vec<Edit>, Vec<GroupId>), Error> {
     check(state, &groups, options)?;
@@ -77,13 +84,16 @@ fn plan(
     if !missing.is_empty() {
         return Err(cannot_found(missing));
     }
-    let heard = state.fleet.nodes().iter().filter(|node| state.reports.hears(node.id, state.now));
-    let mut placer = Placer::new(
-        heard.map(|node| (node.id, node.site)).collect(),
-        state.wanted.groups().map(|group| group.seats.as_slice()),
-    );
-    let placed = groups.into_iter().map(|(name, prefer)| {
-        let seats = placer.place(options).expect("enough nodes are heard in each site");
+    let (mut placer, nodes) = (seating::placer(state), state.open_nodes());
+    let copies = options.copies_per_site;
+    let shards = |bulk: Bulk| bulk.shards(copies, nodes).max(options.shards);
+    let weight = |bulk: Bulk| bulk.weight_per(shards(bulk));
+    // The heavy go first, so that the light can level what they leave.
+    groups.sort_by(|one, other| weight(other.bulk).total_cmp(&weight(one.bulk)));
+    let placed = groups.into_iter().map(|Newcomer { name, prefer, bulk }| {
+        let options = GroupOptions { shards: shards(bulk), ..options };
+        let seats = placer.place((0..options.shards).map(ShardIndex), copies, weight(bulk), &[]);
+        assert_eq!(seats.len(), 2 * nodes_per_site(options), "enough nodes are open in each site");
         let group = Group::new(name, prefer, options, seats);
         let id = group.id;
         (Edit::from(group), id)
@@ -91,8 +101,8 @@ fn plan(
     Ok(placed.unzip())
 }
 
-fn nodes_in(state: &State, site: Site) -> impl Iterator<Item = &NodeEntry> {
-    state.fleet.nodes().iter().filter(move |node| node.site == site)
+fn nodes_per_site(options: GroupOptions) -> usize {
+    usize::from(options.copies_per_site) * usize::from(options.shards)
 }
 
 /// Those whose silence keeps a group of this shape from being placed and founded.
@@ -100,7 +110,7 @@ fn absentees(state: &State, options: GroupOptions) -> Vec<String> {
     let mut missing = Vec::new();
     for site in Site::BOTH {
         let (heard, silent): (Vec<_>, Vec<_>) =
-            nodes_in(state, site).partition(|node| state.reports.hears(node.id, state.now));
+            state.fleet.in_service(site).partition(|node| state.reports.hears(node.id, state.now));
         if heard.len() < nodes_per_site(options) {
             missing.extend(silent.iter().map(|node| node.name.clone()));
         }

@@ -5,16 +5,23 @@ use std::collections::HashSet;
 use twinsite_api::Name;
 use twinsite_api::admin::{CreateGroup, GroupView};
 
-use super::{founding, inspect, record};
+use super::founding::{self, Newcomer};
+use super::{inspect, record};
 use crate::catalog::Group;
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::Evidence;
+use crate::rules::placement::shape::Bulk;
 use crate::state::{SILENCE, State};
 
 pub(crate) async fn create(manager: Manager, request: CreateGroup) -> Result<GroupView, Error> {
     let CreateGroup { name, prefer, options } = request;
-    founding::found(&manager, vec![(name.clone(), prefer)], options).await?;
+    founding::found(
+        &manager,
+        vec![Newcomer { name: name.clone(), prefer, bulk: Bulk::default() }],
+        options,
+    )
+    .await?;
     record(&manager, Some(&name), format!("created, preferring site {prefer}"));
 
     // The group exists whatever happens now. The wait only spares the reply a passing state.

@@ -1,25 +1,28 @@
 //! Creates many volumes, and the groups that they lack, in a few durable steps.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{Import, ImportRow, Imported};
-use twinsite_protocol::ids::{GroupId, Site};
+use twinsite_protocol::ids::GroupId;
 
-use super::{await_service, founding, record, volumes};
+use super::founding::{self, Newcomer};
+use super::{await_service, growth, record, volumes};
 use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::rules::placement::shape::{Bulk, lightest_shard};
 use crate::state::State;
 
 pub(crate) async fn import(manager: Manager, request: Import) -> Result<Imported, Error> {
     let rows: Arc<[ImportRow]> = request.rows.into();
     let Survey { missing, existing } = survey(&manager.state(), &rows)?;
     let _hurry = manager.hurry();
-    for group in existing {
+    for (group, _) in &existing {
         await_service(&manager, group).await?;
     }
+    growth::make_room(&manager, existing).await?;
     let founded = founding::found(&manager, missing, request.options).await?;
     let imported = Imported { groups: founded.len(), volumes: rows.len() };
 
@@ -38,34 +41,33 @@ pub(crate) async fn import(manager: Manager, request: Import) -> Result<Imported
     Ok(imported)
 }
 
-/// The groups that valid rows name.
-struct Survey<'a> {
-    missing: Vec<(Name, Site)>,
-    existing: BTreeSet<&'a Name>,
+/// The groups that valid rows name, with what the rows add to each.
+struct Survey {
+    missing: Vec<Newcomer>,
+    existing: Vec<(Name, Bulk)>,
 }
 
-fn survey<'a>(state: &State, rows: &'a [ImportRow]) -> Result<Survey<'a>, Error> {
-    let mut survey = Survey { missing: Vec::new(), existing: BTreeSet::new() };
-    let mut preferences = HashMap::new();
+fn survey(state: &State, rows: &[ImportRow]) -> Result<Survey, Error> {
+    let mut groups = BTreeMap::new();
     let mut listed = HashSet::new();
     for row in rows {
         volumes::check_new(state, &row.volume, row.size_bytes)?;
         if !listed.insert(&row.volume) {
             return Err(Error::RepeatedRow(row.volume.clone()));
         }
-        let prefer = *preferences.entry(&row.group).or_insert_with(|| {
-            if let Some(group) = state.wanted.find(&row.group) {
-                survey.existing.insert(&row.group);
-                return group.prefer;
-            }
-            survey.missing.push((row.group.clone(), row.prefer_site));
-            row.prefer_site
+        let group = groups.entry(&row.group).or_insert_with(|| Newcomer {
+            name: row.group.clone(),
+            prefer: state.wanted.find(&row.group).map_or(row.prefer_site, |group| group.prefer),
+            bulk: Bulk::default(),
         });
-        if prefer != row.prefer_site {
-            return Err(Error::MixedPreference { group: row.group.clone(), prefer });
+        if group.prefer != row.prefer_site {
+            return Err(Error::MixedPreference { group: row.group.clone(), prefer: group.prefer });
         }
+        group.bulk = group.bulk.with(row.size_bytes);
     }
-    Ok(survey)
+    let (missing, existing): (Vec<_>, Vec<_>) =
+        groups.into_values().partition(|group| state.wanted.find(&group.name).is_none());
+    Ok(Survey { missing, existing: existing.into_iter().map(|it| (it.name, it.bulk)).collect() })
 }
 
 fn plan(state: &State, rows: &[ImportRow]) -> Result<(Vec<Edit>, Vec<GroupId>), Error> {
@@ -75,7 +77,7 @@ fn plan(state: &State, rows: &[ImportRow]) -> Result<(Vec<Edit>, Vec<GroupId>), 
         volumes::check_new(state, &row.volume, row.size_bytes)?;
         let group = state.wanted.founded_group(&row.group)?;
         let revised = groups.entry(group.id).or_insert_with(|| group.revised());
-        revised.add_volume(row.volume.clone(), row.size_bytes);
+        revised.add_volume(row.volume.clone(), lightest_shard(revised), row.size_bytes);
     }
     Ok(groups.into_iter().map(|(id, group)| (Edit::from(group), id)).unzip())
 }

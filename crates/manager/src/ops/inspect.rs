@@ -18,7 +18,7 @@ const REDIAL: Duration = Duration::from_millis(300);
 /// A manager that has just started would take everybody for dead. This waits until it knows better.
 pub(crate) async fn await_introductions(manager: &Manager) {
     let introduced = |state: &State| {
-        let mut nodes = state.fleet.nodes().iter();
+        let mut nodes = state.fleet.present();
         let all_met = nodes.all(|node| state.reports.hears(node.id, state.now))
             && state.reports.hears_a_witness(state.now);
         (state.now >= SILENCE || all_met && state.now >= REDIAL).then_some(())
@@ -34,7 +34,7 @@ pub(crate) fn status(state: &State) -> Status {
 pub(crate) fn roles(state: &State) -> Roles {
     let (reports, now) = (&state.reports, state.now);
     let role = |name, reachable| RoleView { name, reachable };
-    let nodes = state.fleet.nodes().iter();
+    let nodes = state.fleet.present();
     let (gateways, witnesses) = (reports.gateways(now), reports.witnesses(now));
     Roles {
         nodes: nodes.map(|node| role(node.name.clone(), reports.hears(node.id, now))).collect(),

@@ -3,10 +3,13 @@
 pub(crate) mod founding;
 pub(crate) mod given_up;
 pub(crate) mod groups;
+mod growth;
 pub(crate) mod import;
 pub(crate) mod inspect;
+pub(crate) mod nodes;
 pub(crate) mod recovery;
 pub(crate) mod resync;
+pub(crate) mod upkeep;
 pub(crate) mod verify;
 pub(crate) mod volumes;
 

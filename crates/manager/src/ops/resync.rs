@@ -4,7 +4,7 @@ use twinsite_api::Name;
 use twinsite_api::admin::{ControlResync, GroupResync, GroupState, Ordered, Resyncs, SetGroup};
 use twinsite_protocol::ids::NodeId;
 
-use super::record;
+use super::{reason, record};
 use crate::catalog::{Edit, Record};
 use crate::error::Error;
 use crate::manager::Manager;
@@ -41,7 +41,7 @@ pub(crate) async fn control(manager: Manager, request: ControlResync) -> Result<
             ControlResync::Paused(paused) => control.paused = paused,
             ControlResync::CapBytesPerSecond(cap) => control.cap_bytes_per_second = cap,
         }
-        let nodes = state.fleet.nodes().iter().map(|node| node.id).collect();
+        let nodes = state.fleet.present().map(|node| node.id).collect();
         Ok((vec![Edit::Put(Record::ResyncControl(control))], nodes))
     };
     let nodes = manager.edit(change).await?;
@@ -57,17 +57,34 @@ pub(crate) async fn set_group(
     let planned = name.clone();
     let change = move |state: &State| {
         let mut group = state.wanted.founded_group(&planned)?.revised();
+        group.prefer = request.prefer.unwrap_or(group.prefer);
         group.priority = request.priority.unwrap_or(group.priority);
         group.resync_paused = request.resync_paused.unwrap_or(group.resync_paused);
-        let nodes = group.seats.iter().map(|seat| seat.node).collect();
+        let nodes = group.holders().map(|seat| seat.node).collect();
         Ok((vec![group.into()], nodes))
     };
     let nodes = manager.edit(change).await?;
     let priority = request.priority.map(|priority| format!("priority set to {priority}"));
-    for message in priority.into_iter().chain(request.resync_paused.map(pause_message)) {
+    let prefer = request.prefer.map(|site| format!("preference set to site {site}"));
+    for message in
+        [prefer, priority, request.resync_paused.map(pause_message)].into_iter().flatten()
+    {
         record(&manager, Some(&name), message);
     }
+    if request.prefer.is_some() {
+        await_preference(&manager, name).await?;
+    }
     Ok(await_obedience(&manager, nodes).await)
+}
+
+/// A cut that follows the command must find the new preference in force.
+async fn await_preference(manager: &Manager, name: Name) -> Result<(), Error> {
+    let _hurry = manager.hurry();
+    let in_force = |state: &State| {
+        Evidence::of(state, state.wanted.find(&name)?).has_wanted_preference().then_some(())
+    };
+    let done = manager.until(manager.patience(), in_force).await;
+    done.ok_or_else(|| Error::PreferencePending { reason: reason(manager, &name), group: name })
 }
 
 fn pause_message(paused: bool) -> String {

@@ -5,10 +5,11 @@ use twinsite_api::admin::{CreateVolume, VolumeView};
 use twinsite_protocol::extent::{SECTOR, VOLUME_SIZE_MAX};
 use twinsite_protocol::ids::GroupId;
 
-use super::{await_service, inspect, reason, record};
+use super::{await_service, growth, inspect, reason, record};
 use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::rules::placement::shape::{Bulk, lightest_shard};
 use crate::state::State;
 
 pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<VolumeView, Error> {
@@ -17,9 +18,12 @@ pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<Vo
     let plan = move |state: &State| {
         check_new(state, &volume, size_bytes)?;
         let mut group = state.wanted.founded_group(&owner)?.revised();
-        group.add_volume(volume.clone(), size_bytes);
+        group.add_volume(volume.clone(), lightest_shard(&group), size_bytes);
         Ok(group)
     };
+    check_new(&manager.state(), &name, size_bytes)?;
+    let _hurry = manager.hurry();
+    growth::make_room(&manager, vec![(group, Bulk::default().with(size_bytes))]).await?;
     change(&manager, &name, plan, format!("volume {name} created with {size_bytes} bytes")).await?;
     inspect::volume(&manager.state(), &name)
 }

@@ -4,4 +4,5 @@ pub(crate) mod given_up;
 pub(crate) mod health;
 pub(crate) mod placement;
 pub(crate) mod reconcile;
+pub(crate) mod seating;
 pub(crate) mod warnings;

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use twinsite_protocol::ids::VolumeId;
 use twinsite_protocol::status::{CopyState, CopyStatus};
 
+use super::seating;
 use crate::catalog::{Edit, Group, Key, Record, Volume};
 use crate::state::State;
 
@@ -20,7 +21,9 @@ pub(crate) fn edits(state: &State) -> Vec<Edit> {
 fn advance(state: &State, group: &Group) -> Option<Group> {
     let copies: Vec<_> = state.reports.copies(group).map(|copy| copy.status).collect();
     if group.founded {
-        outrank(group, &copies).or_else(|| settle_volumes(group, &copies))
+        outrank(state, group)
+            .or_else(|| seating::follow(group, state.config(group.id)?))
+            .or_else(|| settle_volumes(group, &copies))
     } else {
         let configured = copies.iter().filter(|copy| copy.config.is_some()).count();
         (configured == group.seats.len()).then(|| Group { founded: true, ..group.revised() })
@@ -28,8 +31,9 @@ fn advance(state: &State, group: &Group) -> Option<Group> {
 }
 
 /// Nodes ignore layouts older than the one they have, as those of a restored catalog may be.
-fn outrank(group: &Group, copies: &[&CopyStatus]) -> Option<Group> {
-    let reported = copies.iter().map(|copy| copy.layout_revision).max()?;
+fn outrank(state: &State, group: &Group) -> Option<Group> {
+    let reported =
+        state.reports.all_copies(group.id).map(|(_, copy)| copy.layout_revision).max()?;
     (reported > group.revision).then(|| Group { revision: reported, ..group.clone() }.revised())
 }
 

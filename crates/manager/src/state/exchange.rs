@@ -50,7 +50,10 @@ impl Role for Nodes {
 
     fn hear(state: &mut State, call: Call<NodeId, Self::News>) -> Result<Heard, Error> {
         if state.fleet.get(call.id).is_none() {
-            let message = format!("node {} is not listed in the manager's settings", call.id.0);
+            let message = format!(
+                "node {} is not listed in the manager's settings, and `twinsite node add` has not added it",
+                call.id.0
+            );
             return Err(Error::Malformed(message));
         }
         let account = state.reports.nodes.entry(call.id).or_default();
@@ -60,11 +63,14 @@ impl Role for Nodes {
         if !account.admit(state.run, call.run, &report) {
             return Ok(Heard::nothing(true));
         }
-        let NodeNews { copies, given_up } = report.news;
+        let NodeNews { copies, given_up, disk } = report.news;
         let mut changed = account.merge(copies, |copy| copy.group);
         changed.extend(state.reports.merge_given_up(call.id, report.whole, given_up));
         state.reports.obeyed.insert(call.id, state.version_of(call.obeyed));
+        state.reports.disks.extend(disk.map(|disk| (call.id, disk)));
         for group in &changed {
+            state.reports.note_reporter(call.id, *group);
+            state.brief_if_former(call.id, *group);
             state.remember(*group);
             state.record_findings(call.id, *group);
             state.meter(*group);

@@ -1,35 +1,35 @@
 //! Everything that the manager has in memory. Nothing here does I/O.
 
+mod absences;
 mod exchange;
 mod feed;
 mod findings;
+mod fleet;
 mod history;
 mod meter;
 mod orders;
 mod reports;
 mod resync;
+mod seats;
 mod wanted;
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 pub(crate) use exchange::{Gateways, Nodes, Role, Witnesses};
+pub(crate) use fleet::Fleet;
 pub(crate) use meter::Meter;
 pub(crate) use reports::{Moment, Reports, SILENCE};
 pub(crate) use resync::{is_moving, reading};
 use twinsite_api::Name;
 use twinsite_api::admin::{Event, EventKind, ResyncControl};
 use twinsite_api::sync::wire::Run;
-use twinsite_protocol::ids::{GroupId, NodeId};
+use twinsite_protocol::ids::GroupId;
 use twinsite_protocol::status::Exposure;
 use twinsite_settings::NodeEntry;
 
 use crate::catalog::{Edit, Group, Key, Memory, Record};
 use crate::clock;
-
-/// The configured nodes.
-#[derive(Debug)]
-pub(crate) struct Fleet(Vec<NodeEntry>);
 
 pub(crate) struct State {
     pub run: Run,
@@ -45,25 +45,9 @@ pub(crate) struct State {
     pub saved_memories: HashMap<GroupId, Memory>,
     pub resync_control: ResyncControl,
     pub meters: HashMap<GroupId, Meter>,
-}
-
-impl Fleet {
-    pub(crate) fn new(mut nodes: Vec<NodeEntry>) -> Fleet {
-        nodes.sort_by_key(|node| node.id);
-        Fleet(nodes)
-    }
-
-    pub(crate) fn nodes(&self) -> &[NodeEntry] {
-        &self.0
-    }
-
-    pub(crate) fn get(&self, id: NodeId) -> Option<&NodeEntry> {
-        self.0.binary_search_by_key(&id, |node| node.id).ok().map(|index| &self.0[index])
-    }
-
-    pub(crate) fn name(&self, id: NodeId) -> String {
-        self.get(id).map_or_else(|| format!("node {}", id.0), |node| node.name.clone())
-    }
+    pub absences: absences::Absences,
+    /// From the operator's word until no move would be an improvement.
+    pub rebalancing: bool,
 }
 
 impl State {
@@ -80,6 +64,8 @@ impl State {
             saved_memories: HashMap::new(),
             resync_control: ResyncControl::default(),
             meters: HashMap::new(),
+            absences: Default::default(),
+            rebalancing: false,
         };
         for record in records {
             match record {
@@ -97,11 +83,11 @@ impl State {
     pub(crate) fn apply(&mut self, edit: Edit) {
         match edit {
             Edit::Put(Record::Group(group)) => {
-                self.orders.publish(&group);
+                self.publish(&group);
                 self.wanted.put(group);
             }
             Edit::Put(Record::Tombstone(tombstone)) => {
-                self.orders.bury(&tombstone);
+                self.orders.bury(&tombstone, self.reports.forget(tombstone.id));
                 self.wanted.remove(tombstone.id);
                 self.memories.remove(&tombstone.id);
                 self.meters.remove(&tombstone.id);
@@ -111,6 +97,12 @@ impl State {
             }
             Edit::Put(Record::Event(number, _)) => self.history.mark_saved(number),
             Edit::Put(Record::ResyncControl(control)) => self.set_resync_control(control),
+            Edit::Put(Record::Node(node)) => {
+                self.fleet.put(node);
+                self.share_resync_cap();
+            }
+            // A node that is removed keeps its record, which outweighs the settings.
+            Edit::Remove(Key::Node(_)) => {}
             Edit::Remove(Key::ResyncControl) => self.set_resync_control(ResyncControl::default()),
             Edit::Remove(Key::Group(group)) => self.wanted.remove(group),
             Edit::Remove(Key::Memory(group)) => {
@@ -126,7 +118,7 @@ impl State {
         self.record_as(EventKind::Administration, group, message);
     }
 
-    fn record_as(&mut self, kind: EventKind, group: Option<&Name>, message: String) {
+    pub(crate) fn record_as(&mut self, kind: EventKind, group: Option<&Name>, message: String) {
         tracing::info!(group = group.map(Name::as_str), "{message}");
         self.history.push(Event {
             at: clock::rfc3339(clock::wall_time()),
@@ -141,7 +133,7 @@ impl State {
     /// Brings a group's memory up to date with the reports.
     fn remember(&mut self, id: GroupId) {
         let Some(group) = self.wanted.get(id) else { return };
-        let of_copies = self.reports.copies(group).filter_map(|copy| copy.status.config.as_ref());
+        let of_copies = self.reports.all_copies(id).filter_map(|(_, copy)| copy.config.as_ref());
         let of_witnesses = self.reports.dockets(id).map(|docket| &docket.status.config);
         let Some(newest) = of_copies.chain(of_witnesses).max_by_key(|config| config.id) else {
             return;

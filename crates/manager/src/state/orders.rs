@@ -1,6 +1,6 @@
 //! What each role is to be told. Only durable edits of the catalog, and promotions, get here.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use twinsite_api::Name;
 use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, WitnessOrder};
@@ -33,25 +33,26 @@ pub(crate) struct Orders {
 }
 
 impl Orders {
-    pub(super) fn publish(&mut self, group: &Group) {
-        let layout = group.layout();
-        for seat in &group.seats {
-            self.tell(seat.node, Subject::Group(group.id), NodeOrder::Layout(layout.clone()));
+    /// `others` are nodes that may have no seat, but need to know so.
+    pub(super) fn publish(&mut self, group: &Group, others: impl Iterator<Item = NodeId>) {
+        let (layout, seats) = (group.layout(), Vec::from_iter(group.holders().copied()));
+        for node in BTreeSet::from_iter(seats.iter().map(|seat| seat.node).chain(others)) {
+            self.tell(node, Subject::Group(group.id), NodeOrder::Layout(layout.clone()));
         }
         for volume in &group.volumes {
             let Some(size) = volume.committed else { continue };
             let (id, shard) = (volume.spec.id, volume.spec.shard);
             let address = VolumeAddress { group: group.id, shard, volume: id };
-            let listing = Listing { address, size, seats: group.seats.clone() };
+            let listing = Listing { address, size, seats: seats.clone() };
             self.gateways.set(id, GatewayOrder::Publish(volume.name.clone(), listing));
         }
         self.withdraw(&group.deleted_volumes);
     }
 
-    pub(super) fn bury(&mut self, tombstone: &Tombstone) {
+    pub(super) fn bury(&mut self, tombstone: &Tombstone, others: Vec<NodeId>) {
         let group = tombstone.id;
-        for seat in &tombstone.seats {
-            self.tell(seat.node, Subject::Group(group), NodeOrder::DeleteGroup(group));
+        for node in tombstone.seats.iter().map(|seat| seat.node).chain(others) {
+            self.tell(node, Subject::Group(group), NodeOrder::DeleteGroup(group));
         }
         self.withdraw(&tombstone.deleted_volumes);
         self.promotions.remove(&group);
@@ -60,9 +61,13 @@ impl Orders {
 
     /// A node that was away can teach a witness a deleted group again, so the order is repeated.
     pub(super) fn repeat_burial(&mut self, group: GroupId) {
-        if let Some((_, WitnessOrder::DeleteGroup(_))) = self.witnesses.get(&group) {
+        if self.is_buried(group) {
             self.witnesses.repeat(group);
         }
+    }
+
+    pub(super) fn is_buried(&self, group: GroupId) -> bool {
+        matches!(self.witnesses.get(&group), Some((_, WitnessOrder::DeleteGroup(_))))
     }
 
     pub(crate) fn directory_version(&self) -> u64 {

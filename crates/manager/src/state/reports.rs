@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use twinsite_api::sync::GivenUpStatus;
 use twinsite_api::sync::wire::{Changes, Report, Run};
+use twinsite_api::sync::{DiskUse, GivenUpStatus};
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, WitnessId};
 use twinsite_protocol::status::{CopyStatus, GroupStatus};
 
@@ -21,6 +21,9 @@ pub(crate) struct Reports {
     pub(super) nodes: HashMap<NodeId, Account<CopyStatus>>,
     /// What each node keeps of each group from before a promotion.
     given_up: HashMap<NodeId, HashMap<GroupId, GivenUpStatus>>,
+    /// The nodes that have said anything of each group, in order of id.
+    reporters: HashMap<GroupId, Vec<NodeId>>,
+    pub(super) disks: HashMap<NodeId, DiskUse>,
     /// The version of the orders that each node had obeyed before its latest report.
     pub(super) obeyed: HashMap<NodeId, u64>,
     pub(super) witnesses: BTreeMap<WitnessId, Account<GroupStatus>>,
@@ -119,6 +122,26 @@ impl Reports {
         self.obeyed.get(&node).copied().unwrap_or_default()
     }
 
+    pub(crate) fn disk(&self, node: NodeId) -> Option<DiskUse> {
+        self.disks.get(&node).copied()
+    }
+
+    pub(super) fn note_reporter(&mut self, node: NodeId, group: GroupId) {
+        let reporters = self.reporters.entry(group).or_default();
+        if let Err(index) = reporters.binary_search(&node) {
+            reporters.insert(index, node);
+        }
+    }
+
+    /// Returns the nodes that have said anything of a group that is now deleted.
+    pub(super) fn forget(&mut self, group: GroupId) -> Vec<NodeId> {
+        self.reporters.remove(&group).unwrap_or_default()
+    }
+
+    fn reporters(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
+        self.reporters.get(&group).into_iter().flatten().copied()
+    }
+
     /// Takes part of a report that has been admitted, and returns the groups that it has news of.
     pub(super) fn merge_given_up(
         &mut self,
@@ -133,9 +156,9 @@ impl Reports {
         changed
     }
 
-    /// What the group's nodes last said that they keep, however long ago.
+    /// What nodes last said that they keep, however long ago, and whether or not they have a seat.
     pub(crate) fn given_up(&self, group: &Group) -> impl Iterator<Item = (NodeId, &GivenUpStatus)> {
-        let nodes = group.seats.iter().map(|seat| seat.node);
+        let nodes = self.reporters(group.id);
         nodes.filter_map(|node| Some((node, self.given_up.get(&node)?.get(&group.id)?)))
     }
 
@@ -160,7 +183,19 @@ impl Reports {
 
     /// What the group's nodes last said, however long ago.
     pub(crate) fn copies(&self, group: &Group) -> impl Iterator<Item = Dated<'_, CopyStatus>> {
-        group.seats.iter().filter_map(|seat| self.nodes.get(&seat.node)?.of(group.id))
+        group.holders().filter_map(|seat| self.nodes.get(&seat.node)?.of(group.id))
+    }
+
+    /// With those of nodes that have no seat.
+    pub(crate) fn all_copies(&self, group: GroupId) -> impl Iterator<Item = (NodeId, &CopyStatus)> {
+        let copy = move |node| Some((node, self.nodes.get(&node)?.groups.get(&group)?));
+        self.reporters(group).filter_map(copy)
+    }
+
+    /// The nodes that have no seat, but still held a copy when they last reported.
+    pub(crate) fn former(&self, group: &Group) -> impl Iterator<Item = NodeId> {
+        let nodes = self.all_copies(group.id).map(|(node, _)| node);
+        nodes.filter(|node| group.holders().all(|seat| seat.node != *node))
     }
 
     /// What the witnesses last said, however long ago.

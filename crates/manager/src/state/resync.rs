@@ -48,7 +48,7 @@ impl State {
         let cap = self.resync_control.cap_bytes_per_second;
         let senders = if cap.is_some() { self.senders() } else { HashSet::new() };
         for site in Site::BOTH {
-            let nodes = || self.fleet.nodes().iter().filter(|node| node.site == site);
+            let nodes = || self.fleet.present().filter(|node| node.site == site);
             let (all, sending) =
                 (nodes().count(), nodes().filter(|node| senders.contains(&node.id)).count());
             for node in nodes() {

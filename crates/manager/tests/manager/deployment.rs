@@ -41,13 +41,14 @@ impl Deployment {
         let node = |id: u32| {
             let site = Site::BOTH[id as usize % 2];
             let name = format!("{site}-node-{}", id / 2);
-            NodeEntry { id: NodeId(id), name, site, address: String::new() }
+            NodeEntry { id: NodeId(id), name, site, address: String::new(), rack: None, host: None }
         };
         // On an address of its own, nobody takes the manager's port while it restarts.
         let [x, y] = rand::random::<[u8; 2]>();
         let mut settings = ManagerSettings {
             dir: folder.path().join("manager"),
             listen: format!("127.{x}.{y}.7:0"),
+            repair_after_seconds: None,
             nodes: (0..2 * nodes_per_site).map(node).collect(),
         };
         let manager = Server::start(settings.clone(), PATIENCE).unwrap();
@@ -85,10 +86,8 @@ impl Deployment {
     pub(crate) fn start_node(&mut self, id: NodeId) {
         let (seen, told) = (self.world.clone(), self.world.clone());
         let status = move || {
-            Some(NodeStatus {
-                copies: seen.lock().unwrap().node_status(id).into(),
-                given_up: Vec::new(),
-            })
+            let copies = seen.lock().unwrap().node_status(id).into();
+            Some(NodeStatus { copies, given_up: Vec::new(), disk: None })
         };
         let thread = sync::node(&self.settings.listen, id, status, move |orders| {
             let mut world = told.lock().unwrap();

@@ -48,7 +48,9 @@ fn orders_outlive_the_manager_and_reach_a_node_that_was_away() {
     assert_eq!(ordered.unheard_by, ["b-node-0"]);
     assert!(lab.world().limits[&A0].paused);
     for (priority, resync_paused) in [(Some(-3), None), (None, Some(true))] {
-        lab.client.set_group(&name("g"), SetGroup { priority, resync_paused }).unwrap();
+        lab.client
+            .set_group(&name("g"), SetGroup { prefer: None, priority, resync_paused })
+            .unwrap();
     }
 
     lab.restart_manager(PATIENCE);

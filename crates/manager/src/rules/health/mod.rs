@@ -10,7 +10,7 @@ mod tests;
 use twinsite_api::admin::{AtRisk, CopyView, GroupState, GroupView, ResumeMode, Scrub};
 use twinsite_api::sync::GivenUpStatus;
 use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::{NodeId, Site};
+use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::layout::Seat;
 use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus, Wait};
 
@@ -79,10 +79,10 @@ impl<'a> Evidence<'a> {
             name: group.name.clone(),
             state,
             serving_sites: Site::BOTH.into_iter().filter(serves_hosts).collect(),
-            copies: group.seats.iter().map(|seat| self.copy_view(*seat)).collect(),
+            copies: group.holders().map(|seat| self.copy_view(*seat)).collect(),
             at_risk: self.memory.and_then(exposure).filter(|at_risk| at_risk.writes > 0),
             resync: self.resync(),
-            reason: (state != GroupState::InSync).then(|| self.reason()),
+            reason: (state != GroupState::InSync || !self.is_arranged()).then(|| self.reason()),
             waiting_for: if self.serves() { Vec::new() } else { self.waiting_for() },
             held_sites,
             warnings: self.warnings(),
@@ -99,7 +99,7 @@ impl<'a> Evidence<'a> {
     pub(crate) fn state(&self) -> GroupState {
         if !self.serves() {
             GroupState::Unavailable
-        } else if self.all_in_sync() {
+        } else if self.has_all_copies() {
             GroupState::InSync
         } else if self.config().and_then(Config::sole_site).is_none() {
             GroupState::Degraded
@@ -110,14 +110,43 @@ impl<'a> Evidence<'a> {
         }
     }
 
-    /// Whether every seat says that it serves, under a configuration that has them all.
+    /// Whether every seat says that it serves, under a configuration that is just as wanted.
     pub(crate) fn is_whole(&self) -> bool {
-        let is_full = |config: &Config| config.members.len() == self.group.seats.len();
-        self.all_in_sync() && self.copies.iter().all(|it| it.config.as_ref().is_some_and(is_full))
+        let is_wanted = |config: &Config| {
+            config.members.len() == self.group.seats.len() && config.prefer == self.group.prefer
+        };
+        self.group.founded
+            && self.is_arranged()
+            && self.copies.iter().all(|it| it.config.as_ref().is_some_and(is_wanted))
     }
 
-    fn all_in_sync(&self) -> bool {
-        self.group.founded && self.group.seats.iter().all(|seat| self.is_in_sync(*seat))
+    /// Whether nothing remains to be done about seats or preference.
+    fn is_arranged(&self) -> bool {
+        self.group.seats.iter().all(|seat| self.is_in_sync(*seat))
+            && !self.group.is_moving()
+            && self.has_wanted_preference()
+    }
+
+    pub(crate) fn has_wanted_preference(&self) -> bool {
+        self.config().is_none_or(|config| config.prefer == self.group.prefer)
+    }
+
+    /// A copy that is being replaced counts for as long as it is in sync.
+    fn has_all_copies(&self) -> bool {
+        let wanted = usize::from(self.group.options.copies_per_site);
+        let is_full =
+            |shard| Site::BOTH.into_iter().all(|site| self.in_sync(shard, site) >= wanted);
+        self.group.shards().all(is_full)
+    }
+
+    fn in_sync(&self, shard: ShardIndex, site: Site) -> usize {
+        let there = self.group.holders().filter(|seat| (seat.shard, seat.site) == (shard, site));
+        there.filter(|seat| self.is_in_sync(**seat)).count()
+    }
+
+    /// Whether the node is up, and nothing is known to be wrong with its disk.
+    pub(crate) fn is_merely_behind(&self, node: NodeId) -> bool {
+        self.copy(node).is_some_and(|copy| copy.state != CopyState::Waiting(Wait::Disk))
     }
 
     pub(crate) fn serves(&self) -> bool {
@@ -126,9 +155,7 @@ impl<'a> Evidence<'a> {
 
     /// Whether every shard has a copy in service at the site, even if its hosts are held.
     pub(crate) fn serves_at(&self, site: Site) -> bool {
-        let seats = || self.group.seats.iter().filter(|seat| seat.site == site);
-        let is_served = |shard| seats().any(|seat| seat.shard == shard && self.is_in_sync(*seat));
-        self.group.founded && self.group.shards().all(is_served)
+        self.group.founded && self.group.shards().all(|shard| self.in_sync(shard, site) > 0)
     }
 
     /// What is wrong with each copy that is not in sync.
@@ -137,7 +164,13 @@ impl<'a> Evidence<'a> {
         let complaint =
             |seat: &Seat| format!("{} {}", self.fleet.name(seat.node), self.complaint(seat.node));
         let founding = (!self.group.founded).then(|| "it is being created".to_owned());
-        let parts: Vec<_> = founding.into_iter().chain(seats.map(complaint)).collect();
+        let leaving = self.group.vacating.iter();
+        let leaving =
+            leaving.map(|seat| format!("{} is being replaced", self.fleet.name(seat.node)));
+        let preference = (!self.has_wanted_preference())
+            .then(|| format!("its preference for site {} is not in force yet", self.group.prefer));
+        let parts = founding.into_iter().chain(seats.map(complaint)).chain(leaving);
+        let parts: Vec<_> = parts.chain(preference).collect();
         if parts.is_empty() { "all its copies serve".to_owned() } else { parts.join("; ") }
     }
 
@@ -165,6 +198,7 @@ impl<'a> Evidence<'a> {
             site: seat.site,
             shard: seat.shard.0,
             in_sync: self.is_in_sync(seat),
+            leaving: !self.group.wants(seat.node),
             repaired_bytes: copy.map_or(0, |copy| copy.repaired_bytes),
             possible_loss: copy.is_some_and(|copy| copy.unvouched),
             scrub: copy.and_then(|copy| copy.scrub).map(|found| Scrub {
@@ -222,7 +256,7 @@ impl<'a> Evidence<'a> {
     }
 
     fn waiting_for(&self) -> Vec<String> {
-        let members = self.group.seats.iter().filter(|seat| self.is_member(seat.node));
+        let members = self.group.holders().filter(|seat| self.is_member(seat.node));
         let mut names: Vec<_> = members.flat_map(|seat| self.awaited_by(seat.node)).collect();
         names.sort();
         names.dedup();
@@ -247,7 +281,7 @@ impl<'a> Evidence<'a> {
     }
 
     fn another_member_may_be_current(&self) -> bool {
-        let mut members = self.group.seats.iter().filter(|seat| self.is_member(seat.node));
+        let mut members = self.group.holders().filter(|seat| self.is_member(seat.node));
         members.any(|seat| self.copy(seat.node).is_none_or(|copy| copy.state != CopyState::Out))
     }
 }

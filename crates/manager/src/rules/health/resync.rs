@@ -17,7 +17,7 @@ impl<'a> Evidence<'a> {
         let pace = self.meter.and_then(|meter| meter.pace(self.now, sum));
         Some(Resync {
             state,
-            to_site: self.group.seats.iter().find(|seat| seat.node == joiner)?.site,
+            to_site: self.group.holders().find(|seat| seat.node == joiner)?.site,
             remaining_bytes: sum.remaining_bytes,
             copied_bytes: sum.copied_bytes,
             comparing: self.resyncs().any(|resync| resync.state == ResyncState::Comparing),

@@ -89,7 +89,14 @@ impl Scene {
     fn judge<T>(&self, question: impl FnOnce(&Evidence) -> T) -> T {
         let entry = |name: &str| {
             let id = node(name);
-            NodeEntry { id, name: name.into(), site: site(id), address: String::new() }
+            NodeEntry {
+                id,
+                name: name.into(),
+                site: site(id),
+                address: String::new(),
+                rack: None,
+                host: None,
+            }
         };
         question(&Evidence {
             fleet: &Fleet::new(NAMES.map(entry).into()),

@@ -1,0 +1,77 @@
+//! The nodes, and the commands that change which there are.
+
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::ids::{NodeId, Site};
+
+use crate::Name;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Nodes {
+    /// One that has been removed is listed only while it still has copies.
+    pub nodes: Vec<NodeView>,
+    pub rebalancing: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeView {
+    pub name: String,
+    pub id: NodeId,
+    pub site: Site,
+    pub rack: Option<String>,
+    pub host: Option<String>,
+    pub duty: Duty,
+    pub presence: Presence,
+    /// Those that it is meant to hold.
+    pub copies: usize,
+    /// Those that have been given to another node, and that it has yet to drop.
+    pub leaving_copies: usize,
+    /// The sizes of the volumes in its copies.
+    pub provisioned_bytes: u64,
+    /// Of its file system, as it last said.
+    pub capacity_bytes: Option<u64>,
+    pub free_bytes: Option<u64>,
+}
+
+/// What the operator wants of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Duty {
+    InService,
+    /// It takes no copies, and those that it has are moved off.
+    Draining,
+    Removed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Presence {
+    Up,
+    Away,
+    /// Away for so long that its copies are rebuilt elsewhere.
+    Lost,
+}
+
+/// The settings of the other nodes and of the gateways must give its address first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AddNode {
+    pub name: Name,
+    pub id: NodeId,
+    pub site: Site,
+    pub rack: Option<String>,
+    pub host: Option<String>,
+}
+
+impl Nodes {
+    /// Whether no copy is moving, or is still to be moved.
+    pub fn is_settled(&self) -> bool {
+        !self.rebalancing && self.nodes.iter().all(NodeView::is_settled)
+    }
+}
+
+impl NodeView {
+    pub fn is_settled(&self) -> bool {
+        let stays = self.duty == Duty::InService && self.presence != Presence::Lost;
+        self.leaving_copies == 0 && (stays || self.copies == 0)
+    }
+}

@@ -1,0 +1,136 @@
+//! `twinsite node`, `twinsite rebalance` and `twinsite wait settled`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use serde_json::json;
+use twinsite_api::Name;
+use twinsite_api::admin::{AddNode, Client, Duty, NodeView, Nodes, Presence};
+use twinsite_protocol::ids::{NodeId, Site};
+
+use crate::output::{Format, table};
+use crate::{Target, size};
+
+const POLL: Duration = Duration::from_millis(250);
+const UNTIL_DONE: &str = "`twinsite wait settled` waits until the copies have moved.";
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// List the nodes, with what they hold.
+    List {
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Let a new node take copies. List it in the settings of every node and gateway first.
+    Add {
+        name: Name,
+        /// The id in its settings.
+        #[arg(long)]
+        id: u32,
+        #[arg(long, value_name = "a|b")]
+        site: Site,
+        /// A site's two copies are kept in different racks.
+        #[arg(long)]
+        rack: Option<String>,
+        /// The same for all the nodes of one machine.
+        #[arg(long)]
+        host: Option<String>,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Move all copies off a node, online, and give it no more.
+    Drain(Named),
+    /// Let a drained node take copies again.
+    Undrain(Named),
+    /// Forget a node that is empty or lost.
+    Remove(Named),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Named {
+    name: Name,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
+    let client = target.client()?;
+    match command {
+        Command::List { format } => format.print(&client.nodes()?, list),
+        Command::Add { name, id, site, rack, host, format } => {
+            let request = AddNode { name, id: NodeId(id), site, rack, host };
+            format.print(&client.add_node(&request)?, |_| {
+                format!("Added {}. `twinsite rebalance` moves copies to it.", request.name)
+            })
+        }
+        Command::Drain(Named { name, format }) => {
+            format.print(&client.drain_node(&name)?, |_| format!("Draining {name}. {UNTIL_DONE}"))
+        }
+        Command::Undrain(Named { name, format }) => format
+            .print(&client.undrain_node(&name)?, |_| {
+                format!("{name} takes copies again. `twinsite rebalance` moves some back.")
+            }),
+        Command::Remove(Named { name, format }) => {
+            format.print(&client.remove_node(&name)?, |_| format!("Removed {name}."))
+        }
+    }
+}
+
+pub(crate) fn rebalance(client: &Client, format: Format) -> anyhow::Result<()> {
+    format.print(&client.rebalance()?, |_| format!("Rebalancing. {UNTIL_DONE}"))
+}
+
+pub(crate) fn wait(client: &Client, timeout: Duration, format: Format) -> anyhow::Result<()> {
+    let began = Instant::now();
+    loop {
+        let nodes = client.nodes()?;
+        if nodes.is_settled() {
+            break;
+        }
+        if began.elapsed() >= timeout {
+            let node = nodes.nodes.iter().find(|node| !node.is_settled());
+            let place = node.map_or(String::new(), |node| format!(" off {}", node.name));
+            bail!("timed out with copies still to move{place}; see `twinsite node list`");
+        }
+        std::thread::sleep(POLL);
+    }
+    client.wait_in_sync(timeout.saturating_sub(began.elapsed()))?;
+    format.print(&json!({"settled": true}), |_| "All copies are in place and in sync.".into())
+}
+
+fn list(nodes: &Nodes) -> String {
+    let header =
+        ["NODE", "SITE", "RACK", "HOST", "STATE", "COPIES", "PROVISIONED", "FREE", "CAPACITY"];
+    let note = if nodes.rebalancing { "\n\nRebalancing is under way." } else { "" };
+    table(header, nodes.nodes.iter().map(row)) + note
+}
+
+fn row(node: &NodeView) -> [String; 9] {
+    let or_dash = |text: Option<String>| text.unwrap_or_else(|| "-".to_owned());
+    let presence = match node.presence {
+        Presence::Up => "up",
+        Presence::Away => "away",
+        Presence::Lost => "lost",
+    };
+    let duty = match node.duty {
+        Duty::InService => "",
+        Duty::Draining if node.is_settled() => ", drained",
+        Duty::Draining => ", draining",
+        Duty::Removed => ", removed",
+    };
+    let copies = match node.leaving_copies {
+        0 => node.copies.to_string(),
+        leaving => format!("{} and {leaving} leaving", node.copies),
+    };
+    [
+        node.name.clone(),
+        node.site.to_string(),
+        or_dash(node.rack.clone()),
+        or_dash(node.host.clone()),
+        format!("{presence}{duty}"),
+        copies,
+        size::show(node.provisioned_bytes),
+        or_dash(node.free_bytes.map(size::show)),
+        or_dash(node.capacity_bytes.map(size::show)),
+    ]
+}

@@ -1,0 +1,165 @@
+//! Lists, adds, drains and removes nodes. The moves that follow are `upkeep`'s.
+
+use std::collections::HashMap;
+
+use twinsite_api::Name;
+use twinsite_api::admin::{AddNode, Duty, NodeView, Nodes, Presence};
+use twinsite_protocol::ids::NodeId;
+
+use super::record;
+use crate::catalog::{Edit, Node, Record};
+use crate::error::Error;
+use crate::manager::Manager;
+use crate::state::State;
+
+/// What one node has.
+#[derive(Clone, Copy, Default)]
+struct Holding {
+    copies: usize,
+    leaving: usize,
+    provisioned_bytes: u64,
+}
+
+pub(crate) fn list(state: &State) -> Nodes {
+    let holdings = holdings(state);
+    let view = |node: &Node| {
+        let holding = holdings.get(&node.id).copied().unwrap_or_default();
+        let disk = state.reports.disk(node.id);
+        NodeView {
+            name: node.name.clone(),
+            id: node.id,
+            site: node.site,
+            rack: node.rack.clone(),
+            host: node.host.clone(),
+            duty: node.duty,
+            presence: presence(state, node.id),
+            copies: holding.copies,
+            leaving_copies: holding.leaving,
+            provisioned_bytes: holding.provisioned_bytes,
+            capacity_bytes: disk.map(|disk| disk.capacity_bytes),
+            free_bytes: disk.map(|disk| disk.free_bytes),
+        }
+    };
+    let shown = |node: &&Node| node.duty != Duty::Removed || holdings.contains_key(&node.id);
+    Nodes {
+        nodes: state.fleet.nodes().iter().filter(shown).map(view).collect(),
+        rebalancing: state.rebalancing,
+    }
+}
+
+fn holdings(state: &State) -> HashMap<NodeId, Holding> {
+    let mut holdings = HashMap::<_, Holding>::new();
+    for group in state.wanted.groups() {
+        for seat in &group.seats {
+            let volumes = group.volumes.iter().filter(|volume| volume.spec.shard == seat.shard);
+            let holding = holdings.entry(seat.node).or_default();
+            holding.copies += 1;
+            holding.provisioned_bytes =
+                volumes.fold(holding.provisioned_bytes, |sum, it| sum.saturating_add(it.spec.size));
+        }
+        let former = state.reports.former(group).filter(|it| state.reports.hears(*it, state.now));
+        for node in group.vacating.iter().map(|seat| seat.node).chain(former) {
+            holdings.entry(node).or_default().leaving += 1;
+        }
+    }
+    holdings
+}
+
+fn presence(state: &State, node: NodeId) -> Presence {
+    if state.reports.hears(node, state.now) {
+        Presence::Up
+    } else if state.absences.is_lost(node) {
+        Presence::Lost
+    } else {
+        Presence::Away
+    }
+}
+
+/// Adding a known node again changes its labels, and brings it back if it was removed.
+pub(crate) async fn add(manager: Manager, request: AddNode) -> Result<Nodes, Error> {
+    let AddNode { name, id, site, rack, host } = request;
+    let node = Node { id, name: name.to_string(), site, rack, host, duty: Duty::InService };
+    change(&manager, format!("{name} added to site {site}"), move |state| {
+        let alike = state.fleet.nodes().iter().filter(|it| it.id == id || it.name == node.name);
+        let mut duty = Duty::InService;
+        for known in alike {
+            if (known.id, &known.name, known.site) != (id, &node.name, site) {
+                let (name, id, site) = (known.name.clone(), known.id.0, known.site);
+                return Err(Error::NodeExists { name, id, site });
+            }
+            duty = if known.duty == Duty::Draining { known.duty } else { duty };
+        }
+        Ok(Node { duty, ..node })
+    })
+    .await
+}
+
+pub(crate) async fn drain(manager: Manager, name: Name) -> Result<Nodes, Error> {
+    change(&manager, format!("{name} is being drained"), move |state| {
+        let node = find(state, &name)?;
+        let others = state.fleet.in_service(node.site).filter(|other| other.id != node.id);
+        let others = others.filter(|other| !state.absences.is_lost(other.id)).count();
+        for group in state.wanted.groups().filter(|group| group.wants(node.id)) {
+            let needed = group.seats.iter().filter(|seat| seat.site == node.site).count();
+            if needed > others {
+                let (group, site) = (group.name.clone(), node.site);
+                return Err(Error::NowhereToGo { node: name, group, site, needed });
+            }
+        }
+        Ok(Node { duty: Duty::Draining, ..node })
+    })
+    .await
+}
+
+pub(crate) async fn undrain(manager: Manager, name: Name) -> Result<Nodes, Error> {
+    let message = format!("{name} takes copies again");
+    change(&manager, message, move |state| {
+        Ok(Node { duty: Duty::InService, ..find(state, &name)? })
+    })
+    .await
+}
+
+pub(crate) async fn remove(manager: Manager, name: Name) -> Result<Nodes, Error> {
+    change(&manager, format!("{name} removed"), move |state| {
+        let node = find(state, &name)?;
+        if !state.absences.is_lost(node.id) {
+            require_empty(state, node.id, name)?;
+        }
+        Ok(Node { duty: Duty::Removed, ..node })
+    })
+    .await
+}
+
+fn require_empty(state: &State, id: NodeId, node: Name) -> Result<(), Error> {
+    if let Some(holding) = holdings(state).get(&id) {
+        return Err(Error::NodeNotEmpty { node, copies: holding.copies + holding.leaving });
+    }
+    let keeps = |group: &&_| {
+        state.reports.given_up(group).any(|(at, kept)| at == id && !kept.parcels.is_empty())
+    };
+    match state.wanted.groups().find(keeps) {
+        Some(group) => Err(Error::NodeKeepsGivenUp { node, group: group.name.clone() }),
+        None => Ok(()),
+    }
+}
+
+pub(crate) fn rebalance(manager: &Manager) -> Nodes {
+    manager.update(|state| state.rebalancing = true);
+    record(manager, None, "rebalancing has begun".to_owned());
+    list(&manager.state())
+}
+
+fn find(state: &State, name: &Name) -> Result<Node, Error> {
+    let node = state.fleet.present().find(|node| node.name == name.as_str());
+    node.cloned().ok_or_else(|| Error::NoSuchNode(name.clone()))
+}
+
+async fn change(
+    manager: &Manager,
+    event: String,
+    plan: impl FnOnce(&State) -> Result<Node, Error> + Send + 'static,
+) -> Result<Nodes, Error> {
+    manager.edit(|state| Ok((vec![Edit::Put(Record::Node(plan(state)?))], ()))).await?;
+    record(manager, None, event);
+    Ok(list(&manager.state()))
+}

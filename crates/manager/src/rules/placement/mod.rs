@@ -1,0 +1,307 @@
+//! Chooses the nodes that hold copies. Nothing here knows of reports, time or the catalog's edits.
+//!
+//! One ranking serves new shards, repair, draining and rebalancing: see [`Rank`]. A node's
+//! *partners* are those that it shares a shard with. Connections, leases and batches are all per
+//! partner, so few are cheap; but a lost node is rebuilt from its partners, so several are quick.
+
+pub(crate) mod moves;
+pub(crate) mod shape;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+
+use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
+use twinsite_protocol::layout::Seat;
+
+use self::moves::Motive;
+use crate::catalog::Group;
+
+/// A node is given more partners than this only if no other choice keeps its copies apart.
+const PARTNERS_MAX: usize = 32;
+/// New partners are sought until a node has this many for each other copy in a shard.
+const SCATTER: usize = 4;
+/// A node may carry this many times its site's mean load, to stay with its partners.
+const SLACK: f64 = 1.08;
+/// What may be on its way to one node. The first move is allowed whatever it weighs.
+const ARRIVALS_MAX: u32 = 32;
+const ARRIVING_WEIGHT_MAX: f64 = (4u64 << 40) as f64;
+
+/// What placement knows of a node.
+#[derive(Clone, Debug)]
+pub(crate) struct Offer<'a> {
+    pub node: NodeId,
+    pub site: Site,
+    pub rack: Option<&'a str>,
+    pub host: Option<&'a str>,
+    pub capacity_bytes: u64,
+    pub nearly_full: bool,
+    /// Whether it may be given seats.
+    pub open: bool,
+}
+
+/// The nodes, and what they have been given.
+pub(crate) struct Placer {
+    /// In order of id. Elsewhere a `usize` is an index into this.
+    tallies: Vec<Tally>,
+    /// How many shards each pair of nodes shares, row by row.
+    shared: Vec<u32>,
+    sites: [OpenNodes; 2],
+}
+
+struct Tally {
+    node: NodeId,
+    site: Site,
+    rack: Option<usize>,
+    host: Option<usize>,
+    capacity: f64,
+    nearly_full: bool,
+    open: bool,
+    weight: f64,
+    partners: usize,
+    arrivals: u32,
+    arriving_weight: f64,
+}
+
+#[derive(Default)]
+struct OpenNodes {
+    all: Vec<usize>,
+    capacity: f64,
+    weight: f64,
+}
+
+/// A seat that needs a node.
+struct Vacancy<'a> {
+    site: Site,
+    weight: f64,
+    /// The shard's other seats.
+    mates: &'a [usize],
+    copies_per_site: u8,
+    /// None in a new shard, to which no data has to be copied.
+    motive: Option<Motive>,
+}
+
+/// What speaks against a node, the gravest first.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+struct Rank {
+    closeness: Closeness,
+    nearly_full: bool,
+    partners_over_max: usize,
+    busy: bool,
+    /// Zero within the slack.
+    overload: f64,
+    /// Only rebalancing seeks out idle nodes, whatever partners that brings.
+    has_its_share: bool,
+    /// Partners beyond the scatter, and chances missed to come up to it.
+    off_scatter: usize,
+    load: f64,
+}
+
+/// What one failure could take from a shard, besides this copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Closeness {
+    Apart,
+    SameRack,
+    SameHost,
+}
+
+impl Placer {
+    pub(crate) fn new(mut offers: Vec<Offer>) -> Placer {
+        offers.sort_by_key(|offer| offer.node);
+        let mut labels = HashMap::new();
+        let mut number = |label| {
+            let next = labels.len();
+            *labels.entry(label).or_insert(next)
+        };
+        let mut placer = Placer {
+            tallies: Vec::new(),
+            shared: vec![0; offers.len() * offers.len()],
+            sites: Default::default(),
+        };
+        for (index, offer) in offers.into_iter().enumerate() {
+            let capacity = offer.capacity_bytes.max(1) as f64;
+            if offer.open {
+                placer.sites[offer.site.index()].all.push(index);
+                placer.sites[offer.site.index()].capacity += capacity;
+            }
+            placer.tallies.push(Tally {
+                node: offer.node,
+                site: offer.site,
+                rack: offer.rack.map(&mut number),
+                host: offer.host.map(&mut number),
+                capacity,
+                nearly_full: offer.nearly_full,
+                open: offer.open,
+                weight: 0.0,
+                partners: 0,
+                arrivals: 0,
+                arriving_weight: 0.0,
+            });
+        }
+        placer
+    }
+
+    /// Takes note of a group that has its seats. `is_arriving` picks those still to be filled.
+    pub(crate) fn count(&mut self, group: &Group, is_arriving: impl Fn(Seat) -> bool) {
+        let weights = shape::weights(group);
+        for (index, seat) in group.seats.iter().enumerate() {
+            let Some(node) = self.index(seat.node) else { continue };
+            let weight = weights[usize::from(seat.shard.0)];
+            self.seat(node, &self.mates_among(&group.seats[..index], *seat), weight);
+            if is_arriving(*seat) {
+                self.expect(node, weight);
+            }
+        }
+    }
+
+    /// Seats new shards, each expected to weigh `weight`, on nodes that are not `taken`.
+    /// Stops at the first for which a site has too few nodes.
+    pub(crate) fn place(
+        &mut self,
+        shards: impl Iterator<Item = ShardIndex>,
+        copies_per_site: u8,
+        weight: f64,
+        taken: &[NodeId],
+    ) -> Vec<Seat> {
+        let mut taken: Vec<_> = taken.iter().filter_map(|node| self.index(*node)).collect();
+        let mut seats = Vec::new();
+        for shard in shards {
+            let Some(team) = self.choose_team(copies_per_site, weight, &taken) else { break };
+            for (index, &node) in team.iter().enumerate() {
+                self.seat(node, &team[..index], weight);
+                let Tally { node, site, .. } = self.tallies[node];
+                seats.push(Seat { shard, site, node });
+            }
+            taken.extend(team);
+        }
+        seats.sort();
+        seats
+    }
+
+    fn choose_team(&self, copies_per_site: u8, weight: f64, taken: &[usize]) -> Option<Vec<usize>> {
+        let mut team = Vec::new();
+        for site in (0..copies_per_site).flat_map(|_| Site::BOTH) {
+            let vacancy = Vacancy { site, weight, mates: &team, copies_per_site, motive: None };
+            team.push(self.choose(&vacancy, taken)?.0);
+        }
+        Some(team)
+    }
+
+    fn choose(&self, vacancy: &Vacancy, taken: &[usize]) -> Option<(usize, Rank)> {
+        let open = self.sites[vacancy.site.index()].all.iter().copied();
+        open.filter(|node| !taken.contains(node) && !vacancy.mates.contains(node))
+            .map(|node| (node, self.rank(node, vacancy)))
+            .reduce(|best, next| if next.1 < best.1 { next } else { best })
+    }
+
+    fn rank(&self, node: usize, vacancy: &Vacancy) -> Rank {
+        let tally = &self.tallies[node];
+        let load = (tally.weight + vacancy.weight) / tally.capacity;
+        let scatter = SCATTER * (2 * usize::from(vacancy.copies_per_site) - 1);
+        Rank {
+            closeness: self.closeness(node, vacancy.mates),
+            nearly_full: tally.nearly_full,
+            partners_over_max: self.partners_over(PARTNERS_MAX, node, vacancy.mates),
+            busy: vacancy.motive.is_some() && tally.is_busy(),
+            overload: if self.is_overloaded(node) { load } else { 0.0 },
+            has_its_share: vacancy.motive == Some(Motive::Balance) && !self.is_idle(node),
+            off_scatter: self.partners_over(scatter, node, vacancy.mates)
+                + self.repeats_under(scatter, node, vacancy.mates),
+            load,
+        }
+    }
+
+    fn closeness(&self, node: usize, mates: &[usize]) -> Closeness {
+        let me = &self.tallies[node];
+        let local = mates.iter().map(|mate| &self.tallies[*mate]).filter(|it| it.site == me.site);
+        let closeness = |mate: &Tally| match (mate.host, mate.rack) {
+            (Some(_), _) if mate.host == me.host => Closeness::SameHost,
+            (_, Some(_)) if mate.rack == me.rack => Closeness::SameRack,
+            _ => Closeness::Apart,
+        };
+        local.map(closeness).max().unwrap_or(Closeness::Apart)
+    }
+
+    /// How many ends of the partnerships that joining `mates` would begin are beyond `limit`.
+    fn partners_over(&self, limit: usize, node: usize, mates: &[usize]) -> usize {
+        let (mut mine, mut over) = (self.tallies[node].partners, 0);
+        for &mate in mates.iter().filter(|mate| self.shared[self.pair(**mate, node)] == 0) {
+            over += usize::from(mine >= limit) + usize::from(self.tallies[mate].partners >= limit);
+            mine += 1;
+        }
+        over
+    }
+
+    /// How many of `mates` are the node's partners already, though both have fewer than `limit`.
+    fn repeats_under(&self, limit: usize, node: usize, mates: &[usize]) -> usize {
+        let is_under = |node: usize| self.tallies[node].partners < limit;
+        let repeats = mates.iter().filter(|mate| self.shared[self.pair(**mate, node)] > 0);
+        repeats.filter(|mate| is_under(node) && is_under(**mate)).count()
+    }
+
+    /// Its load, as a multiple of its site's mean.
+    fn share(&self, node: usize) -> f64 {
+        let tally = &self.tallies[node];
+        let site = &self.sites[tally.site.index()];
+        tally.weight * site.capacity / (site.weight.max(1.0) * tally.capacity)
+    }
+
+    fn is_overloaded(&self, node: usize) -> bool {
+        self.share(node) > SLACK
+    }
+
+    fn is_idle(&self, node: usize) -> bool {
+        self.share(node) * SLACK < 1.0
+    }
+
+    fn seat(&mut self, node: usize, mates: &[usize], weight: f64) {
+        self.weigh(node, weight);
+        for (one, other) in mates.iter().flat_map(|&mate| [(node, mate), (mate, node)]) {
+            let pair = self.pair(one, other);
+            self.tallies[one].partners += usize::from(self.shared[pair] == 0);
+            self.shared[pair] += 1;
+        }
+    }
+
+    fn unseat(&mut self, node: usize, mates: &[usize], weight: f64) {
+        self.weigh(node, -weight);
+        for (one, other) in mates.iter().flat_map(|&mate| [(node, mate), (mate, node)]) {
+            let pair = self.pair(one, other);
+            self.shared[pair] -= 1;
+            self.tallies[one].partners -= usize::from(self.shared[pair] == 0);
+        }
+    }
+
+    fn weigh(&mut self, node: usize, weight: f64) {
+        let tally = &mut self.tallies[node];
+        tally.weight += weight;
+        if tally.open {
+            self.sites[tally.site.index()].weight += weight;
+        }
+    }
+
+    fn expect(&mut self, node: usize, weight: f64) {
+        self.tallies[node].arrivals += 1;
+        self.tallies[node].arriving_weight += weight;
+    }
+
+    fn mates_among(&self, seats: &[Seat], me: Seat) -> Vec<usize> {
+        let mates = seats.iter().filter(|seat| seat.shard == me.shard && **seat != me);
+        mates.filter_map(|seat| self.index(seat.node)).collect()
+    }
+
+    /// None for a node that the settings no longer list.
+    fn index(&self, node: NodeId) -> Option<usize> {
+        self.tallies.binary_search_by_key(&node, |tally| tally.node).ok()
+    }
+
+    fn pair(&self, one: usize, other: usize) -> usize {
+        one * self.tallies.len() + other
+    }
+}
+
+impl Tally {
+    fn is_busy(&self) -> bool {
+        self.arrivals >= ARRIVALS_MAX || self.arriving_weight >= ARRIVING_WEIGHT_MAX
+    }
+}

@@ -1,0 +1,77 @@
+//! How many shards a group needs, and which of them takes a volume.
+
+use twinsite_protocol::ids::ShardIndex;
+
+use crate::catalog::Group;
+
+/// A group gets another shard once its shards hold more than either of these on average.
+const SHARD_VOLUMES: u64 = 64;
+const SHARD_BYTES: u64 = 4 << 40;
+
+/// Nothing is known of a volume's traffic when it is placed, so each counts as this many bytes
+/// more than its size. A shard that is full by number then weighs as one that is full by size.
+const VOLUME_WEIGHT: f64 = (SHARD_BYTES / SHARD_VOLUMES) as f64;
+
+/// Some volumes, summed.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Bulk {
+    volumes: u64,
+    bytes: u64,
+}
+
+impl Bulk {
+    pub(crate) fn of(group: &Group) -> Bulk {
+        group.volumes.iter().fold(Bulk::default(), |bulk, volume| bulk.with(volume.spec.size))
+    }
+
+    /// With one more volume.
+    pub(crate) fn with(self, size: u64) -> Bulk {
+        self.and(Bulk { volumes: 1, bytes: size })
+    }
+
+    pub(crate) fn and(self, other: Bulk) -> Bulk {
+        Bulk {
+            volumes: self.volumes + other.volumes,
+            bytes: self.bytes.saturating_add(other.bytes),
+        }
+    }
+
+    /// An empty shard is there to be given a volume, so it weighs something already.
+    pub(crate) fn weight_per(self, shards: u16) -> f64 {
+        (self.weight() / f64::from(shards)).max(VOLUME_WEIGHT)
+    }
+
+    /// How many shards it calls for, where the smaller site has `nodes`. A node has one seat in a
+    /// group at most, so one node is left out: it is what a lost copy is rebuilt on.
+    pub(crate) fn shards(self, copies_per_site: u8, nodes: usize) -> u16 {
+        let by_bulk = self.volumes.div_ceil(SHARD_VOLUMES).max(self.bytes.div_ceil(SHARD_BYTES));
+        let by_nodes = nodes.saturating_sub(1) as u64 / u64::from(copies_per_site);
+        by_bulk.min(self.volumes).min(by_nodes).clamp(1, u16::MAX.into()) as u16
+    }
+
+    fn weight(self) -> f64 {
+        self.bytes as f64 + self.volumes as f64 * VOLUME_WEIGHT
+    }
+}
+
+/// Of the shards in force.
+pub(crate) fn lightest_shard(group: &Group) -> ShardIndex {
+    let bulks = bulks(group);
+    let weight = |shard: &ShardIndex| bulks[usize::from(shard.0)].weight();
+    let lightest = group.shards().min_by(|one, other| weight(one).total_cmp(&weight(other)));
+    lightest.expect("a group has a shard")
+}
+
+/// Of each shard that has seats.
+pub(super) fn weights(group: &Group) -> Vec<f64> {
+    bulks(group).into_iter().map(|bulk| bulk.weight_per(1)).collect()
+}
+
+fn bulks(group: &Group) -> Vec<Bulk> {
+    let mut bulks = vec![Bulk::default(); group.shards_seated().into()];
+    for volume in &group.volumes {
+        let bulk = &mut bulks[usize::from(volume.spec.shard.0)];
+        *bulk = bulk.with(volume.spec.size);
+    }
+    bulks
+}

@@ -1,0 +1,123 @@
+//! Keeps a group's seats in step with its members, and finds the seats that should move.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+
+use twinsite_api::admin::Duty;
+use twinsite_protocol::config::Config;
+use twinsite_protocol::layout::Seat;
+
+use super::health::Evidence;
+use super::placement::moves::{Motive, Move};
+use super::placement::{Offer, Placer};
+use crate::catalog::Group;
+use crate::state::State;
+
+/// A node with less than one part in this many free is given copies only if no other can be.
+const FREE_PARTS_MIN: u64 = 10;
+
+/// A placer that has counted every group.
+pub(crate) fn placer(state: &State) -> Placer {
+    let offers = state.fleet.nodes().iter().map(|node| {
+        let disk = state.reports.disk(node.id).unwrap_or_default();
+        Offer {
+            node: node.id,
+            site: node.site,
+            rack: node.rack.as_deref(),
+            host: node.host.as_deref(),
+            capacity_bytes: disk.capacity_bytes,
+            nearly_full: disk.free_bytes < disk.capacity_bytes / FREE_PARTS_MIN,
+            open: state.is_open(node.id),
+        }
+    });
+    let mut placer = Placer::new(offers.collect());
+    for group in state.wanted.groups() {
+        let config = state.config(group.id);
+        let has_been_in = |seat| config.is_none_or(|config| config.seats().any(|it| it == seat));
+        placer.count(group, |seat| !has_been_in(seat));
+    }
+    placer
+}
+
+/// The next revision, if the newest configuration calls for one.
+pub(crate) fn follow(group: &Group, config: &Config) -> Option<Group> {
+    // A catalog that was restored from a backup may lack whole shards.
+    let unlisted = config.seats().filter(|seat| seat.shard.0 >= group.shards_seated());
+    let mut seats = group.seats.clone();
+    seats.extend(unlisted.filter(|seat| !group.wants(seat.node)));
+    let vacating = vacating(&seats, config);
+    let in_force = config.members.iter().map(|seat| seat.shard.0 + 1).max();
+    let mut options = group.options;
+    options.shards = options.shards.max(in_force.unwrap_or_default());
+    ((&seats, &vacating, options) != (&group.seats, &group.vacating, group.options))
+        .then(|| Group { seats, vacating, options, ..group.revised() })
+}
+
+/// The copies that the group still has a use for, though they are not among `seats`.
+fn vacating(seats: &[Seat], config: &Config) -> Vec<Seat> {
+    let needed = |seat: &Seat| config.has(seat.node) || config.fallback.contains(&seat.node);
+    let unwanted = |seat: &Seat| seats.iter().all(|wanted| wanted.node != seat.node);
+    let mut vacating: Vec<_> = config.seats().filter(needed).filter(unwanted).collect();
+    vacating.sort();
+    vacating
+}
+
+/// The groups whose seats should move now, revised, each with its moves.
+pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
+    let mut wishes = wishes(state);
+    if wishes.is_empty() {
+        return Vec::new();
+    }
+    wishes.sort_by_key(|(motive, group, seat)| (*motive, Reverse(group.priority), seat.node));
+    let mut placer = placer(state);
+    let mut moved: HashMap<_, (Group, Vec<Move>)> = HashMap::new();
+    for (motive, original, seat) in wishes {
+        let group = moved.get(&original.id).map_or(original, |(group, _)| group);
+        let former: Vec<_> = state.reports.former(original).collect();
+        // A seat that has just been moved off a node leaves its copy there.
+        let former = [former, original.seats.iter().map(|seat| seat.node).collect()].concat();
+        let Some(step) = placer.relocate(group, seat, motive, &former) else { continue };
+        let (group, steps) = moved.entry(original.id).or_insert((original.revised(), Vec::new()));
+        group.reseat(step.from, step.to);
+        let config = state.config(group.id).expect("only a group with members has wishes");
+        group.vacating = vacating(&group.seats, config);
+        steps.push(step);
+    }
+    moved.into_values().collect()
+}
+
+fn wishes(state: &State) -> Vec<(Motive, &Group, Seat)> {
+    let mut wishes = Vec::new();
+    let is_leaving =
+        |node| state.fleet.duty(node) != Duty::InService || state.absences.is_lost(node);
+    if !state.rebalancing && !state.fleet.nodes().iter().any(|node| is_leaving(node.id)) {
+        return wishes;
+    }
+    for group in state.wanted.groups().filter(|group| group.founded) {
+        let Some(config) = state.config(group.id) else { continue };
+        if !state.rebalancing && !group.seats.iter().any(|seat| is_leaving(seat.node)) {
+            continue;
+        }
+        // A copy is rebuilt from one that serves. With none, the lost node may be the only hope.
+        let evidence = Evidence::of(state, group);
+        if evidence.serves() {
+            let balance = (state.rebalancing && evidence.is_whole()).then_some(Motive::Balance);
+            wishes.extend(group.seats.iter().filter_map(|seat| {
+                let must_go = compulsion(state, config, &evidence, *seat);
+                Some((must_go.or(balance)?, group, *seat))
+            }));
+        }
+    }
+    wishes
+}
+
+fn compulsion(state: &State, config: &Config, evidence: &Evidence, seat: Seat) -> Option<Motive> {
+    let node = seat.node;
+    // A node that its group still counts on is not lost, even if the manager cannot hear it.
+    if state.absences.is_lost(node) && !config.has(node) {
+        return Some(Motive::Repair);
+    }
+    // In a site that is out, a sound copy need only catch up, and can then be copied locally.
+    let awaits_its_site = !config.has_site(seat.site) && evidence.is_merely_behind(node);
+    (state.fleet.duty(node) != Duty::InService && !awaits_its_site).then_some(Motive::Drain)
+}

@@ -1,0 +1,95 @@
+//! Tells a node that is lost from one that is restarting, and from a site that is out of reach.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use twinsite_protocol::ids::{NodeId, Site};
+
+use super::{Fleet, Moment};
+
+#[derive(Default)]
+pub(crate) struct Absences {
+    /// Since when each node has been silent while its site was heard.
+    since: HashMap<NodeId, Moment>,
+    lost: HashSet<NodeId>,
+}
+
+impl Absences {
+    pub(crate) fn is_lost(&self, node: NodeId) -> bool {
+        self.lost.contains(&node)
+    }
+
+    /// Takes the roll, and returns the nodes that have just come to count as lost.
+    ///
+    /// While most of a site is silent nothing is known of any node there, and when the site returns
+    /// each of its nodes has the whole of `patience` to follow.
+    pub(super) fn call_roll(
+        &mut self,
+        fleet: &Fleet,
+        hears: impl Fn(NodeId) -> bool,
+        now: Moment,
+        patience: Duration,
+    ) -> Vec<NodeId> {
+        let mut since = HashMap::new();
+        for site in Site::BOTH {
+            let nodes = fleet.present().filter(|node| node.site == site).map(|node| node.id);
+            let (heard, silent): (Vec<_>, Vec<_>) = nodes.partition(|node| hears(*node));
+            // Nodes that were lost one by one do not add up to a lost site.
+            let unexplained = silent.iter().filter(|node| !self.is_lost(**node)).count();
+            if !heard.is_empty() && heard.len() >= unexplained {
+                since.extend(
+                    silent.iter().map(|node| (*node, *self.since.get(node).unwrap_or(&now))),
+                );
+            }
+        }
+        let overdue = since.iter().filter(|(_, since)| now - **since >= patience);
+        let lost: HashSet<_> = overdue.map(|(node, _)| *node).collect();
+        let newly_lost = lost.difference(&self.lost).copied().collect();
+        *self = Absences { since, lost };
+        newly_lost
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinsite_settings::NodeEntry;
+
+    use super::*;
+
+    /// Five nodes in site a. Each step is a second and the nodes heard then; patience is 10 s.
+    fn lost_after(steps: &[(u64, &[u32])]) -> Vec<u32> {
+        let node = |id| NodeEntry {
+            id: NodeId(id),
+            name: String::new(),
+            site: Site::A,
+            address: String::new(),
+            rack: None,
+            host: None,
+        };
+        let (fleet, mut absences) = (Fleet::new((0..5).map(node).collect()), Absences::default());
+        for (second, heard) in steps {
+            let [now, patience] = [*second, 10].map(Duration::from_secs);
+            absences.call_roll(&fleet, |node| heard.contains(&node.0), now, patience);
+        }
+        (0..5).filter(|id| absences.is_lost(NodeId(*id))).collect()
+    }
+
+    #[test]
+    fn a_node_is_lost_only_if_it_stays_away_while_its_site_is_heard() {
+        let (all, four, three, two): (&[u32], &[u32], &[u32], &[u32]) =
+            (&[0, 1, 2, 3, 4], &[0, 1, 2, 3], &[0, 1, 2], &[0, 1]);
+        for (why, steps, lost) in [
+            ("not for long enough", &[(0, four), (9, four)][..], &[][..]),
+            ("for long enough", &[(0, four), (10, four)], &[4]),
+            ("with a visit between", &[(0, four), (5, all), (6, four), (15, four)], &[]),
+            ("back after all", &[(0, four), (10, four), (11, all)], &[]),
+            ("the whole site", &[(0, &[]), (99, &[])], &[]),
+            ("most of the site", &[(0, two), (99, two)], &[]),
+            ("a straggler after the site's return", &[(0, &[]), (99, four), (108, four)], &[]),
+            ("a site that falls silent", &[(0, four), (10, four), (11, &[])], &[]),
+            ("one by one", &[(0, three), (10, three), (11, two), (21, two)], &[2, 3, 4]),
+        ] {
+            assert_eq!(lost_after(steps), lost, "{why}");
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! The nodes: those in the settings, and those that the operator has added since.
+
+use twinsite_api::admin::Duty;
+use twinsite_protocol::ids::{NodeId, Site};
+use twinsite_settings::NodeEntry;
+
+use crate::catalog::Node;
+
+/// In order of id.
+#[derive(Debug)]
+pub(crate) struct Fleet(Vec<Node>);
+
+impl Fleet {
+    pub(crate) fn new(mut nodes: Vec<NodeEntry>) -> Fleet {
+        nodes.sort_by_key(|node| node.id);
+        let listed = |NodeEntry { id, name, site, rack, host, .. }| Node {
+            id,
+            name,
+            site,
+            rack,
+            host,
+            duty: Duty::InService,
+        };
+        Fleet(nodes.into_iter().map(listed).collect())
+    }
+
+    /// Those that have been removed too, because one may yet call and be told to drop its copies.
+    pub(crate) fn nodes(&self) -> &[Node] {
+        &self.0
+    }
+
+    /// All but those that have been removed.
+    pub(crate) fn present(&self) -> impl Iterator<Item = &Node> {
+        self.0.iter().filter(|node| node.duty != Duty::Removed)
+    }
+
+    pub(crate) fn in_service(&self, site: Site) -> impl Iterator<Item = &Node> {
+        self.0.iter().filter(move |node| node.site == site && node.duty == Duty::InService)
+    }
+
+    pub(crate) fn get(&self, id: NodeId) -> Option<&Node> {
+        self.position(id).ok().map(|index| &self.0[index])
+    }
+
+    pub(crate) fn duty(&self, id: NodeId) -> Duty {
+        self.get(id).map_or(Duty::InService, |node| node.duty)
+    }
+
+    pub(crate) fn name(&self, id: NodeId) -> String {
+        self.get(id).map_or_else(|| format!("node {}", id.0), |node| node.name.clone())
+    }
+
+    /// A record that leaves out a label keeps the one that the settings give.
+    pub(super) fn put(&mut self, mut node: Node) {
+        match self.position(node.id) {
+            Ok(index) => {
+                let known = &mut self.0[index];
+                node.rack = node.rack.or(known.rack.take());
+                node.host = node.host.or(known.host.take());
+                *known = node;
+            }
+            Err(index) => self.0.insert(index, node),
+        }
+    }
+
+    fn position(&self, id: NodeId) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&id, |node| node.id)
+    }
+}

@@ -1,0 +1,58 @@
+//! Who may be given seats, and who has to be told that it has none.
+
+use std::time::Duration;
+
+use twinsite_api::admin::{Duty, EventKind};
+use twinsite_api::sync::NodeOrder;
+use twinsite_protocol::config::Config;
+use twinsite_protocol::ids::{GroupId, NodeId, Site};
+
+use super::State;
+use super::orders::Subject;
+use crate::catalog::Group;
+
+impl State {
+    /// The newest that anybody has reported.
+    pub(crate) fn config(&self, group: GroupId) -> Option<&Config> {
+        self.memories.get(&group).map(|memory| &memory.config)
+    }
+
+    /// Only a node that is heard, so that it is known which copies it still holds.
+    pub(crate) fn is_open(&self, node: NodeId) -> bool {
+        self.fleet.duty(node) == Duty::InService && self.reports.hears(node, self.now)
+    }
+
+    /// In the site that has fewer.
+    pub(crate) fn open_nodes(&self) -> usize {
+        let open = |site| self.fleet.in_service(site).filter(|node| self.is_open(node.id)).count();
+        open(Site::A).min(open(Site::B))
+    }
+
+    pub(crate) fn call_roll(&mut self, patience: Duration) {
+        let hears = |node| self.reports.hears(node, self.now);
+        for node in self.absences.call_roll(&self.fleet, hears, self.now, patience) {
+            let (name, away) = (self.fleet.name(node), humantime::format_duration(patience));
+            let message = format!("{name} has been away for {away}, and counts as lost");
+            self.record_as(EventKind::Placement, None, message);
+        }
+    }
+
+    /// Tells the nodes that have a seat, those that are just losing theirs, and those that had one.
+    pub(super) fn publish(&mut self, group: &Group) {
+        let before = self.wanted.get(group.id).into_iter().flat_map(Group::holders);
+        let others = before.map(|seat| seat.node).chain(self.reports.former(group));
+        self.orders.publish(group, others);
+    }
+
+    /// The catalog does not list former copies: a node's own report shows that it has one, however
+    /// long it was away and whatever disk it has come back on.
+    pub(super) fn brief_if_former(&mut self, node: NodeId, id: GroupId) {
+        let order = match self.wanted.get(id) {
+            Some(group) if group.holders().any(|seat| seat.node == node) => return,
+            Some(group) => NodeOrder::Layout(group.layout()),
+            None if self.orders.is_buried(id) => NodeOrder::DeleteGroup(id),
+            None => return,
+        };
+        self.orders.tell(node, Subject::Group(id), order);
+    }
+}
