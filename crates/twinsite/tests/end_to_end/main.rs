@@ -6,6 +6,7 @@ mod compression;
 mod harness;
 mod lab_commands;
 mod overload;
+mod placement;
 mod promotion;
 mod resync;
 mod resync_bench;

@@ -1,0 +1,228 @@
+//! Copies that move and groups that grow, under verified load at both sites.
+
+use std::collections::BTreeSet;
+
+use serde_json::Value;
+
+use crate::harness::{Expect, Lab, Load, PATIENCE, SITES, eventually};
+
+/// Groups `g0`, `g1` and so on, which prefer site a. Each has a volume with a host at each site.
+struct Scene {
+    hosts: Vec<Load>,
+    lab: Lab,
+}
+
+impl Scene {
+    fn start(flags: &str, groups: usize, copies_per_site: u8) -> Scene {
+        let mut scene = Scene { hosts: Vec::new(), lab: Lab::up(flags) };
+        for index in 0..groups {
+            let options = format!("--prefer a --copies-per-site {copies_per_site}");
+            scene.lab.admin(&format!("group create g{index} {options}")).succeeds();
+            scene.add_volume(&format!("v{index}"), &format!("g{index}"), "64MiB");
+        }
+        scene.wait_for_writes();
+        scene
+    }
+
+    fn add_volume(&mut self, volume: &str, group: &str, size: &str) {
+        self.lab.admin(&format!("volume create {volume} --group {group} --size {size}")).succeeds();
+        self.hosts.extend(SITES.map(|site| Load::start(&self.lab, site, volume)));
+    }
+
+    fn wait_for_writes(&self) {
+        self.hosts.iter().for_each(Load::wait_for_writes);
+    }
+
+    fn wait_until_settled(&self) {
+        self.lab.admin(&format!("wait settled --timeout {}s", PATIENCE.as_secs())).succeeds();
+        self.wait_for_writes();
+    }
+
+    fn groups(&self) -> Vec<Value> {
+        self.lab.report("status")["groups"].as_array().unwrap().clone()
+    }
+
+    fn node(&self, name: &str) -> Option<Value> {
+        let nodes = self.lab.report("node list");
+        nodes["nodes"].as_array().unwrap().iter().find(|node| node["name"] == name).cloned()
+    }
+
+    /// With those that it has yet to drop.
+    fn copies_on(&self, name: &str) -> u64 {
+        let node = self.node(name).unwrap();
+        node["copies"].as_u64().unwrap() + node["leaving_copies"].as_u64().unwrap()
+    }
+
+    /// The nodes of `g0`.
+    fn holders(&self) -> Vec<String> {
+        let group = self.lab.group("g0");
+        let copies = group["copies"].as_array().unwrap();
+        copies.iter().map(|copy| copy["node"].as_str().unwrap().to_owned()).collect()
+    }
+
+    /// One of those in site a.
+    fn holder(&self) -> String {
+        self.holders().remove(0)
+    }
+
+    fn expect_no_errors(&self) {
+        let errors: Vec<_> = self.hosts.iter().map(Load::errors).collect();
+        assert!(
+            errors.iter().all(|count| *count == 0),
+            "{errors:?} in\n{}",
+            self.lab.admin("events").succeeds()
+        );
+    }
+
+    fn expect_identical_copies(self) {
+        let groups = self.groups();
+        self.hosts.into_iter().for_each(|host| host.finish(&self.lab));
+        for group in groups {
+            assert_eq!(group["state"], "in-sync", "{group}");
+            let found =
+                self.lab.report(&format!("group verify {}", group["name"].as_str().unwrap()));
+            assert_eq!(found["copies_compared"], found["copies_wanted"], "{found}");
+            assert_eq!(found["blocks_different"], 0, "{found}");
+        }
+    }
+}
+
+#[test]
+fn a_node_that_stays_away_is_rebuilt_unaided_and_drops_its_copies_if_it_returns() {
+    let scene = Scene::start("--nodes-per-site 3 --repair-after 3s", 3, 2);
+    let victim = scene.holder();
+    scene.lab.control(&format!("kill {victim}")).succeeds();
+    eventually("its copies are elsewhere", || scene.copies_on(&victim) == 0);
+    scene.wait_until_settled();
+    assert_eq!(scene.node(&victim).unwrap()["presence"], "lost");
+
+    // This manager has never told it anything.
+    scene.lab.control("kill manager").succeeds();
+    scene.lab.control("start manager").succeeds();
+    scene.lab.control(&format!("start {victim}")).succeeds();
+    eventually("it is back", || scene.node(&victim).unwrap()["presence"] == "up");
+    scene.wait_until_settled();
+    assert_eq!(scene.copies_on(&victim), 0);
+    scene.expect_no_errors();
+    scene.expect_identical_copies();
+}
+
+#[test]
+fn a_sites_only_copy_is_rebuilt_across_the_link() {
+    let scene = Scene::start("--nodes-per-site 2 --repair-after 3s", 1, 1);
+    let victim = scene.holder();
+    scene.lab.admin(&format!("node remove {victim}")).fails_saying("node drain");
+    scene.lab.control(&format!("kill {victim}")).succeeds();
+    eventually("its copy is elsewhere", || scene.copies_on(&victim) == 0);
+    scene.wait_until_settled();
+    scene.lab.admin(&format!("node remove {victim}")).succeeds();
+    assert_eq!(scene.node(&victim), None);
+    scene.expect_no_errors();
+    scene.expect_identical_copies();
+}
+
+#[test]
+fn nothing_moves_for_a_site_that_is_down_or_a_node_that_only_the_manager_misses() {
+    let scene = Scene::start("--nodes-per-site 3 --repair-after 2s", 1, 1);
+    let (before, unheard) = (scene.holders(), scene.holder());
+    scene.lab.control("kill b").succeeds();
+    scene.lab.wait_alone_at("g0", "a");
+    // Once a node that fell silent later counts as lost, those of site b have had their time.
+    let idle = ["a-node-0", "a-node-1"].into_iter().find(|node| *node != unheard).unwrap();
+    scene.lab.control(&format!("kill {idle}")).succeeds();
+    eventually("it counts as lost", || scene.node(idle).unwrap()["presence"] == "lost");
+    assert_eq!(scene.node("b-node-0").unwrap()["presence"], "away");
+    scene.lab.control("start b").succeeds();
+    scene.lab.wait_in_sync();
+
+    scene.lab.control(&format!("cut {unheard} manager")).succeeds();
+    eventually("it counts as lost", || scene.node(&unheard).unwrap()["presence"] == "lost");
+    scene.wait_for_writes();
+    scene.lab.control("heal").succeeds();
+    scene.wait_until_settled();
+    assert_eq!(scene.holders(), before);
+    scene.expect_identical_copies();
+}
+
+#[test]
+fn a_node_is_drained_and_removed_with_no_copy_ever_missing() {
+    let scene = Scene::start("--nodes-per-site 3", 3, 2);
+    let node = scene.holder();
+    scene.lab.admin(&format!("node drain {node}")).succeeds();
+    scene.wait_until_settled();
+    assert_eq!(scene.copies_on(&node), 0);
+    scene.lab.admin(&format!("node drain {}", scene.holder())).fails_saying("add a node first");
+    scene.lab.admin(&format!("node undrain {node}")).succeeds();
+    assert_eq!(scene.node(&node).unwrap()["duty"], "in-service");
+    scene.lab.admin(&format!("node remove {node}")).succeeds();
+    scene.lab.control(&format!("kill {node}")).succeeds();
+    scene.wait_until_settled();
+
+    for event in scene.lab.report("events")["events"].as_array().unwrap() {
+        if event["kind"] == "arbitration" {
+            let members = event["message"].as_str().unwrap().matches("-node-").count();
+            assert!(members >= 4, "{event}");
+        }
+    }
+    scene.expect_no_errors();
+    scene.expect_identical_copies();
+}
+
+#[test]
+fn added_nodes_take_their_share_with_no_restart() {
+    let scene = Scene::start("", 4, 1);
+    for site in SITES {
+        scene.lab.control(&format!("add-node --site {site}")).succeeds();
+    }
+    scene.lab.admin("node add other --id 1001 --site a").fails_saying("an id of its own");
+    scene.lab.admin("rebalance").succeeds();
+    scene.wait_until_settled();
+    for node in ["a-node-0", "a-node-1", "b-node-0", "b-node-1"] {
+        assert_eq!(scene.copies_on(node), 2, "{node}");
+    }
+    scene.expect_no_errors();
+    scene.expect_identical_copies();
+}
+
+#[test]
+fn a_changed_preference_decides_the_next_cut() {
+    let scene = Scene::start("", 1, 1);
+    scene.lab.admin("group set g0 --prefer b").succeeds();
+    scene.wait_for_writes();
+    scene.expect_no_errors();
+    scene.lab.control("cut a b").succeeds();
+    scene.lab.wait_alone_at("g0", "b");
+    scene.hosts[1].wait_for_writes();
+    assert_eq!(scene.hosts[1].errors(), 0);
+    scene.lab.control("heal").succeeds();
+    scene.wait_until_settled();
+    scene.expect_identical_copies();
+}
+
+#[test]
+fn a_group_that_outgrows_its_shard_gets_more_and_still_fails_over_as_one() {
+    let mut scene = Scene::start("--nodes-per-site 4", 1, 1);
+    scene.add_volume("big-0", "g0", "3TiB");
+    scene.add_volume("big-1", "g0", "3TiB");
+    assert_eq!(scene.lab.group("g0")["shards"], 2);
+
+    let rows = |group| (0..130).map(move |index| format!("{group},{group}-{index},4096,a\n"));
+    let rows: String = rows("g0").chain(rows("new")).collect();
+    let csv = format!("group,volume,size_bytes,prefer_site\n{rows}");
+    std::fs::write(scene.lab.path("many.csv"), csv).unwrap();
+    scene.lab.admin("volume import many.csv").succeeds();
+    for group in ["g0", "new"] {
+        let listed = scene.lab.report(&format!("volume list --group {group}"));
+        let shards = listed["volumes"].as_array().unwrap().iter().map(|it| it["shard"].as_u64());
+        assert_eq!(BTreeSet::from_iter(shards.flatten()), [0, 1, 2].into(), "{group}");
+    }
+    scene.wait_until_settled();
+    scene.expect_no_errors();
+
+    scene.lab.control("cut a b").succeeds();
+    scene.lab.wait_alone_at("g0", "a");
+    scene.hosts.iter().step_by(2).for_each(Load::wait_for_writes);
+    scene.lab.control("heal").succeeds();
+    scene.wait_until_settled();
+    scene.expect_identical_copies();
+}
