@@ -37,6 +37,8 @@ enum Command {
     Manager(twinsite_manager::Args),
     #[command(flatten)]
     Admin(twinsite_cli::Command),
+    /// Issue credentials for processes, operators and hosts, and make the cluster's authority.
+    Certificates(twinsite_identity::command::Args),
     /// Run the lab's emulated link between the sites.
     Link(twinsite_link::Args),
     /// Run a whole deployment on this machine, and try faults on it.
@@ -79,6 +81,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Admin(command) => {
             twinsite_cli::run(&Target { lab: cli.lab, api: cli.api }, command)
         }
+        Command::Certificates(args) => twinsite_identity::command::run(&args),
         Command::Link(args) => twinsite_link::run(args),
         Command::Lab(args) => twinsite_lab::run(args),
     }

@@ -1,0 +1,112 @@
+//! The one key that a cluster trusts. It belongs on none of the cluster's machines.
+
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, SanType,
+};
+
+use crate::credential::Pem;
+use crate::tls::SERVER_NAME;
+use crate::{Credential, Error, Identity, secret};
+
+const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    certificate: String,
+}
+
+/// A certificate is valid from the distant past, so that a slow clock refuses nobody.
+#[derive(Clone, Debug)]
+pub struct Terms {
+    pub expires: SystemTime,
+    /// Host names and IP addresses, for the sake of clients that are not twinsite.
+    pub addresses: Vec<String>,
+}
+
+impl Default for Terms {
+    fn default() -> Terms {
+        Terms { expires: SystemTime::now() + 10 * YEAR, addresses: Vec::new() }
+    }
+}
+
+impl Authority {
+    /// What its file is called, in a folder of credentials.
+    pub const FILE: &str = "authority.key";
+
+    pub fn generate() -> Result<Authority, Error> {
+        Authority::parse(&generate_pem()?)
+    }
+
+    /// Makes the file if there is none.
+    pub fn open_or_create(path: &Path) -> Result<Authority, Error> {
+        if !path.try_exists().map_err(|error| Error::from(error).in_file(path))? {
+            secret::write(path, &generate_pem()?)?;
+        }
+        Authority::parse(&secret::read(path)?).map_err(|error| error.in_file(path))
+    }
+
+    fn parse(text: &str) -> Result<Authority, Error> {
+        let start = text.find("-----BEGIN CERTIFICATE").ok_or(Error::Lacks("a certificate"))?;
+        let (key, certificate) = text.split_at(start);
+        let key = KeyPair::from_pem(key).map_err(|_| Error::Lacks("a key"))?;
+        let issuer = Issuer::from_ca_cert_pem(certificate, key)?;
+        Ok(Authority { issuer, certificate: certificate.into() })
+    }
+
+    /// Writes the file that [`Credential::load`] reads.
+    pub fn issue_to(&self, path: &Path, identity: &Identity, terms: &Terms) -> Result<(), Error> {
+        secret::write(path, &self.sign(identity, terms)?.joined())
+    }
+
+    /// Writes a folder as QEMU and libnbd expect one.
+    pub fn issue_to_host(&self, dir: &Path, host: &Identity, terms: &Terms) -> Result<(), Error> {
+        let Pem { key, certificate, authority } = self.sign(host, terms)?;
+        std::fs::create_dir_all(dir).map_err(|error| Error::from(error).in_file(dir))?;
+        secret::write(&dir.join("client-key.pem"), &key)?;
+        secret::write(&dir.join("client-cert.pem"), &certificate)?;
+        secret::write(&dir.join("ca-cert.pem"), &authority)
+    }
+
+    /// One that is kept nowhere.
+    pub fn issue(&self, identity: &Identity, terms: &Terms) -> Result<Credential, Error> {
+        Credential::parse(&self.sign(identity, terms)?.joined())
+    }
+
+    fn sign(&self, identity: &Identity, terms: &Terms) -> Result<Pem, Error> {
+        let mut params = CertificateParams::default();
+        if identity.role().serves() {
+            params = CertificateParams::new([&terms.addresses[..], &[SERVER_NAME.into()]].concat())?;
+            params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
+        params.subject_alt_names.push(SanType::URI(identity.role().uri().try_into()?));
+        params.distinguished_name = subject(identity.name());
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.use_authority_key_identifier_extension = true;
+        // The authority's own end, two thousand years off, is also the latest that can be asked for.
+        params.not_after = terms.expires.min(params.not_after.into()).into();
+        let key = KeyPair::generate()?;
+        let certificate = params.signed_by(&key, &self.issuer)?.pem();
+        Ok(Pem { key: key.serialize_pem(), certificate, authority: self.certificate.clone() })
+    }
+}
+
+fn generate_pem() -> Result<String, Error> {
+    let (mut params, key) = (CertificateParams::default(), KeyPair::generate()?);
+    // With a name of its own, another cluster's certificate is unknown rather than forged.
+    let tail = key.public_key_raw().last_chunk().expect("a key is longer than 8 bytes");
+    params.distinguished_name = subject(&format!("twinsite {:016x}", u64::from_be_bytes(*tail)));
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    Ok(key.serialize_pem() + &params.self_signed(&key)?.pem())
+}
+
+fn subject(name: &str) -> DistinguishedName {
+    let mut subject = DistinguishedName::new();
+    subject.push(DnType::CommonName, name);
+    subject
+}

@@ -1,0 +1,20 @@
+//! Who is who.
+//!
+//! A cluster has one [`Authority`]. It gives each process, operator and host a [`Credential`]: a
+//! key, a certificate that states an [`Identity`], and the authority's own certificate. TLS proves
+//! that the other end holds such a credential, and [`Identity::of_peer`] says whose. Addresses
+//! prove nothing, so processes can move without new certificates.
+
+mod authority;
+pub mod command;
+mod credential;
+mod error;
+mod identity;
+pub mod secret;
+mod tls;
+
+pub use authority::{Authority, Terms};
+pub use credential::Credential;
+pub use error::Error;
+pub use identity::{Identity, Role};
+pub use tls::{Anonymous, server_name};

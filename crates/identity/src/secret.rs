@@ -1,0 +1,35 @@
+//! Files that only their owner may read.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+use crate::Error;
+
+/// Refuses a file that is open to all users. A group is allowed, since that takes a decision.
+pub fn read(path: &Path) -> Result<String, Error> {
+    let read = || {
+        let (mut file, mut text) = (File::open(path)?, String::new());
+        if file.metadata()?.mode() & 0o007 != 0 {
+            return Err(Error::Exposed);
+        }
+        file.read_to_string(&mut text)?;
+        Ok(text)
+    };
+    read().map_err(|error| error.in_file(path))
+}
+
+/// A crash leaves the old contents or the new.
+pub fn write(path: &Path, text: &str) -> Result<(), Error> {
+    let draft = path.with_added_extension("draft");
+    let write = || -> io::Result<()> {
+        // A leftover would keep its own permissions.
+        let _ = fs::remove_file(&draft);
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&draft, path)
+    };
+    write().map_err(|error| Error::from(error).in_file(path))
+}

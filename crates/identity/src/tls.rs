@@ -1,0 +1,72 @@
+//! The one way in which twinsite speaks TLS: version 1.3, by ring, with no resumption.
+
+use std::sync::Arc;
+
+use rustls::client::Resumption;
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::{self, cipher_suite};
+use rustls::pki_types::ServerName;
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use rustls::sign::SingleCertAndKey;
+use rustls::version::TLS13;
+use rustls::{ClientConfig, ServerConfig};
+
+use crate::Credential;
+
+pub(crate) const SERVER_NAME: &str = "twinsite.invalid";
+
+/// What every server's certificate is valid for. So the handshake shows only that a server is of
+/// this cluster, and a client must go on to check [`Identity::of_peer`](crate::Identity::of_peer).
+pub fn server_name() -> ServerName<'static> {
+    SERVER_NAME.try_into().expect("it is a valid name")
+}
+
+/// What becomes of a client with no certificate. One with a bad certificate is always refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Anonymous {
+    Refused,
+    Admitted,
+}
+
+pub(crate) fn provider() -> Arc<CryptoProvider> {
+    // The cheapest first.
+    let cipher_suites = vec![
+        cipher_suite::TLS13_AES_128_GCM_SHA256,
+        cipher_suite::TLS13_AES_256_GCM_SHA384,
+        cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+    ];
+    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+}
+
+impl Credential {
+    pub fn client(&self) -> Arc<ClientConfig> {
+        let mut config = ClientConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])
+            .expect("the provider has suites of TLS 1.3")
+            .with_root_certificates(self.authority.clone())
+            .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(self.key.clone())));
+        config.resumption = Resumption::disabled();
+        config.into()
+    }
+
+    pub fn server(&self, anonymous: Anonymous) -> Arc<ServerConfig> {
+        let mut config = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])
+            .expect("the provider has suites of TLS 1.3")
+            .with_client_cert_verifier(self.client_verifier(anonymous))
+            .with_cert_resolver(Arc::new(SingleCertAndKey::from(self.key.clone())));
+        config.send_tls13_tickets = 0;
+        config.ignore_client_order = true;
+        config.into()
+    }
+
+    pub(crate) fn client_verifier(&self, anonymous: Anonymous) -> Arc<dyn ClientCertVerifier> {
+        let builder = WebPkiClientVerifier::builder_with_provider(self.authority.clone(), provider());
+        let builder = match anonymous {
+            Anonymous::Refused => builder,
+            Anonymous::Admitted => builder.allow_unauthenticated(),
+        };
+        builder.build().expect("there is an authority")
+    }
+}

@@ -1,0 +1,86 @@
+//! What the command issues, and what is refused when it is loaded.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use clap::Parser;
+use twinsite_identity::{Authority, Credential, Identity, Role, Terms, command, secret};
+
+fn certificates(dir: &Path, words: &str) -> Result<(), String> {
+    #[derive(Parser)]
+    struct Cli {
+        #[command(flatten)]
+        args: command::Args,
+    }
+    let words = ["certificates", "--dir", dir.to_str().unwrap()].into_iter().chain(words.split(' '));
+    let cli = Cli::try_parse_from(words).map_err(|error| error.to_string())?;
+    command::run(&cli.args).map_err(|error| error.to_string())
+}
+
+#[track_caller]
+fn assert_says<T: std::fmt::Debug>(result: Result<T, impl ToString>, words: &str) {
+    let said = result.unwrap_err().to_string();
+    assert!(said.contains(words), "{said}");
+}
+
+#[test]
+fn each_role_comes_back_from_a_file_that_only_its_owner_can_read() {
+    let dir = tempfile::tempdir().unwrap();
+    for (index, role) in ["node/a/1", "gateway/b/1", "witness/0", "manager", "admin"].iter().enumerate() {
+        certificates(dir.path(), &format!("p.{index}={role}")).unwrap();
+        let file = dir.path().join(format!("p.{index}.pem"));
+        let credential = Credential::load_as(&file, role.parse().unwrap()).unwrap();
+        assert_eq!(credential.identity().to_string(), format!("p.{index} ({role})"));
+    }
+    certificates(dir.path(), "vm=host").unwrap();
+    for file in [Authority::FILE, "p.0.pem", "vm/client-key.pem"] {
+        let mode = fs::metadata(dir.path().join(file)).unwrap().permissions().mode();
+        assert_eq!(mode & 0o777, 0o600, "{file}");
+    }
+}
+
+#[test]
+fn a_request_that_is_unsound_issues_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    certificates(dir, "one=node/a/1 vm=host").unwrap();
+    assert_says(certificates(dir, "x=admin two=node/b/1"), "share its name or id with one");
+    assert_says(certificates(dir, "x=admin vm=gateway/a/1"), "share its name or id with vm");
+    assert_says(certificates(dir, "x=admin one=node/a/1"), "--renew");
+    assert_says(certificates(dir, "x=node/c/1"), "not a role");
+    assert_says(certificates(dir, "../x=admin"), "not a valid name");
+    certificates(dir, "--renew one=node/a/1").unwrap();
+    fs::remove_file(dir.join(Authority::FILE)).unwrap();
+    assert_says(certificates(dir, "x=admin"), "a new cluster");
+    assert_eq!(dir.read_dir().unwrap().count(), 2);
+}
+
+#[test]
+fn a_bad_credential_is_refused_with_its_reason() {
+    let dir = tempfile::tempdir().unwrap();
+    let (file, admin) = (dir.path().join("x.pem"), Identity::new("x", Role::Admin).unwrap());
+    let issue = |expires| {
+        let terms = Terms { expires, ..Terms::default() };
+        Authority::generate().unwrap().issue_to(&file, &admin, &terms).unwrap();
+        let text = secret::read(&file).unwrap();
+        Vec::from_iter(text.split("-----BEGIN").skip(1).map(|part| format!("-----BEGIN{part}")))
+    };
+    issue(SystemTime::now() - Duration::from_secs(60));
+    assert_says(Credential::load(&file), "expired at");
+
+    let [ours, theirs] = [Terms::default().expires; 2].map(issue);
+    assert_says(Credential::load_as(&file, Role::Manager), "belongs to x (admin)");
+    fs::set_permissions(&file, Permissions::from_mode(0o644)).unwrap();
+    assert_says(Credential::load(&file), "chmod 600");
+    for part in 0..3 {
+        let mut parts = ours.clone();
+        parts[part] = theirs[part].clone();
+        secret::write(&file, &parts.concat()).unwrap();
+        assert_says(Credential::load(&file), "do not belong together");
+        parts.remove(part);
+        secret::write(&file, &parts.concat()).unwrap();
+        assert_says(Credential::load(&file), "it lacks");
+    }
+}
