@@ -59,11 +59,11 @@ impl Backend for Strict {
     type Volume = Volume;
     type Permit = ();
 
-    fn list(&self) -> Vec<String> {
+    fn list(&self, _: Option<&str>) -> Vec<String> {
         self.0.list()
     }
 
-    async fn find(&self, name: &str) -> Option<Export<Volume>> {
+    async fn find(&self, name: &str, _: Option<&str>) -> Option<Export<Volume>> {
         self.0.find(name).await
     }
 

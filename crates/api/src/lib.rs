@@ -7,18 +7,9 @@
 pub mod admin;
 mod name;
 pub mod sync;
+mod transport;
 
 pub use name::{BadName, Name};
-
-/// An HTTP client that goes straight to the manager and leaves error statuses to its caller.
-fn agent(connect_timeout: std::time::Duration) -> ureq::Agent {
-    ureq::Agent::config_builder()
-        .proxy(None)
-        .http_status_as_error(false)
-        .timeout_connect(Some(connect_timeout))
-        .build()
-        .into()
-}
 
 /// The largest body of any request or reply.
 pub const BODY_BYTES_MAX: usize = 256 << 20;

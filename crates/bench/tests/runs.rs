@@ -35,11 +35,11 @@ impl Backend for Server {
     type Volume = Volume;
     type Permit = ();
 
-    fn list(&self) -> Vec<String> {
+    fn list(&self, _: Option<&str>) -> Vec<String> {
         Vec::new()
     }
 
-    async fn find(&self, name: &str) -> Option<Export<Volume>> {
+    async fn find(&self, name: &str, _: Option<&str>) -> Option<Export<Volume>> {
         let index = ['0', '1'].iter().position(|&end| name.ends_with(end)).unwrap_or(2);
         Some(Export { size: 1 << 20, volume: self.disks[index].clone() })
     }
@@ -64,7 +64,8 @@ fn start(disks: &Disks, conduct: Conduct) -> SocketAddr {
             let server = Rc::new(Server { disks, conduct, held: RefCell::default() });
             let listener = tokio::net::TcpListener::from_std(listener).unwrap();
             tokio::task::spawn_local(twinsite_nbd::serve(
-                listener,
+                listener.into(),
+                None,
                 server.clone(),
                 Limits::default(),
             ));

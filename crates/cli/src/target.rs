@@ -5,27 +5,33 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail};
 use twinsite_api::admin::Client;
 
-/// The `--lab` and `--api` options.
+/// The `--lab`, `--api` and `--credential` options.
 #[derive(Debug)]
 pub struct Target {
     pub lab: Option<PathBuf>,
     pub api: Option<String>,
+    pub credential: Option<PathBuf>,
 }
 
 impl Target {
     pub(crate) fn client(&self) -> anyhow::Result<Client> {
         match (&self.lab, &self.api) {
-            (Some(dir), _) => Ok(Client::new(&lab_api(dir)?)),
-            (None, Some(url)) => Ok(Client::new(url)),
+            (Some(dir), _) => lab_client(dir),
+            (None, Some(url)) => {
+                let missing =
+                    "the API needs a credential: give --credential FILE or set TWINSITE_CREDENTIAL";
+                Ok(Client::open(url, self.credential.as_ref().context(missing)?)?)
+            }
             (None, None) => bail!("say which deployment, with --lab DIR or --api URL"),
         }
     }
 }
 
-fn lab_api(dir: &Path) -> anyhow::Result<String> {
+fn lab_client(dir: &Path) -> anyhow::Result<Client> {
     #[derive(serde::Deserialize)]
     struct Lab {
         api: String,
+        token_file: PathBuf,
     }
 
     let path = dir.join("lab.json");
@@ -35,5 +41,5 @@ fn lab_api(dir: &Path) -> anyhow::Result<String> {
     })?;
     let lab: Lab = serde_json::from_slice(&text)
         .with_context(|| format!("{} is not valid", path.display()))?;
-    Ok(lab.api)
+    Ok(Client::open(&lab.api, &lab.token_file)?)
 }

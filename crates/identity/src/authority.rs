@@ -79,7 +79,8 @@ impl Authority {
     fn sign(&self, identity: &Identity, terms: &Terms) -> Result<Pem, Error> {
         let mut params = CertificateParams::default();
         if identity.role().serves() {
-            params = CertificateParams::new([&terms.addresses[..], &[SERVER_NAME.into()]].concat())?;
+            params =
+                CertificateParams::new([&terms.addresses[..], &[SERVER_NAME.into()]].concat())?;
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
         params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);

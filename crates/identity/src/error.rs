@@ -26,7 +26,9 @@ pub enum Error {
     SomebodyElses { found: Identity, expected: Role },
     #[error("the certificate states no twinsite identity")]
     NoIdentity,
-    #[error("{0:?} is not a valid name: use 1 to 64 letters, digits and _ - . and begin with a letter or a digit")]
+    #[error(
+        "{0:?} is not a valid name: use 1 to 64 letters, digits and _ - . and begin with a letter or a digit"
+    )]
     BadName(String),
     #[error(
         "{0:?} is not a role: use node/SITE/ID, gateway/SITE/ID, witness/ID, manager, admin or \

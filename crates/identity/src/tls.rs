@@ -29,6 +29,7 @@ pub enum Anonymous {
     Admitted,
 }
 
+#[allow(deprecated, reason = "ring has no post-quantum key exchange: see journal/mutual-tls.md")]
 pub(crate) fn provider() -> Arc<CryptoProvider> {
     // The cheapest first.
     let cipher_suites = vec![
@@ -62,7 +63,8 @@ impl Credential {
     }
 
     pub(crate) fn client_verifier(&self, anonymous: Anonymous) -> Arc<dyn ClientCertVerifier> {
-        let builder = WebPkiClientVerifier::builder_with_provider(self.authority.clone(), provider());
+        let builder =
+            WebPkiClientVerifier::builder_with_provider(self.authority.clone(), provider());
         let builder = match anonymous {
             Anonymous::Refused => builder,
             Anonymous::Admitted => builder.allow_unauthenticated(),

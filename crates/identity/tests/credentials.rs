@@ -14,7 +14,8 @@ fn certificates(dir: &Path, words: &str) -> Result<(), String> {
         #[command(flatten)]
         args: command::Args,
     }
-    let words = ["certificates", "--dir", dir.to_str().unwrap()].into_iter().chain(words.split(' '));
+    let words =
+        ["certificates", "--dir", dir.to_str().unwrap()].into_iter().chain(words.split(' '));
     let cli = Cli::try_parse_from(words).map_err(|error| error.to_string())?;
     command::run(&cli.args).map_err(|error| error.to_string())
 }
@@ -28,7 +29,9 @@ fn assert_says<T: std::fmt::Debug>(result: Result<T, impl ToString>, words: &str
 #[test]
 fn each_role_comes_back_from_a_file_that_only_its_owner_can_read() {
     let dir = tempfile::tempdir().unwrap();
-    for (index, role) in ["node/a/1", "gateway/b/1", "witness/0", "manager", "admin"].iter().enumerate() {
+    for (index, role) in
+        ["node/a/1", "gateway/b/1", "witness/0", "manager", "admin"].iter().enumerate()
+    {
         certificates(dir.path(), &format!("p.{index}={role}")).unwrap();
         let file = dir.path().join(format!("p.{index}.pem"));
         let credential = Credential::load_as(&file, role.parse().unwrap()).unwrap();

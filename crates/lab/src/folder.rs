@@ -4,6 +4,7 @@
 //! lab.json      for everybody else to read
 //! state.json    the lab's own record
 //! config/       each process's settings, cuts and disk faults
+//! credentials/  the authority, each process's credential, an admin's, and the API's token
 //! logs/         each process's output
 //! NAME/         each process's disk
 //! ```
@@ -61,6 +62,18 @@ impl Folder {
         self.0.join(format!("config/{}.toml", member.name))
     }
 
+    pub(crate) fn credentials(&self) -> PathBuf {
+        self.0.join("credentials")
+    }
+
+    pub(crate) fn credential(&self, name: &str) -> PathBuf {
+        self.credentials().join(format!("{name}.pem"))
+    }
+
+    pub(crate) fn token(&self) -> PathBuf {
+        self.credentials().join("token")
+    }
+
     pub(crate) fn cuts(&self, member: &Member) -> PathBuf {
         self.0.join(format!("config/{}.cuts.json", member.name))
     }
@@ -74,8 +87,9 @@ impl Folder {
     }
 
     pub(crate) fn make_subfolders(&self) -> anyhow::Result<()> {
-        let made =
-            ["config", "logs"].iter().try_for_each(|sub| fs::create_dir_all(self.0.join(sub)));
+        let made = ["config", "credentials", "logs"]
+            .iter()
+            .try_for_each(|sub| fs::create_dir_all(self.0.join(sub)));
         made.with_context(|| format!("cannot write in {self}"))
     }
 }

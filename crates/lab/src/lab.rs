@@ -17,7 +17,7 @@ use crate::folder::{Folder, replace, replace_json};
 use crate::manifest::{Floor, Manifest, ProcessEntry};
 use crate::plan::{Configs, CutList, Member, Plan, Role, Topology};
 use crate::process::{Process, Run};
-use crate::{ports, wait};
+use crate::{credentials, ports, wait};
 
 const FORMAT: u32 = 1;
 const DYING_PATIENCE: Duration = Duration::from_secs(10);
@@ -95,6 +95,7 @@ impl Lab {
         self.state.cuts = CutList::default();
         self.state.session = Some(rand::random());
         self.write_configs()?;
+        credentials::issue(&self.folder, &self.plan())?;
         self.write_cuts()?;
         for node in self.plan().members().iter().filter(|member| member.role == Role::Node) {
             replace_json(&self.folder.disk_faults(node), &DiskFaults::default())?;
@@ -144,7 +145,10 @@ impl Lab {
             (site, Floor { listen: route.target, via_link: route.listen })
         };
         Manifest {
-            api: format!("http://{}", plan.manager().address),
+            api: format!("http://{}", plan.manager().local_api()),
+            token_file: self.folder.token(),
+            tls_api: format!("https://{}", plan.manager().address),
+            credential: self.folder.credential(credentials::ADMIN),
             processes: plan.members().iter().map(entry).collect(),
             floor: Site::BOTH.map(floor).into(),
         }

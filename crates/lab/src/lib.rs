@@ -8,6 +8,7 @@
 
 mod args;
 mod commands;
+mod credentials;
 mod folder;
 mod lab;
 mod manifest;

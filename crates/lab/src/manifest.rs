@@ -14,6 +14,12 @@ use crate::Role;
 pub struct Manifest {
     /// The manager's URL. It does not pass through the link, so no cut affects it.
     pub api: String,
+    /// Holds the bearer token that `api` demands.
+    pub token_file: PathBuf,
+    /// The manager's URL as a real deployment has it, for `credential`.
+    pub tls_api: String,
+    /// An admin's.
+    pub credential: PathBuf,
     pub processes: Vec<ProcessEntry>,
     /// By the site of the client.
     pub floor: BTreeMap<Site, Floor>,

@@ -10,6 +10,10 @@ use crate::ops::resync::CAP_MIN;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Error {
+    #[error("this listener wants the header `Authorization: Bearer TOKEN`, with the right token")]
+    NoToken,
+    #[error("{caller} may not {act}")]
+    Forbidden { caller: twinsite_identity::Identity, act: &'static str },
     #[error("{0}")]
     Malformed(String),
     #[error(

@@ -3,19 +3,24 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use axum::serve::ListenerExt;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
-use twinsite_settings::ManagerSettings;
+use twinsite_identity::{Credential, Role, secret};
+use twinsite_settings::{LocalApi, ManagerSettings};
 
 use crate::catalog::Embedded;
+use crate::http::{self, Caller, TlsListener};
 use crate::manager::Manager;
 use crate::ops::upkeep;
 
 /// Long enough for a machine to reboot, after which it copies only what it missed.
 const REPAIR_AFTER: Duration = Duration::from_secs(600);
+
+/// Long enough not to be guessed, if it was drawn at random.
+const TOKEN_LEN_MIN: usize = 24;
 
 /// A running manager. Dropping it stops it as abruptly as a crash would.
 pub struct Server {
@@ -26,20 +31,21 @@ pub struct Server {
 impl Server {
     /// `patience` is how long a command waits for work that makes no progress.
     pub fn start(settings: ManagerSettings, patience: Duration) -> anyhow::Result<Server> {
+        let credential = Credential::load_as(&settings.credential, Role::Manager)?;
         let catalog = Embedded::open(&settings.dir)?;
         let manager = Manager::load(Box::new(catalog), settings.nodes, patience)?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
-        let listener = runtime
-            .block_on(TcpListener::bind(&settings.listen))
-            .with_context(|| format!("cannot listen on {}", settings.listen))?;
+        let listener = runtime.block_on(listen(&settings.listen))?;
         let address = listener.local_addr()?;
-        // Only a connection that has already failed refuses the option.
-        let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+        if let Some(local) = &settings.local {
+            runtime.block_on(serve_locally(local, manager.clone()))?;
+        }
         runtime.spawn(manager.clone().keep_reconciling());
         let repair_after = settings.repair_after_seconds.map_or(REPAIR_AFTER, Duration::from_secs);
         runtime.spawn(upkeep::keep_up(manager.clone(), repair_after));
-        runtime.spawn(axum::serve(listener, crate::http::router(manager)).into_future());
+        let service = http::router(manager).into_make_service_with_connect_info::<Caller>();
+        runtime.spawn(axum::serve(TlsListener::new(listener, &credential), service).into_future());
         Ok(Server { runtime, address })
     }
 
@@ -57,4 +63,22 @@ impl Server {
             }
         })
     }
+}
+
+async fn listen(address: &str) -> anyhow::Result<TcpListener> {
+    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+}
+
+async fn serve_locally(local: &LocalApi, manager: Manager) -> anyhow::Result<()> {
+    let token = secret::read(&local.token_file)?;
+    ensure!(
+        token.trim().len() >= TOKEN_LEN_MIN,
+        "the token in {} is too short: it takes {TOKEN_LEN_MIN} random characters",
+        local.token_file.display()
+    );
+    let listener = listen(&local.listen.to_string()).await?;
+    // Only a connection that has already failed refuses the option.
+    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+    tokio::spawn(axum::serve(listener, http::local_router(manager, token.trim())).into_future());
+    Ok(())
 }

@@ -12,11 +12,15 @@ pub trait Backend {
     /// Room for one request, which dropping it gives back.
     type Permit;
 
-    /// The names of all exports.
-    fn list(&self) -> Vec<String>;
+    /// The names of the exports that a client may use. `host` is the name in its certificate.
+    fn list(&self, host: Option<&str>) -> Vec<String>;
 
     /// Looks an export up during the handshake, which may wait a few seconds for the answer.
-    fn find(&self, name: &str) -> impl Future<Output = Option<Export<Self::Volume>>>;
+    fn find(
+        &self,
+        name: &str,
+        host: Option<&str>,
+    ) -> impl Future<Output = Option<Export<Self::Volume>>>;
 
     /// Waits until there is room for a request. Its connection is not read from meanwhile.
     fn permit(&self, volume: &Self::Volume, need: Need) -> impl Future<Output = Self::Permit>;

@@ -12,8 +12,12 @@ pub enum ConnectionError {
     OptionMagic(u64),
     #[error("an option of {0} bytes is too long")]
     OptionTooLong(u32),
-    #[error("no volume is called {0:?}")]
+    #[error("no volume is called {0:?}, or it is not attached to this host")]
     UnknownExport(String),
+    #[error("the client asked for a volume without TLS, which is required")]
+    TlsRequired,
+    #[error("the client's certificate is not a host's")]
+    NotAHost,
     #[error("a request starts with {0:#x}, which is not NBD")]
     RequestMagic(u32),
     #[error(transparent)]

@@ -13,12 +13,16 @@ mod handshake;
 mod line;
 pub mod memory;
 mod server;
+mod socket;
+mod tls;
 mod transmission;
 pub mod wire;
 
 pub use backend::{Answer, Backend, Chunk, Command, ConnectionId, Export, Failure, Need, Run};
 pub use error::ConnectionError;
 pub use server::{Limits, serve, serve_connection};
+pub use socket::Listener;
+pub use tls::Tls;
 pub use transmission::Reply;
 
 /// Offsets and lengths are multiples of this.

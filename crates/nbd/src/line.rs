@@ -15,8 +15,9 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::{AsyncWrite, Interest};
-use tokio::net::tcp::OwnedWriteHalf;
 use tokio::time::sleep;
+
+use crate::socket::WriteHalf;
 
 /// Ample for a reset to come back from this machine or this site.
 const RESET_TIME: Duration = Duration::from_millis(5);
@@ -25,12 +26,12 @@ const HUNG_UP: PollFlags = PollFlags::RDHUP.union(PollFlags::HUP).union(PollFlag
 
 /// The sending half of a client's socket.
 pub(crate) struct Line {
-    socket: OwnedWriteHalf,
+    socket: WriteHalf,
     sends: Cell<u64>,
 }
 
 impl Line {
-    pub(crate) fn new(socket: OwnedWriteHalf) -> Rc<Line> {
+    pub(crate) fn new(socket: WriteHalf) -> Rc<Line> {
         Rc::new(Line { socket, sends: Cell::new(0) })
     }
 
@@ -48,7 +49,7 @@ impl Line {
     /// A failure counts as a socket about which nothing good is known.
     fn state(&self) -> PollFlags {
         let wanted = PollFlags::IN | PollFlags::OUT | PollFlags::RDHUP;
-        let mut socket = [PollFd::new(self.socket.as_ref(), wanted)];
+        let mut socket = [PollFd::new(&self.socket, wanted)];
         let polled = poll(&mut socket, Some(&Timespec::default()));
         polled.map_or(PollFlags::IN | PollFlags::OUT, |_| socket[0].revents())
     }
@@ -91,7 +92,7 @@ impl AsyncWrite for &Line {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         loop {
-            ready!(self.socket.as_ref().poll_write_ready(cx))?;
+            ready!(self.socket.poll_write_ready(cx))?;
             match self.socket.try_write_vectored(slices) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 sent => {
@@ -108,6 +109,10 @@ impl AsyncWrite for &Line {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {

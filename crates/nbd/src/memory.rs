@@ -26,11 +26,11 @@ impl Backend for Memory {
     type Volume = Volume;
     type Permit = ();
 
-    fn list(&self) -> Vec<String> {
+    fn list(&self, _: Option<&str>) -> Vec<String> {
         self.exports.keys().cloned().collect()
     }
 
-    async fn find(&self, name: &str) -> Option<Export<Volume>> {
+    async fn find(&self, name: &str, _: Option<&str>) -> Option<Export<Volume>> {
         self.exports.get(name).cloned()
     }
 

@@ -3,25 +3,20 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::convert::Infallible;
-use std::io;
-use std::net::SocketAddr;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use rustix::net::sockopt;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::task::JoinSet;
 
+use crate::handshake::{Ending, Handshake, Security, Session, within};
 use crate::line::{Elder, Line};
+use crate::socket::Accepted;
 use crate::transmission::Caller;
-use crate::{Backend, ConnectionError, ConnectionId, PAYLOAD_MAX, handshake, transmission};
+use crate::{Backend, ConnectionError, ConnectionId, Listener, PAYLOAD_MAX, Tls, transmission};
 
 /// Accepting fails when descriptors run out, and trying again at once would only spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-
-/// How long a connection may be silent before its host is probed, and the time between probes.
-const KEEPALIVE: Duration = Duration::from_secs(10);
 
 /// A client that reaches a limit is not refused: the server stops reading until there is room.
 #[derive(Clone, Copy, Debug)]
@@ -48,20 +43,25 @@ impl Default for Limits {
 
 /// Serves until it is dropped, which closes every connection. It must run in a
 /// [`tokio::task::LocalSet`].
-pub async fn serve<B>(listener: TcpListener, backend: Rc<B>, limits: Limits) -> Infallible
+pub async fn serve<B>(
+    listener: Listener,
+    tls: Option<Tls>,
+    backend: Rc<B>,
+    limits: Limits,
+) -> Infallible
 where
     B: Backend + 'static,
 {
-    let server = Rc::new(Server { backend, limits, lines: RefCell::default() });
+    let server = Rc::new(Server { backend, tls, limits, lines: RefCell::default() });
     let mut connections = JoinSet::new();
     let mut id = ConnectionId(0);
     loop {
         tokio::select! {
             accepted = listener.accept(), if connections.len() < limits.connections => {
                 match accepted {
-                    Ok((stream, client)) => {
+                    Ok(accepted) => {
                         id.0 += 1;
-                        connections.spawn_local(server.clone().attend(stream, client, id));
+                        connections.spawn_local(server.clone().attend(accepted, id));
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept an NBD connection");
@@ -76,30 +76,74 @@ where
 
 struct Server<B> {
     backend: Rc<B>,
+    tls: Option<Tls>,
     limits: Limits,
     /// The connections that have chosen an export, by its name.
     lines: RefCell<HashMap<String, Vec<Weak<Line>>>>,
 }
 
 impl<B: Backend> Server<B> {
-    async fn attend(self: Rc<Self>, stream: TcpStream, client: SocketAddr, id: ConnectionId) {
-        if let Err(error) = tune(&stream) {
-            tracing::debug!(%client, %error, "cannot set socket options");
-        }
-        match self.converse(stream, id).await {
+    async fn attend(
+        self: Rc<Self>,
+        Accepted { reader, writer, client }: Accepted,
+        id: ConnectionId,
+    ) {
+        match self.converse(reader, &Line::new(writer), id).await {
             Ok(()) | Err(ConnectionError::Gone) => tracing::debug!(%client, "an NBD client left"),
             Err(error) => tracing::warn!(%client, %error, "closed an NBD connection"),
         }
     }
 
-    async fn converse(&self, stream: TcpStream, id: ConnectionId) -> Result<(), ConnectionError> {
-        let (mut reader, writer) = stream.into_split();
-        let (line, backend, limits) = (Line::new(writer), &*self.backend, self.limits);
-        let session =
-            handshake::run(&mut reader, &mut &*line, backend, limits.handshake_timeout).await?;
-        let Some(session) = session else { return Ok(()) };
-        let caller = Caller { id, line: Some(&line), elders: self.enrol(&session.name, &line) };
-        transmission::run(reader, &*line, backend, session, caller, limits).await
+    async fn converse(
+        &self,
+        mut reader: impl AsyncRead + Unpin,
+        line: &Rc<Line>,
+        id: ConnectionId,
+    ) -> Result<(), ConnectionError> {
+        let (mut writer, timeout) = (&**line, self.limits.handshake_timeout);
+        let security = match &self.tls {
+            None => Security::Unavailable,
+            Some(tls) if tls.required => Security::Required,
+            Some(_) => Security::Offered,
+        };
+        let handshake = Handshake::begin(&mut reader, &mut writer, timeout).await?;
+        match handshake.negotiate(&mut reader, &mut writer, &*self.backend, security).await? {
+            Ending::Leave => Ok(()),
+            Ending::StartTls => self.converse_in_tls(handshake, reader, line, id).await,
+            Ending::Transmit(session) => self.transmit(session, reader, writer, line, id).await,
+        }
+    }
+
+    async fn converse_in_tls(
+        &self,
+        handshake: Handshake,
+        reader: impl AsyncRead + Unpin,
+        line: &Rc<Line>,
+        id: ConnectionId,
+    ) -> Result<(), ConnectionError> {
+        let tls = self.tls.as_ref().expect("TLS starts only where it is offered");
+        let timeout = self.limits.handshake_timeout;
+        let (stream, host) = within(timeout, tls.accept(tokio::io::join(reader, &**line))).await?;
+        let (mut reader, mut writer) = tokio::io::split(stream);
+        let security = Security::Started { host: host.as_deref() };
+        let ending =
+            handshake.negotiate(&mut reader, &mut writer, &*self.backend, security).await?;
+        if let Ending::Transmit(session) = ending {
+            self.transmit(session, reader, &mut writer, line, id).await?;
+        }
+        within(timeout, async { Ok(writer.shutdown().await?) }).await
+    }
+
+    async fn transmit(
+        &self,
+        session: Session<B::Volume>,
+        reader: impl AsyncRead + Unpin,
+        writer: impl AsyncWrite + Unpin,
+        line: &Rc<Line>,
+        id: ConnectionId,
+    ) -> Result<(), ConnectionError> {
+        let caller = Caller { id, line: Some(line), elders: self.enrol(&session.name, line) };
+        transmission::run(reader, writer, &*self.backend, session, caller, self.limits).await
     }
 
     /// Returns the older connections to the export.
@@ -113,15 +157,8 @@ impl<B: Backend> Server<B> {
     }
 }
 
-fn tune(stream: &TcpStream) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    sockopt::set_tcp_keepidle(stream, KEEPALIVE)?;
-    sockopt::set_tcp_keepintvl(stream, KEEPALIVE)?;
-    Ok(sockopt::set_socket_keepalive(stream, true)?)
-}
-
 /// Serves one client over any byte stream, until it says goodbye or the connection fails. Unlike
-/// [`serve`], it learns of a hang-up only by reading or writing.
+/// [`serve`], it offers no TLS, and learns of a hang-up only by reading or writing.
 pub async fn serve_connection<B: Backend>(
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
@@ -130,8 +167,9 @@ pub async fn serve_connection<B: Backend>(
     limits: Limits,
 ) -> Result<(), ConnectionError> {
     let caller = Caller { id, line: None, elders: Vec::new() };
-    match handshake::run(&mut reader, &mut writer, backend, limits.handshake_timeout).await? {
-        Some(session) => transmission::run(reader, writer, backend, session, caller, limits).await,
-        None => Ok(()),
-    }
+    let handshake = Handshake::begin(&mut reader, &mut writer, limits.handshake_timeout).await?;
+    let ending =
+        handshake.negotiate(&mut reader, &mut writer, backend, Security::Unavailable).await?;
+    let Ending::Transmit(session) = ending else { return Ok(()) };
+    transmission::run(reader, writer, backend, session, caller, limits).await
 }

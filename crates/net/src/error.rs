@@ -1,13 +1,28 @@
 //! Why a connection closed, or never opened.
 
-use twinsite_protocol::ids::Peer;
+use std::io::{self, ErrorKind};
+
+use twinsite_identity::Identity;
+use twinsite_protocol::ids::{Peer, Site};
 
 use crate::wire::{FrameError, HelloError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
-    Io(#[from] std::io::Error),
+    Io(io::Error),
+    #[error("TLS failed: {0}")]
+    Tls(io::Error),
+    #[error(transparent)]
+    Certificate(#[from] twinsite_identity::Error),
+    #[error("{0} takes no part in I/O")]
+    NotAPeer(Identity),
+    #[error("{0:?} has no business here")]
+    Unwelcome(Peer),
+    #[error("{proven:?} claims to be {claimed:?}")]
+    Impostor { proven: Peer, claimed: Peer },
+    #[error("the peer claims to be in site {0}, which its certificate does not say")]
+    FalseSite(Site),
     #[error("the peer closed the connection")]
     Closed,
     #[error("the handshake timed out")]
@@ -28,5 +43,16 @@ impl Error {
     /// Whether a crash or a cut explains it, as opposed to a bug or a wrong setting.
     pub fn is_routine(&self) -> bool {
         matches!(self, Error::Io(_) | Error::Closed | Error::TimedOut)
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Error {
+        match error.kind() {
+            // Frames are whole or unused, so nobody bothers to close TLS in good order.
+            ErrorKind::UnexpectedEof => Error::Closed,
+            ErrorKind::InvalidData => Error::Tls(error),
+            _ => Error::Io(error),
+        }
     }
 }

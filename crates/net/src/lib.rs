@@ -5,7 +5,7 @@
 //! opening of connections happens in other tasks.
 //!
 //! - [`wire`] is the format: a hello, then frames.
-//! - `open` dials, accepts, and pairs two streams into a connection.
+//! - `open` dials, accepts, learns by TLS who is there, and pairs two streams into a connection.
 //! - [`Network`] holds the open connections.
 //! - [`drive`] runs a [`Machine`](twinsite_protocol::Machine) on a network.
 

@@ -9,13 +9,14 @@ use std::task::{Context, Poll};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use twinsite_protocol::ids::Peer;
+use twinsite_identity::Credential;
+use twinsite_protocol::ids::{Peer, Site};
 use twinsite_protocol::message::Lane;
 
 use crate::Error;
 use crate::addresses::{AddressBook, Destination};
 use crate::cuts::Mutes;
-use crate::open::{Endpoint, Opened, accept_forever, dial_forever};
+use crate::open::{Endpoint, Opened, Proven, Tls, accept_forever, dial_forever};
 use crate::ready::Ready;
 use crate::stream::Stream;
 use crate::wire::Payload;
@@ -30,7 +31,8 @@ const READ_SHARE_MIN: usize = 32 << 10;
 const OPENED_QUEUE_LEN: usize = 64;
 
 pub struct Options {
-    pub me: Peer,
+    /// A node's, a gateway's or a witness's. It says who this process is.
+    pub credential: Credential,
     /// `None` for a process that only dials.
     pub listener: Option<TcpListener>,
     /// Where to dial each peer.
@@ -82,6 +84,7 @@ pub struct Network<P> {
 }
 
 struct Connection {
+    site: Option<Site>,
     beat: Stream,
     data: Stream,
     _in_use: Option<oneshot::Sender<()>>,
@@ -106,7 +109,8 @@ impl<P: Payload> Network<P> {
     pub fn start(options: Options) -> io::Result<Network<P>> {
         let (sender, opened) = mpsc::channel(OPENED_QUEUE_LEN);
         let mutes = Mutes::follow(options.cuts_file)?;
-        let endpoint = Endpoint { me: options.me, mutes, opened: sender };
+        let me = options.credential.identity().role().peer().expect("only peers have a network");
+        let endpoint = Endpoint { me, tls: Tls::new(&options.credential), mutes, opened: sender };
         let mut openers = JoinSet::new();
         if let Some(listener) = options.listener {
             openers.spawn(accept_forever(endpoint.clone(), listener));
@@ -159,7 +163,7 @@ impl<P: Payload> Network<P> {
     pub fn receive(&mut self, cx: &mut Context<'_>, mut deliver: impl FnMut(Arrival<P>)) {
         self.ready.register(cx.waker());
         if let Poll::Ready(Some(opened)) = self.opened.poll_recv(cx) {
-            deliver(Arrival::Connected(opened.peer));
+            deliver(Arrival::Connected(opened.proven.peer));
             self.adopt(opened);
             cx.waker().wake_by_ref();
         }
@@ -171,7 +175,7 @@ impl<P: Payload> Network<P> {
     pub fn send(&mut self, peer: Peer, message: &P) {
         let Some(connection) = self.connections.get_mut(&peer) else { return };
         let stream = connection.stream(message.lane());
-        if !stream.has_unsent() {
+        if !stream.has_queued() {
             self.unflushed.push(peer);
         }
         stream.queue(message);
@@ -197,13 +201,14 @@ impl<P: Payload> Network<P> {
         }
     }
 
-    fn adopt(&mut self, Opened { peer, beat, data, compress, in_use }: Opened) {
+    fn adopt(&mut self, Opened { proven, beat, data, compress, in_use }: Opened) {
+        let Proven { peer, site } = proven;
         let replacing = self.remove(peer);
         let compress = compress && !matches!(self.compression, Compression::Off);
         tracing::info!(?peer, replacing, compress, "connected");
         let beat = Stream::new(beat, Lane::Beat, false, self.ready.waker(peer, Lane::Beat));
         let data = Stream::new(data, Lane::Data, compress, self.ready.waker(peer, Lane::Data));
-        self.connections.insert(peer, Connection { beat, data, _in_use: in_use });
+        self.connections.insert(peer, Connection { site, beat, data, _in_use: in_use });
     }
 
     fn receive_on(&mut self, lane: Lane, deliver: &mut impl FnMut(Arrival<P>)) {
@@ -212,8 +217,8 @@ impl<P: Payload> Network<P> {
         let share = (READ_BUDGET / woken.len().max(1)).max(READ_SHARE_MIN);
         for &peer in &woken {
             let Some(connection) = self.connections.get_mut(&peer) else { continue };
-            let stream = connection.stream(lane);
-            match stream.receive(share, |message| deliver(Arrival::Message(peer, message))) {
+            let (site, stream) = (connection.site, connection.stream(lane));
+            match stream.receive(share, site, |message| deliver(Arrival::Message(peer, message))) {
                 Ok(()) if stream.has_unsent() => self.unflushed.push(peer),
                 Ok(()) => {}
                 Err(error) => {

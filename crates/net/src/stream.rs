@@ -1,10 +1,11 @@
 //! One lane of an open connection.
 
-use std::io::IoSlice;
+use std::io::{self, Write};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker};
 
 use tokio::io::{AsyncReadExt, AsyncWrite};
+use twinsite_protocol::ids::Site;
 use twinsite_protocol::message::Lane;
 
 use crate::Error;
@@ -16,8 +17,6 @@ const BACKLOG_MAX: usize = 256 << 20;
 
 /// How many times its budget a read may swell to by decompression. The rest waits for the next.
 const SWELLING_MAX: usize = 4;
-
-const FRAMES_PER_WRITE: usize = 32;
 
 /// No call blocks, and each does a bounded amount of work. The waker is woken whenever another
 /// call could do more.
@@ -37,10 +36,12 @@ impl Stream {
         Stream { socket, waker, inbox: Inbox::new(lane), outbox, send_failure: None }
     }
 
-    /// Reads up to `budget` bytes, and delivers the messages that they complete.
+    /// Reads up to `budget` bytes, and delivers the messages that they complete. `site`
+    /// is the one in the peer's certificate.
     pub(crate) fn receive<P: Payload>(
         &mut self,
         mut budget: usize,
+        site: Option<Site>,
         mut deliver: impl FnMut(P),
     ) -> Result<(), Error> {
         if let Some(error) = self.send_failure.take() {
@@ -48,7 +49,7 @@ impl Stream {
         }
         let mut allowance = budget * SWELLING_MAX;
         while allowance > 0 {
-            if let Some(len) = self.inbox.deliver_frame(&mut deliver)? {
+            if let Some(len) = self.deliver_frame(site, &mut deliver)? {
                 allowance = allowance.saturating_sub(len);
                 continue;
             }
@@ -65,7 +66,23 @@ impl Stream {
         Ok(())
     }
 
-    fn poll_read(&mut self, len: usize) -> Poll<std::io::Result<usize>> {
+    /// Nothing is delivered from a false claim on.
+    fn deliver_frame<P: Payload>(
+        &mut self,
+        site: Option<Site>,
+        deliver: &mut impl FnMut(P),
+    ) -> Result<Option<usize>, Error> {
+        let mut false_claim = None;
+        let len = self.inbox.deliver_frame(|message: P| {
+            false_claim = false_claim.or(message.claimed_site().filter(|it| Some(*it) != site));
+            if false_claim.is_none() {
+                deliver(message);
+            }
+        })?;
+        false_claim.map_or(Ok(len), |claimed| Err(Error::FalseSite(claimed)))
+    }
+
+    fn poll_read(&mut self, len: usize) -> Poll<io::Result<usize>> {
         let mut room = self.inbox.room(len);
         pin!(self.socket.read_buf(&mut room)).poll(&mut Context::from_waker(&self.waker))
     }
@@ -80,32 +97,47 @@ impl Stream {
         }
     }
 
-    pub(crate) fn has_unsent(&self) -> bool {
+    pub(crate) fn has_queued(&self) -> bool {
         !self.outbox.is_empty()
     }
 
-    /// Gives the kernel what one system call can.
+    pub(crate) fn has_unsent(&self) -> bool {
+        self.has_queued() || self.socket.get_ref().1.wants_write()
+    }
+
+    /// Gives the kernel about what one system call can.
     pub(crate) fn flush(&mut self) {
-        if self.outbox.is_empty() {
+        if !self.has_unsent() {
             return;
         }
-        let mut slices = [IoSlice::new(&[]); FRAMES_PER_WRITE];
-        let mut count = 0;
-        for chunk in self.outbox.chunks().take(FRAMES_PER_WRITE) {
-            slices[count] = IoSlice::new(chunk);
-            count += 1;
+        if let Err(error) = self.seal_frames() {
+            return self.fail(error.into());
         }
         let mut cx = Context::from_waker(&self.waker);
-        match Pin::new(&mut self.socket).poll_write_vectored(&mut cx, &slices[..count]) {
-            Poll::Pending => {}
+        match Pin::new(&mut self.socket).poll_flush(&mut cx) {
             Poll::Ready(Err(error)) => self.fail(error.into()),
-            Poll::Ready(Ok(len)) => {
-                self.outbox.advance(len);
-                if self.has_unsent() {
-                    self.waker.wake_by_ref();
-                }
+            Poll::Ready(Ok(())) if self.has_queued() => self.waker.wake_by_ref(),
+            Poll::Ready(Ok(())) | Poll::Pending => {}
+        }
+    }
+
+    /// Turns frames into records until TLS holds a batch. A record is of no use until all of it has
+    /// arrived, so none spans two frames.
+    fn seal_frames(&mut self) -> io::Result<()> {
+        let mut records = match &mut self.socket {
+            Socket::Client(client) => client.get_mut().1.writer(),
+            Socket::Server(server) => server.get_mut().1.writer(),
+        };
+        let mut sealed = 0;
+        for frame in self.outbox.chunks() {
+            let len = records.write(frame)?;
+            sealed += len;
+            if len < frame.len() {
+                break;
             }
         }
+        self.outbox.advance(sealed);
+        Ok(())
     }
 
     fn fail(&mut self, error: Error) {

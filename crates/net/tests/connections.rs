@@ -1,19 +1,27 @@
 //! Networks on loopback, facing each other or a peer played by hand.
 
+mod common;
+
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
+use common::{credential, credential_as};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_rustls::rustls::ClientConfig;
+use twinsite_identity::{Anonymous, Authority, Identity, Role, Terms, server_name};
 use twinsite_net::wire::{ConnectionId, Hello, Outbox, Payload};
 use twinsite_net::{Arrival, Compression, Network, Options};
-use twinsite_protocol::ids::{NodeId, Peer};
+use twinsite_protocol::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::message::Lane;
 use twinsite_settings::Cuts;
 
@@ -24,14 +32,19 @@ const ACCEPTOR: Peer = Peer::Node(NodeId(2));
 enum Toy {
     Beat(u32),
     Data(u32, Bytes),
+    Claim(Site),
 }
 
 impl Payload for Toy {
     fn lane(&self) -> Lane {
         match self {
             Toy::Beat(_) => Lane::Beat,
-            Toy::Data(..) => Lane::Data,
+            Toy::Data(..) | Toy::Claim(_) => Lane::Data,
         }
+    }
+
+    fn claimed_site(&self) -> Option<Site> {
+        if let Toy::Claim(site) = self { Some(*site) } else { None }
     }
 }
 
@@ -51,7 +64,7 @@ impl End {
         let (listener, addresses) = (Some(listener), [].into());
         (
             End::start(Options {
-                me: ACCEPTOR,
+                credential: credential(ACCEPTOR),
                 listener,
                 addresses,
                 cuts_file,
@@ -64,7 +77,7 @@ impl End {
     fn dialler(address: &str) -> End {
         let addresses = [(ACCEPTOR, address.to_owned())].into();
         let mut end = End::start(Options {
-            me: DIALLER,
+            credential: credential(DIALLER),
             listener: None,
             addresses,
             cuts_file: None,
@@ -110,27 +123,38 @@ async fn connected_pair(cuts_file: Option<PathBuf>) -> (End, End) {
 
 /// A dialler played by hand.
 struct Attempt {
-    beat: TcpStream,
-    data: TcpStream,
+    beat: TlsStream<TcpStream>,
+    data: TlsStream<TcpStream>,
+}
+
+/// Fails unless the hello is answered.
+async fn greet(
+    address: &str,
+    tls: Arc<ClientConfig>,
+    hello: Hello,
+) -> std::io::Result<TlsStream<TcpStream>> {
+    let stream = TcpStream::connect(address).await.unwrap();
+    let mut stream = TlsConnector::from(tls).connect(server_name(), stream).await?;
+    stream.write_all(&hello.encode()).await?;
+    let mut answer = [0; Hello::LEN];
+    stream.read_exact(&mut answer).await?;
+    assert_eq!(Hello::decode(&answer), Ok(hello.answer(ACCEPTOR)));
+    Ok(stream)
+}
+
+fn hello(from: Peer, to: Peer) -> Hello {
+    Hello { from, to, lane: Lane::Beat, connection: ConnectionId(rand::random()), compress: false }
 }
 
 impl Attempt {
-    async fn greet(address: &str, to: Peer) -> Attempt {
-        let connection = ConnectionId(rand::random());
-        let greet = async |lane| {
-            let hello = Hello { from: DIALLER, to, lane, connection, compress: false };
-            let mut stream = TcpStream::connect(address).await.unwrap();
-            stream.write_all(&hello.encode()).await.unwrap();
-            let mut answer = [0; Hello::LEN];
-            stream.read_exact(&mut answer).await.unwrap();
-            assert_eq!(Hello::decode(&answer), Ok(hello.answer(ACCEPTOR)));
-            stream
-        };
-        Attempt { beat: greet(Lane::Beat).await, data: greet(Lane::Data).await }
+    async fn greet(address: &str) -> Attempt {
+        let (tls, hello) = (credential(DIALLER).client(), hello(DIALLER, ACCEPTOR));
+        let lane = async |lane| greet(address, tls.clone(), Hello { lane, ..hello }).await.unwrap();
+        Attempt { beat: lane(Lane::Beat).await, data: lane(Lane::Data).await }
     }
 
     async fn open(address: &str, acceptor: &mut End) -> Attempt {
-        let mut attempt = Attempt::greet(address, ACCEPTOR).await;
+        let mut attempt = Attempt::greet(address).await;
         attempt.confirm().await;
         assert_eq!(acceptor.next().await, Arrival::Connected(DIALLER));
         attempt
@@ -200,10 +224,10 @@ async fn a_newer_connection_replaces_the_older() {
 #[tokio::test]
 async fn delayed_attempts_leave_a_live_connection_alone() {
     let (mut acceptor, address) = End::acceptor(None).await;
-    let mut overtaken = Attempt::greet(&address, ACCEPTOR).await;
+    let mut overtaken = Attempt::greet(&address).await;
     let mut live = Attempt::open(&address, &mut acceptor).await;
     overtaken.confirm().await;
-    let abandoned = Attempt::greet(&address, ACCEPTOR).await;
+    let abandoned = Attempt::greet(&address).await;
     let both_closed = async {
         overtaken.expect_both_lanes_closed().await;
         abandoned.expect_both_lanes_closed().await;
@@ -219,10 +243,72 @@ async fn delayed_attempts_leave_a_live_connection_alone() {
 #[tokio::test]
 async fn a_dialler_that_wants_somebody_else_is_refused() {
     let (_acceptor, address) = End::acceptor(None).await;
-    let mut attempt = Attempt::greet(&address, Peer::Node(NodeId(9))).await;
-    let _ = attempt.beat.write_u8(b'!').await;
-    let _ = attempt.data.write_u8(b'!').await;
-    attempt.expect_both_lanes_closed().await;
+    let misdirected = hello(DIALLER, Peer::Node(NodeId(9)));
+    assert!(greet(&address, credential(DIALLER).client(), misdirected).await.is_err());
+}
+
+#[tokio::test]
+async fn the_uninvited_are_refused_and_leave_a_live_connection_alone() {
+    let (mut acceptor, address) = End::acceptor(None).await;
+    let mut live = Attempt::open(&address, &mut acceptor).await;
+
+    let (gateway, witness) = (Peer::Gateway(GatewayId(1)), Peer::Witness(WitnessId(1)));
+    let namesake = Identity::new("namesake", Role::Node(Site::A, NodeId(1))).unwrap();
+    let foreign = Authority::generate().unwrap().issue(&namesake, &Terms::default()).unwrap();
+    // These two trust the acceptor, so it is the acceptor that has to refuse.
+    let showing = |certificate| {
+        let mut tls = Arc::unwrap_or_clone(credential(DIALLER).client());
+        tls.client_auth_cert_resolver = certificate;
+        Arc::new(tls)
+    };
+    let anonymous = ClientConfig::builder_with_provider(foreign.client().crypto_provider().clone())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(tokio_rustls::rustls::RootCertStore::empty())
+        .with_no_client_auth();
+    for (tls, claimed) in [
+        (showing(anonymous.client_auth_cert_resolver), DIALLER),
+        (showing(foreign.client().client_auth_cert_resolver.clone()), DIALLER),
+        (credential(gateway).client(), DIALLER),
+        (credential(Peer::Node(NodeId(3))).client(), DIALLER),
+        (credential_as(Role::Admin).client(), DIALLER),
+        (credential_as(Role::Host).client(), gateway),
+        (credential(witness).client(), witness),
+    ] {
+        assert!(greet(&address, tls, hello(claimed, ACCEPTOR)).await.is_err());
+    }
+    let (mut plain, mut said) = (TcpStream::connect(&address).await.unwrap(), Vec::new());
+    plain.write_all(&hello(DIALLER, ACCEPTOR).encode()).await.unwrap();
+    let _ = plain.read_to_end(&mut said).await;
+    assert!(said.len() < Hello::LEN);
+
+    live.send(Toy::Beat(1)).await;
+    assert_eq!(acceptor.next().await, Arrival::Message(DIALLER, Toy::Beat(1)));
+}
+
+#[tokio::test]
+async fn a_dialler_says_nothing_to_an_acceptor_that_is_somebody_else() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let _dialler = End::dialler(&listener.local_addr().unwrap().to_string());
+    let tls = credential(Peer::Gateway(GatewayId(2))).server(Anonymous::Refused);
+    let mut handshakes = 0;
+    while handshakes < 2 {
+        let (stream, _) = listener.accept().await.unwrap();
+        if let Ok(mut stream) = tokio_rustls::TlsAcceptor::from(tls.clone()).accept(stream).await {
+            assert!(stream.read_u8().await.is_err());
+            handshakes += 1;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_peer_that_claims_the_wrong_site_is_dropped() {
+    let (mut acceptor, address) = End::acceptor(None).await;
+    let mut attempt = Attempt::open(&address, &mut acceptor).await;
+    attempt.send(Toy::Claim(Site::A)).await;
+    assert_eq!(acceptor.next().await, Arrival::Message(DIALLER, Toy::Claim(Site::A)));
+    attempt.send(Toy::Claim(Site::B)).await;
+    assert_eq!(acceptor.next().await, Arrival::Disconnected(DIALLER));
 }
 
 #[tokio::test]

@@ -1,5 +1,7 @@
 //! Two toy machines, each on a thread of its own, that play ping-pong.
 
+mod common;
+
 use std::task::Context;
 
 use twinsite_net::{Compression, Host, Network, Options, clock, drive};
@@ -78,7 +80,7 @@ fn play(me: Peer, listener: Option<std::net::TcpListener>, address: &str) -> Vec
     let listener = listener.map(|listener| tokio::net::TcpListener::from_std(listener).unwrap());
     let addresses = [(RETURNER, address.to_owned())].into();
     let network = Network::start(Options {
-        me,
+        credential: common::credential(me),
         listener,
         addresses,
         cuts_file: None,

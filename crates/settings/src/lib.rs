@@ -1,8 +1,9 @@
 //! The configuration file of each role: `twinsite ROLE --config FILE`.
 //!
 //! An address is `HOST:PORT` as seen from the process that reads the file, which is how the lab
-//! routes traffic through its link.
+//! routes traffic through its link. A `credential` is a file from `twinsite certificates`.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
@@ -14,6 +15,7 @@ use twinsite_protocol::ids::{GatewayId, NodeId, Site, WitnessId};
 pub struct NodeSettings {
     pub id: NodeId,
     pub dir: PathBuf,
+    pub credential: PathBuf,
     pub listen: String,
     pub manager: String,
     pub journal_bytes: Option<u64>,
@@ -25,12 +27,20 @@ pub struct NodeSettings {
     pub witnesses: Vec<WitnessEntry>,
 }
 
+impl NodeSettings {
+    /// As its own entry says.
+    pub fn site(&self) -> Option<Site> {
+        self.nodes.iter().find(|node| node.id == self.id).map(|node| node.site)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewaySettings {
     pub id: GatewayId,
     pub site: Site,
     pub dir: PathBuf,
+    pub credential: PathBuf,
     pub nbd: String,
     pub manager: String,
     /// As for a node.
@@ -44,6 +54,7 @@ pub struct GatewaySettings {
 pub struct WitnessSettings {
     pub id: WitnessId,
     pub dir: PathBuf,
+    pub credential: PathBuf,
     pub listen: String,
     pub manager: String,
 }
@@ -52,11 +63,22 @@ pub struct WitnessSettings {
 #[serde(deny_unknown_fields)]
 pub struct ManagerSettings {
     pub dir: PathBuf,
+    pub credential: PathBuf,
     /// Serves the API to operators and to the other roles.
     pub listen: String,
     /// A node that stays away this long is rebuilt elsewhere. Ten minutes if not given.
     pub repair_after_seconds: Option<u64>,
+    pub local: Option<LocalApi>,
     pub nodes: Vec<NodeEntry>,
+}
+
+/// A second listener for operators, with plain HTTP on loopback.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LocalApi {
+    pub listen: SocketAddr,
+    /// Holds what every request must show.
+    pub token_file: PathBuf,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -19,6 +19,9 @@ struct Cli {
     /// Administer the deployment whose manager is at this address.
     #[arg(long, global = true, value_name = "URL")]
     api: Option<String>,
+    /// For --api: an admin's credential, or for a plain URL on loopback the file with its token.
+    #[arg(long, global = true, value_name = "FILE", env = "TWINSITE_CREDENTIAL")]
+    credential: Option<PathBuf>,
     #[command(subcommand)]
     command: Command,
 }
@@ -78,9 +81,10 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Witness(args) => twinsite_daemon::witness::run(&args),
         Command::Bench(args) => twinsite_bench::run(&args, cli.lab.as_deref()),
         Command::Manager(args) => twinsite_manager::run(&args),
-        Command::Admin(command) => {
-            twinsite_cli::run(&Target { lab: cli.lab, api: cli.api }, command)
-        }
+        Command::Admin(command) => twinsite_cli::run(
+            &Target { lab: cli.lab, api: cli.api, credential: cli.credential },
+            command,
+        ),
         Command::Certificates(args) => twinsite_identity::command::run(&args),
         Command::Link(args) => twinsite_link::run(args),
         Command::Lab(args) => twinsite_lab::run(args),

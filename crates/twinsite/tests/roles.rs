@@ -7,8 +7,14 @@ use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+use twinsite_identity::{Authority, Identity, Terms};
 
 const ROLES: [&str; 3] = ["node", "gateway", "witness"];
+
+const NODE: &str = "listen = '127.0.0.1:0'
+journal_bytes = 1048576
+nodes = [{ id = 1, name = 'one', site = 'a', address = '127.0.0.1:1' }]
+witnesses = [{ id = 0, address = '127.0.0.1:1' }]";
 
 struct Setup {
     role: &'static str,
@@ -23,14 +29,36 @@ struct Running {
 impl Setup {
     fn new(role: &'static str) -> Setup {
         let setup = Setup { role, root: tempfile::tempdir().unwrap() };
-        let own = match role {
-            "node" => "listen = '127.0.0.1:0'\njournal_bytes = 1048576\nnodes = []\nwitnesses = []",
-            "gateway" => "nbd = '127.0.0.1:0'\nsite = 'a'\nnodes = []",
-            _ => "listen = '127.0.0.1:0'",
+        let (own, holder) = match role {
+            "node" => (NODE, "node/a/1"),
+            "gateway" => (
+                "nbd = '127.0.0.1:0'
+site = 'a'
+nodes = []",
+                "gateway/a/1",
+            ),
+            _ => ("listen = '127.0.0.1:0'", "witness/1"),
         };
-        let config = format!("id = 1\ndir = {:?}\nmanager = '127.0.0.1:1'\n{own}", setup.dir());
+        setup.issue(holder, Terms::default());
+        let (dir, credential) = (setup.dir(), setup.credential());
+        let config = format!(
+            "id = 1
+dir = {dir:?}
+credential = {credential:?}
+manager = '127.0.0.1:1'
+{own}"
+        );
         std::fs::write(setup.config(), config).unwrap();
         setup
+    }
+
+    fn issue(&self, role: &str, terms: Terms) {
+        let holder = Identity::new("holder", role.parse().unwrap()).unwrap();
+        Authority::generate().unwrap().issue_to(&self.credential(), &holder, &terms).unwrap();
+    }
+
+    fn credential(&self) -> PathBuf {
+        self.root.path().join("credential.pem")
     }
 
     fn dir(&self) -> PathBuf {
@@ -137,6 +165,21 @@ fn each_names_what_is_wrong_with_its_configuration() {
         std::fs::write(setup.config(), "colour = 'red'").unwrap();
         let Err(said) = setup.start() else { panic!("the {} started", setup.role) };
         assert!(said.contains("colour"), "{said}");
+    }
+}
+
+#[test]
+fn each_refuses_a_credential_that_is_not_its_own_and_touches_nothing() {
+    for setup in ROLES.map(Setup::new) {
+        for other in ["node/a/2", "node/b/1", "gateway/a/2", "gateway/b/1", "witness/2", "admin"] {
+            setup.issue(other, Terms::default());
+            setup.expect_refusal(&format!("belongs to holder ({other})"));
+        }
+        setup.issue("admin", Terms { expires: std::time::UNIX_EPOCH, ..Terms::default() });
+        setup.expect_refusal("expired at 1970");
+        std::fs::remove_file(setup.credential()).unwrap();
+        setup.expect_refusal("credential.pem");
+        assert!(!setup.dir().exists());
     }
 }
 

@@ -1,5 +1,6 @@
 //! A blocking client for operators and their tools.
 
+use std::path::Path;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -8,8 +9,8 @@ use twinsite_protocol::ids::Site;
 use ureq::http::Method;
 
 use super::*;
-use crate::Name;
 use crate::sync::Excerpt;
+use crate::{Name, transport};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
@@ -18,7 +19,9 @@ const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("no answer from the manager at {url}: {reason}; check that it is running")]
+    #[error(
+        "no answer from the manager at {url}: {reason}; check that it is running, and that the credential is of its cluster"
+    )]
     Unreachable { url: String, reason: ureq::Error },
     #[error("{message}")]
     Refused { status: u16, message: String },
@@ -26,18 +29,26 @@ pub enum Error {
     Garbled { url: String, reason: String },
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Client {
     url: String,
     agent: ureq::Agent,
+    token: Option<String>,
 }
 
 impl Client {
-    /// Takes `http://HOST:PORT`, or just `HOST:PORT`.
-    pub fn new(url: &str) -> Client {
-        let scheme = if url.contains("://") { "" } else { "http://" };
-        let url = format!("{scheme}{}", url.trim_end_matches('/'));
-        Client { url, agent: crate::agent(CONNECT_TIMEOUT) }
+    /// For the manager at `HOST:PORT`.
+    pub fn new(address: &str, access: Access) -> Client {
+        let (scheme, agent, token) = match access {
+            Access::Credential(it) => ("https", transport::tls_agent(&it, CONNECT_TIMEOUT), None),
+            Access::Token(token) => ("http", transport::plain_agent(CONNECT_TIMEOUT), Some(token)),
+        };
+        Client { url: format!("{scheme}://{address}"), agent, token }
+    }
+
+    /// `file` holds an admin's credential for an `https://` URL, and the token for an `http://` one.
+    pub fn open(url: &str, file: &Path) -> Result<Client, AccessError> {
+        Access::load(url, file).map(|(address, access)| Client::new(&address, access))
     }
 
     pub fn status(&self) -> Result<Status, Error> {
@@ -208,7 +219,11 @@ impl Client {
         timeout: Option<Duration>,
     ) -> Result<Vec<u8>, Error> {
         let unreachable = |reason| Error::Unreachable { url: self.url.clone(), reason };
-        let request = ureq::http::Request::builder()
+        let mut request = ureq::http::Request::builder();
+        if let Some(token) = &self.token {
+            request = request.header("authorization", format!("Bearer {token}"));
+        }
+        let request = request
             .method(method)
             .uri(format!("{}/v1/{path}", self.url))
             .header("content-type", "application/json")

@@ -1,11 +1,13 @@
 //! What operators ask of the manager, as JSON under `/v1`.
 
+mod access;
 mod client;
 mod nodes;
 mod request;
 mod resync;
 mod view;
 
+pub use access::{Access, AccessError};
 pub use client::{Client, Error};
 pub use nodes::*;
 pub use request::*;

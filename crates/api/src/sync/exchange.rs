@@ -5,17 +5,36 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use twinsite_identity::Credential;
 
 use super::wire::{Call, Cursor, HOLD, Reply, Report, Run, Stamp};
 
 /// A cut link says nothing, so this is also how soon the manager hears of a heal.
-pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// For a whole call, whose bodies may be megabytes.
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// However the manager hurries it, a role rests this many times as long as it takes to report.
 const REST_FACTOR: u32 = 20;
+
+/// Where the manager is, and who is calling it.
+#[derive(Clone, Debug)]
+pub struct Contact {
+    /// `HOST:PORT`
+    pub address: String,
+    pub credential: Credential,
+}
+
+impl Contact {
+    pub(super) fn agent(&self) -> ureq::Agent {
+        crate::transport::tls_agent(&self.credential, CONNECT_TIMEOUT)
+    }
+
+    pub(super) fn url(&self, path: &str) -> String {
+        format!("https://{}{path}", self.address)
+    }
+}
 
 pub(super) trait Role: Send + 'static {
     const PATH: &str;
@@ -58,13 +77,13 @@ struct Exchange<R: Role> {
     wants_whole: bool,
 }
 
-pub(super) fn spawn<R: Role>(manager: &str, id: R::Id, role: R) -> SyncThread {
+pub(super) fn spawn<R: Role>(manager: &Contact, id: R::Id, role: R) -> SyncThread {
     let exchange = Exchange {
         role,
         id,
         run: Run(rand::random()),
-        agent: crate::agent(CONNECT_TIMEOUT),
-        url: format!("http://{manager}{}", R::PATH),
+        agent: manager.agent(),
+        url: manager.url(R::PATH),
         stamp: None,
         obeyed: None,
         wants_whole: true,

@@ -5,7 +5,7 @@ use twinsite_protocol::config::Era;
 use twinsite_protocol::extent::Piece;
 use twinsite_protocol::ids::{GroupId, VolumeId};
 
-use super::exchange;
+use super::exchange::{self, Contact};
 use super::wire::EXCERPT_PATH;
 use crate::Name;
 
@@ -64,9 +64,8 @@ pub struct Porter {
 }
 
 impl Porter {
-    pub fn new(manager: &str) -> Porter {
-        let url = format!("http://{manager}{EXCERPT_PATH}");
-        Porter { agent: crate::agent(exchange::CONNECT_TIMEOUT), url }
+    pub fn new(manager: &Contact) -> Porter {
+        Porter { agent: manager.agent(), url: manager.url(EXCERPT_PATH) }
     }
 
     /// Blocks. If it fails, the command that wanted the excerpt times out.

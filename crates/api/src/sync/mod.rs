@@ -13,7 +13,7 @@ mod tracker;
 pub mod wire;
 
 pub use directory::{Directory, Listing};
-pub use exchange::SyncThread;
+pub use exchange::{Contact, SyncThread};
 pub use given_up::{Delivery, Errand, Excerpt, GivenUpStatus, Parcel, ParcelStatus, Porter};
 pub use roles::{NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;

@@ -7,7 +7,7 @@ use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, WitnessId};
 use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
-use super::exchange::{self, Role, SyncThread};
+use super::exchange::{self, Contact, Role, SyncThread};
 use super::tracker::{Tracker, Update};
 use super::wire::{self, GatewayOrder, NodeNews, NodeOrder, Notice, WitnessNews, WitnessOrder};
 use super::{Directory, DiskUse, GivenUpStatus};
@@ -23,13 +23,13 @@ pub struct NodeStatus {
     pub disk: Option<DiskUse>,
 }
 
-/// Keeps a node in step with the manager at `HOST:PORT`.
+/// Keeps a node in step with the manager.
 ///
 /// `status` must look at the node after it is called, never return an earlier snapshot, because
 /// `wait in-sync` relies on that. `None` skips the report. `obey` gets every order once in each run
 /// of the node and of the manager, and must not drop any.
 pub fn node(
-    manager: &str,
+    manager: &Contact,
     id: NodeId,
     status: impl FnMut() -> Option<NodeStatus> + Send + 'static,
     obey: impl FnMut(Vec<NodeOrder>) + Send + 'static,
@@ -48,7 +48,7 @@ pub fn node(
 /// `publish` gets the whole directory after each change. Once it returns, the operator is told that
 /// the change is done, so hosts must see it by then.
 pub fn gateway(
-    manager: &str,
+    manager: &Contact,
     id: GatewayId,
     directory: Directory,
     publish: impl FnMut(&Directory) + Send + 'static,
@@ -58,7 +58,7 @@ pub fn gateway(
 
 /// Keeps a witness in step with the manager. The callbacks are as for a [`node`].
 pub fn witness(
-    manager: &str,
+    manager: &Contact,
     id: WitnessId,
     status: impl FnMut() -> Option<Update<GroupStatus>> + Send + 'static,
     obey: impl FnMut(Vec<WitnessOrder>) + Send + 'static,

@@ -69,11 +69,11 @@ impl Backend for Lane {
     type Volume = ();
     type Permit = ();
 
-    fn list(&self) -> Vec<String> {
+    fn list(&self, _: Option<&str>) -> Vec<String> {
         vec!["floor".to_owned()]
     }
 
-    async fn find(&self, _: &str) -> Option<Export<()>> {
+    async fn find(&self, _: &str, _: Option<&str>) -> Option<Export<()>> {
         Some(Export { size: EXPORT_SIZE, volume: () })
     }
 

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
-use twinsite_api::sync::{self, Directory, Listing, SyncThread};
+use twinsite_api::sync::{self, Contact, Directory, Listing, SyncThread};
+use twinsite_identity::Credential;
 use twinsite_settings::GatewaySettings;
 
 use super::cache;
@@ -24,11 +25,15 @@ pub(super) struct Volumes {
 
 impl Volumes {
     /// Starts from the cache, and keeps itself and the cache current while the thread lives.
-    pub(super) fn follow(settings: &GatewaySettings) -> (Volumes, SyncThread) {
+    pub(super) fn follow(
+        settings: &GatewaySettings,
+        credential: Credential,
+    ) -> (Volumes, SyncThread) {
         let dir = settings.dir.clone();
         let cached = cache::load(&dir);
         let (publisher, directory) = watch::channel(cached.clone());
-        let thread = sync::gateway(&settings.manager, settings.id, cached, move |directory| {
+        let manager = Contact { address: settings.manager.clone(), credential };
+        let thread = sync::gateway(&manager, settings.id, cached, move |directory| {
             publisher.send_replace(directory.clone());
             if let Err(error) = cache::save(&dir, directory) {
                 tracing::warn!(%error, "cannot cache the directory");

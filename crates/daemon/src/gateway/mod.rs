@@ -15,10 +15,10 @@ use std::path::PathBuf;
 use std::rc::Rc;
 
 use tokio::task::spawn_local;
+use twinsite_identity::{Credential, Role};
 use twinsite_nbd::Limits;
 use twinsite_net::{Compression, Network, Options, clock, drive};
 use twinsite_protocol::gateway::Gateway;
-use twinsite_protocol::ids::Peer;
 use twinsite_settings::GatewaySettings;
 use twinsite_storage::{Folder, Owner};
 
@@ -31,11 +31,13 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 async fn serve(settings: GatewaySettings, file: PathBuf) -> anyhow::Result<Infallible> {
+    let role = Role::Gateway(settings.site, settings.id);
+    let credential = Credential::load_as(&settings.credential, role)?;
     let _folder = Folder::claim(&settings.dir, Owner::Gateway(settings.id))?;
     let listener = process::listen(&settings.nbd).await?;
-    let (volumes, _manager) = Volumes::follow(&settings);
+    let (volumes, _manager) = Volumes::follow(&settings, credential.clone());
     let network = Network::start(Options {
-        me: Peer::Gateway(settings.id),
+        credential,
         listener: None,
         addresses: process::node_addresses(&settings.nodes),
         compression: compression(&settings),
@@ -46,7 +48,7 @@ async fn serve(settings: GatewaySettings, file: PathBuf) -> anyhow::Result<Infal
 
     let desk = Rc::new(Desk::new(volumes));
     spawn_local(desk.clone().follow_directory());
-    spawn_local(twinsite_nbd::serve(listener, desk.clone(), Limits::default()));
+    spawn_local(twinsite_nbd::serve(listener.into(), None, desk.clone(), Limits::default()));
     let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now());
     match drive(gateway, network, &*desk).await? {}
 }

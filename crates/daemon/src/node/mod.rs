@@ -12,9 +12,10 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use tokio::sync::mpsc;
-use twinsite_api::sync::{self, NodeOrder, NodeStatus, SyncThread, Update};
+use twinsite_api::sync::{self, Contact, NodeOrder, NodeStatus, SyncThread, Update};
+use twinsite_identity::{Credential, Role};
 use twinsite_net::{Compression, Host, Network, Options, clock, drive};
-use twinsite_protocol::ids::Peer;
+use twinsite_protocol::ids::{NodeId, Peer};
 use twinsite_protocol::message::Message;
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
 use twinsite_protocol::status::CopyStatus;
@@ -43,6 +44,9 @@ async fn serve(
     file: PathBuf,
     departure: Departure,
 ) -> anyhow::Result<Infallible> {
+    let site = settings.site().context("this node is not among its own `nodes`")?;
+    let credential = Credential::load_as(&settings.credential, Role::Node(site, settings.id))?;
+    let manager = Contact { address: settings.manager.clone(), credential: credential.clone() };
     // The engine must not block on it. It is bounded all the same, by what the node has asked for.
     let (deliver, completions) = mpsc::unbounded_channel();
     let options = engine_options(&settings);
@@ -54,12 +58,13 @@ async fn serve(
     let (for_space, for_saves) = (courier.clone(), courier.clone());
     let space = Space::new(&settings);
     space.clone().watch(move |bytes| for_space.order(NodeInput::FreeSpace(bytes)))?;
-    let keeper = Keeper::start(&settings, move |id| for_saves.order(NodeInput::GivenUpSaved(id)))?;
+    let keeper =
+        Keeper::start(&settings, &manager, move |id| for_saves.order(NodeInput::GivenUpSaved(id)))?;
 
     let address_book = process::address_book(file, |now| (compression(&now), now.nodes));
-    let network = start_network(&settings).await?.with_address_book(address_book);
+    let network = start_network(&settings, credential).await?.with_address_book(address_book);
     tracing::info!(last_record = last.0, "the node is up");
-    let _manager = follow_manager(&settings, courier, keeper.clone(), space);
+    let _manager = follow_manager(&manager, settings.id, courier, keeper.clone(), space);
     let node = Node::new(node_options(&settings), ledger, last, clock::now());
     let host = NodeHost { engine, outputs: Vec::new(), completions, keeper, mailbox, departure };
     let failed = drive(node, network, host).await;
@@ -84,13 +89,16 @@ fn node_options(settings: &NodeSettings) -> NodeOptions {
     }
 }
 
-async fn start_network(settings: &NodeSettings) -> anyhow::Result<Network<Message>> {
+async fn start_network(
+    settings: &NodeSettings,
+    credential: Credential,
+) -> anyhow::Result<Network<Message>> {
     let mut addresses = process::node_addresses(&settings.nodes);
     for witness in &settings.witnesses {
         addresses.insert(Peer::Witness(witness.id), witness.address.clone());
     }
     Ok(Network::start(Options {
-        me: Peer::Node(settings.id),
+        credential,
         listener: Some(process::listen(&settings.listen).await?),
         addresses,
         cuts_file: settings.cuts_file.clone(),
@@ -106,7 +114,8 @@ fn compression(settings: &NodeSettings) -> Compression {
 }
 
 fn follow_manager(
-    settings: &NodeSettings,
+    manager: &Contact,
+    id: NodeId,
     courier: Courier<NodeInput, Update<CopyStatus>>,
     keeper: Keeper,
     space: Space,
@@ -129,9 +138,7 @@ fn follow_manager(
         NodeOrder::ReadGivenUp { errand, parcel, from } => keeper.read(errand, parcel, from),
         NodeOrder::DiscardGivenUp(group) => keeper.discard(group),
     };
-    sync::node(&settings.manager, settings.id, status, move |orders| {
-        orders.into_iter().for_each(&obey)
-    })
+    sync::node(manager, id, status, move |orders| orders.into_iter().for_each(&obey))
 }
 
 struct NodeHost {

@@ -8,9 +8,10 @@ use std::mem::ManuallyDrop;
 use std::task::{Context, Poll};
 
 use anyhow::Context as _;
-use twinsite_api::sync::{self, Update, WitnessOrder, WitnessSync};
+use twinsite_api::sync::{self, Contact, Update, WitnessOrder, WitnessSync};
+use twinsite_identity::{Credential, Role};
 use twinsite_net::{Compression, Host, Network, Options, clock, drive};
-use twinsite_protocol::ids::Peer;
+use twinsite_protocol::ids::WitnessId;
 use twinsite_protocol::status::GroupStatus;
 use twinsite_protocol::witness::{Docket, Witness, WitnessInput, WitnessOutput};
 use twinsite_settings::WitnessSettings;
@@ -26,13 +27,15 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
+    let credential = Credential::load_as(&settings.credential, Role::Witness(settings.id))?;
+    let manager = Contact { address: settings.manager, credential: credential.clone() };
     let _folder = Folder::claim(&settings.dir, Owner::Witness(settings.id))?;
     let (dockets, known) = Dockets::open(&settings.dir)
         .with_context(|| format!("cannot read the dockets in {}", settings.dir.display()))?;
     // redb verifies a file only if it was not closed, and otherwise panics on a damaged page.
     let dockets = ManuallyDrop::new(dockets);
     let network = Network::start(Options {
-        me: Peer::Witness(settings.id),
+        credential,
         listener: Some(process::listen(&settings.listen).await?),
         addresses: Default::default(),
         cuts_file: None,
@@ -42,12 +45,14 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
 
     let (courier, mailbox) = mailbox();
     let saver = Saver::start(move |batch| dockets.save(batch))?;
-    let host = WitnessHost { saver, mailbox, manager: follow_manager(&settings, courier) };
+    let host =
+        WitnessHost { saver, mailbox, manager: follow_manager(&manager, settings.id, courier) };
     drive(Witness::new(settings.id, rand::random(), known, clock::now()), network, host).await
 }
 
 fn follow_manager(
-    settings: &WitnessSettings,
+    manager: &Contact,
+    id: WitnessId,
     courier: Courier<WitnessInput, Update<GroupStatus>>,
 ) -> WitnessSync {
     let asker = courier.clone();
@@ -59,7 +64,7 @@ fn follow_manager(
             });
         }
     };
-    sync::witness(&settings.manager, settings.id, move || asker.status(), obey)
+    sync::witness(manager, id, move || asker.status(), obey)
 }
 
 struct WitnessHost {

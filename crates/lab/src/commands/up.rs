@@ -128,7 +128,7 @@ fn bring_up(mut lab: Lab, interrupt: &Interrupt) -> anyhow::Result<()> {
     let (folder, manifest) = (lab.folder.clone(), lab.manifest());
     // Other commands may run while this one waits.
     drop(lab);
-    let manager = Client::new(&manifest.api);
+    let manager = Client::open(&manifest.api, &manifest.token_file)?;
     let mut awaited = Ok(None);
     wait::until(READY_PATIENCE, || {
         awaited = interrupt.check().and_then(|()| awaited_by(&launch, &manager, plan.members()));

@@ -5,7 +5,8 @@ use std::time::Duration;
 use twinsite_link::{LinkSettings, Place, Shape};
 use twinsite_protocol::ids::{GatewayId, NodeId, Peer};
 use twinsite_settings::{
-    GatewaySettings, ManagerSettings, NodeEntry, NodeSettings, WitnessEntry, WitnessSettings,
+    GatewaySettings, LocalApi, ManagerSettings, NodeEntry, NodeSettings, WitnessEntry,
+    WitnessSettings,
 };
 
 use super::{Member, Plan, Role};
@@ -23,18 +24,29 @@ pub(crate) struct Configs<'a> {
 impl Configs<'_> {
     pub(crate) fn toml(&self, member: &Member) -> Result<String, toml::ser::Error> {
         let (dir, listen) = (self.folder.disk(member), member.address.to_string());
+        let credential = self.folder.credential(&member.name);
         match member.peer {
             Some(Peer::Node(id)) => toml::to_string(&self.node(member, id)),
             Some(Peer::Gateway(id)) => toml::to_string(&self.gateway(member, id)),
-            Some(Peer::Witness(id)) => {
-                toml::to_string(&WitnessSettings { id, dir, listen, manager: self.manager(member) })
-            }
-            None if member.role == Role::Manager => toml::to_string(&ManagerSettings {
+            Some(Peer::Witness(id)) => toml::to_string(&WitnessSettings {
+                id,
                 dir,
+                credential,
                 listen,
-                repair_after_seconds: self.repair_after.map(|span| span.as_secs()),
-                nodes: self.nodes(member),
+                manager: self.manager(member),
             }),
+            None if member.role == Role::Manager => {
+                let local =
+                    Some(LocalApi { listen: member.local_api(), token_file: self.folder.token() });
+                toml::to_string(&ManagerSettings {
+                    dir,
+                    credential,
+                    listen,
+                    local,
+                    repair_after_seconds: self.repair_after.map(|span| span.as_secs()),
+                    nodes: self.nodes(member),
+                })
+            }
             None => toml::to_string(&LinkSettings {
                 control: member.address,
                 cuts_file: self.folder.cuts(member),
@@ -48,6 +60,7 @@ impl Configs<'_> {
         NodeSettings {
             id,
             dir: self.folder.disk(member),
+            credential: self.folder.credential(&member.name),
             listen: member.address.to_string(),
             manager: self.manager(member),
             journal_bytes: self.journal_bytes,
@@ -64,6 +77,7 @@ impl Configs<'_> {
             id,
             site: member.place.and_then(Place::data_site).expect("gateways are in data sites"),
             dir: self.folder.disk(member),
+            credential: self.folder.credential(&member.name),
             nbd: member.address.to_string(),
             manager: self.manager(member),
             compress: self.compress,

@@ -81,7 +81,15 @@ pub(crate) struct Member {
     pub(crate) address: SocketAddr,
 }
 
+/// A manager's TLS listener has this address, so that its plain one can have the same port.
+const MANAGER_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
+
 impl Member {
+    /// Where a manager serves plain HTTP.
+    pub(crate) fn local_api(&self) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.address.port()).into()
+    }
+
     fn dials(&self, other: &Member) -> bool {
         use Role::*;
         match self.role {
@@ -161,7 +169,10 @@ impl Plan {
             Some(site) => format!("{site}-{}-{index}", role.name()),
             None => format!("{}-{index}", role.name()),
         };
-        let address = self.local_address(self.members.len());
+        let mut address = self.local_address(self.members.len());
+        if role == Role::Manager {
+            address.set_ip(MANAGER_IP.into());
+        }
         self.members.push(Member { name, role, place, peer, address });
     }
 

@@ -1,21 +1,35 @@
 //! The routes, and how errors look on the wire.
 
 mod admin;
+mod door;
 mod sync;
 
 use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
+use axum::middleware::{map_request, map_request_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
+pub(crate) use door::{Caller, TlsListener};
 use twinsite_api::admin::ErrorBody;
 
 use crate::error::Error;
 use crate::manager::Manager;
 
+/// For a [`TlsListener`], which says who the [`Caller`] is.
 pub(crate) fn router(manager: Manager) -> Router {
     Router::new()
         .nest("/v1", admin::routes(&manager))
-        .merge(sync::routes())
+        .layer(map_request(door::admins_only))
+        .merge(sync::routes().route_layer(map_request(door::peers_only)))
+        .layer(DefaultBodyLimit::max(twinsite_api::BODY_BYTES_MAX))
+        .with_state(manager)
+}
+
+/// For the plain listener on loopback, which serves operators only.
+pub(crate) fn local_router(manager: Manager, token: &str) -> Router {
+    Router::new()
+        .nest("/v1", admin::routes(&manager))
+        .layer(map_request_with_state(token.into(), door::token_holders_only))
         .layer(DefaultBodyLimit::max(twinsite_api::BODY_BYTES_MAX))
         .with_state(manager)
 }
@@ -29,6 +43,8 @@ impl IntoResponse for Error {
 fn status_of(error: &Error) -> StatusCode {
     use Error::*;
     match error {
+        NoToken => StatusCode::UNAUTHORIZED,
+        Forbidden { .. } => StatusCode::FORBIDDEN,
         Malformed(_)
         | BadSize { .. }
         | BadShape

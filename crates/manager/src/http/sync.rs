@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Bytes;
-use axum::extract::State;
+use axum::extract::{ConnectInfo, State};
 use axum::routing::post;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 use twinsite_api::sync::wire::{self, Call, Cursor, HOLD, Reply, Stamp};
 
+use super::Caller;
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::state::{Gateways, Nodes, Role, Witnesses};
@@ -25,7 +26,12 @@ pub(super) fn routes() -> Router<Manager> {
         .route(wire::EXCERPT_PATH, post(take_delivery))
 }
 
-async fn take_delivery(State(manager): State<Manager>, body: Bytes) -> Result<(), Error> {
+async fn take_delivery(
+    State(manager): State<Manager>,
+    ConnectInfo(caller): ConnectInfo<Caller>,
+    body: Bytes,
+) -> Result<(), Error> {
+    caller.must_be_a_node()?;
     let delivery = decode(&body)?;
     manager.state().orders.take_delivery(delivery);
     Ok(())
@@ -36,8 +42,13 @@ fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
         .map_err(|error| Error::Malformed(format!("the call makes no sense: {error}")))
 }
 
-async fn exchange<R: Role>(State(manager): State<Manager>, body: Bytes) -> Result<Vec<u8>, Error> {
+async fn exchange<R: Role>(
+    State(manager): State<Manager>,
+    ConnectInfo(caller): ConnectInfo<Caller>,
+    body: Bytes,
+) -> Result<Vec<u8>, Error> {
     let call: Call<R::Id, R::News> = decode(&body)?;
+    caller.must_be(R::PEER(call.id))?;
     let arrived = Instant::now();
     let (id, obeyed, is_greeting) = (call.id, call.obeyed, call.report.is_none());
     let heard = R::hear(&mut manager.state(), call)?;

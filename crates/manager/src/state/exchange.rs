@@ -6,7 +6,7 @@ use twinsite_api::admin::{Event, EventKind};
 use twinsite_api::sync::wire::{
     Call, Cursor, GatewayOrder, NodeNews, NodeOrder, Notice, Run, WitnessNews, WitnessOrder,
 };
-use twinsite_protocol::ids::{GatewayId, NodeId, WitnessId};
+use twinsite_protocol::ids::{GatewayId, NodeId, Peer, WitnessId};
 use twinsite_protocol::status::{Arbitration, Rule};
 
 use super::State;
@@ -18,6 +18,7 @@ pub(crate) trait Role: 'static {
     type Id: Copy + DeserializeOwned + Send;
     type News: DeserializeOwned + Send;
     type Order: Serialize + Send;
+    const PEER: fn(Self::Id) -> Peer;
     /// Whether commands wait for what it reports.
     const HAS_NEWS: bool = true;
 
@@ -47,6 +48,7 @@ impl Role for Nodes {
     type Id = NodeId;
     type News = NodeNews;
     type Order = NodeOrder;
+    const PEER: fn(NodeId) -> Peer = Peer::Node;
 
     fn hear(state: &mut State, call: Call<NodeId, Self::News>) -> Result<Heard, Error> {
         if state.fleet.get(call.id).is_none() {
@@ -92,6 +94,7 @@ impl Role for Gateways {
     type Id = GatewayId;
     type News = ();
     type Order = GatewayOrder;
+    const PEER: fn(GatewayId) -> Peer = Peer::Gateway;
     const HAS_NEWS: bool = false;
 
     fn hear(state: &mut State, call: Call<GatewayId, ()>) -> Result<Heard, Error> {
@@ -110,6 +113,7 @@ impl Role for Witnesses {
     type Id = WitnessId;
     type News = WitnessNews;
     type Order = WitnessOrder;
+    const PEER: fn(WitnessId) -> Peer = Peer::Witness;
 
     fn hear(state: &mut State, call: Call<WitnessId, WitnessNews>) -> Result<Heard, Error> {
         let account = state.reports.witnesses.entry(call.id).or_default();

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use twinsite_api::Name;
 use twinsite_api::admin::*;
-use twinsite_api::sync::{self, NodeStatus, SyncThread, WitnessOrder, WitnessSync};
+use twinsite_api::sync::{self, Contact, NodeStatus, SyncThread, WitnessOrder, WitnessSync};
+use twinsite_identity::{Authority, Credential, Identity, Role, Terms};
 use twinsite_manager::{PATIENCE, Server};
 use twinsite_protocol::ids::{GatewayId, NodeId, Site, WitnessId};
 use twinsite_protocol::status::Rule;
@@ -31,6 +32,7 @@ pub(crate) struct Deployment {
     pub nodes: HashMap<NodeId, SyncThread>,
     pub witness: Option<Arc<WitnessSync>>,
     pub gateway: Option<SyncThread>,
+    authority: Authority,
     world: Arc<Mutex<World>>,
     _folder: tempfile::TempDir,
 }
@@ -43,18 +45,27 @@ impl Deployment {
             let name = format!("{site}-node-{}", id / 2);
             NodeEntry { id: NodeId(id), name, site, address: String::new(), rack: None, host: None }
         };
+        let (authority, credential) = (Authority::generate().unwrap(), folder.path().join("pem"));
+        let identity = Identity::new("manager", Role::Manager).unwrap();
+        authority.issue_to(&credential, &identity, &Terms::default()).unwrap();
         // On an address of its own, nobody takes the manager's port while it restarts.
         let [x, y] = rand::random::<[u8; 2]>();
         let mut settings = ManagerSettings {
             dir: folder.path().join("manager"),
             listen: format!("127.{x}.{y}.7:0"),
             repair_after_seconds: None,
+            credential,
+            local: None,
             nodes: (0..2 * nodes_per_site).map(node).collect(),
         };
         let manager = Server::start(settings.clone(), PATIENCE).unwrap();
         settings.listen = manager.address().to_string();
         let mut deployment = Deployment {
-            client: Client::new(&settings.listen),
+            client: Client::new(
+                &settings.listen,
+                Access::Credential(issue(&authority, Role::Admin)),
+            ),
+            authority,
             settings,
             manager: Some(manager),
             nodes: HashMap::new(),
@@ -83,13 +94,22 @@ impl Deployment {
         self.world.lock().unwrap()
     }
 
+    pub(crate) fn contact(&self, role: Role) -> Contact {
+        Contact { address: self.settings.listen.clone(), credential: issue(&self.authority, role) }
+    }
+
+    pub(crate) fn client_as(&self, role: Role) -> Client {
+        Client::new(&self.settings.listen, Access::Credential(issue(&self.authority, role)))
+    }
+
     pub(crate) fn start_node(&mut self, id: NodeId) {
         let (seen, told) = (self.world.clone(), self.world.clone());
         let status = move || {
             let copies = seen.lock().unwrap().node_status(id).into();
             Some(NodeStatus { copies, given_up: Vec::new(), disk: None })
         };
-        let thread = sync::node(&self.settings.listen, id, status, move |orders| {
+        let contact = self.contact(Role::Node(Site::BOTH[id.0 as usize % 2], id));
+        let thread = sync::node(&contact, id, status, move |orders| {
             let mut world = told.lock().unwrap();
             orders.into_iter().for_each(|order| world.obey(id, order));
         });
@@ -98,10 +118,10 @@ impl Deployment {
 
     pub(crate) fn start_gateway(&mut self) {
         let (world, cached) = (self.world.clone(), self.world().directory.clone());
-        self.gateway =
-            Some(sync::gateway(&self.settings.listen, GatewayId(0), cached, move |it| {
-                world.lock().unwrap().directory = it.clone();
-            }));
+        let contact = self.contact(Role::Gateway(Site::A, GatewayId(0)));
+        self.gateway = Some(sync::gateway(&contact, GatewayId(0), cached, move |it| {
+            world.lock().unwrap().directory = it.clone();
+        }));
     }
 
     pub(crate) fn start_witness(&mut self) {
@@ -110,7 +130,8 @@ impl Deployment {
         let mut unset = handle.lock().unwrap();
         let own_handle = handle.clone();
         let status = move || Some(seen.lock().unwrap().witness_status().into());
-        let witness = sync::witness(&self.settings.listen, WitnessId(0), status, move |orders| {
+        let contact = self.contact(Role::Witness(WitnessId(0)));
+        let witness = sync::witness(&contact, WitnessId(0), status, move |orders| {
             let Some(witness) = own_handle.lock().unwrap().upgrade() else { return };
             let mut world = told.lock().unwrap();
             for order in orders {
@@ -126,7 +147,7 @@ impl Deployment {
     pub(crate) fn restart_manager(&mut self, patience: Duration) {
         self.manager = None;
         self.manager = Some(Server::start(self.settings.clone(), patience).unwrap());
-        self.client = Client::new(&self.settings.listen);
+        self.client = self.client_as(Role::Admin);
         self.await_roles();
     }
 
@@ -164,6 +185,10 @@ impl Deployment {
     pub(crate) fn group(&self) -> GroupView {
         self.client.group(&name("g")).unwrap()
     }
+}
+
+pub(crate) fn issue(authority: &Authority, role: Role) -> Credential {
+    authority.issue(&Identity::new("caller", role).unwrap(), &Terms::default()).unwrap()
 }
 
 pub(crate) fn name(text: &str) -> Name {

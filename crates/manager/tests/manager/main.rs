@@ -1,5 +1,6 @@
 //! A real manager, with make-believe roles that speak through the real sync clients.
 
+mod access;
 mod catalog;
 mod deployment;
 mod failures;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::BufMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use self::negotiation::{Negotiation, Step};
+use self::negotiation::Negotiation;
 use crate::wire::{handshake_flag, magic};
 use crate::{Backend, ConnectionError};
 
@@ -30,31 +30,69 @@ pub(crate) struct Terms {
     pub(crate) block_status: bool,
 }
 
-/// Returns nothing if the client leaves in good order. Reads no byte beyond the last option.
-pub(crate) async fn run<B: Backend>(
-    reader: &mut (impl AsyncRead + Unpin),
-    writer: &mut (impl AsyncWrite + Unpin),
-    backend: &B,
+/// Where a connection stands with TLS.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Security<'a> {
+    Unavailable,
+    Offered,
+    Required,
+    Started { host: Option<&'a str> },
+}
+
+impl<'a> Security<'a> {
+    fn host(self) -> Option<&'a str> {
+        if let Security::Started { host } = self { host } else { None }
+    }
+}
+
+pub(crate) enum Ending<V> {
+    /// The client leaves in good order.
+    Leave,
+    /// Negotiation begins afresh inside TLS, and nothing agreed so far counts.
+    StartTls,
+    Transmit(Session<V>),
+}
+
+/// A connection that has been greeted.
+pub(crate) struct Handshake {
+    padded: bool,
     timeout: Duration,
-) -> Result<Option<Session<B::Volume>>, ConnectionError> {
-    let flags = within(timeout, greet(reader, writer)).await?;
-    let mut negotiation = Negotiation::new(backend, flags & handshake_flag::NO_ZEROES == 0);
-    loop {
-        let exchange = async {
-            let (code, data) = read_option(reader).await?;
-            let (replies, step) = negotiation.handle(code, &data).await?;
-            send(writer, &replies).await?;
-            Ok(step)
-        };
-        match within(timeout, exchange).await? {
-            Step::Continue => {}
-            Step::Leave => return Ok(None),
-            Step::Transmit(session) => return Ok(Some(session)),
+}
+
+impl Handshake {
+    pub(crate) async fn begin(
+        reader: &mut (impl AsyncRead + Unpin),
+        writer: &mut (impl AsyncWrite + Unpin),
+        timeout: Duration,
+    ) -> Result<Handshake, ConnectionError> {
+        let flags = within(timeout, greet(reader, writer)).await?;
+        Ok(Handshake { padded: flags & handshake_flag::NO_ZEROES == 0, timeout })
+    }
+
+    /// Reads no byte beyond the last option, so none sent in the clear can pass for part of TLS.
+    pub(crate) async fn negotiate<B: Backend>(
+        &self,
+        reader: &mut (impl AsyncRead + Unpin),
+        writer: &mut (impl AsyncWrite + Unpin),
+        backend: &B,
+        security: Security<'_>,
+    ) -> Result<Ending<B::Volume>, ConnectionError> {
+        let mut negotiation = Negotiation::new(backend, self.padded, security);
+        loop {
+            let exchange = async {
+                let (code, data) = read_option(reader).await?;
+                let (replies, ending) = negotiation.handle(code, &data).await?;
+                send(writer, &replies).await?;
+                Ok(ending)
+            };
+            if let Some(ending) = within(self.timeout, exchange).await? {
+                return Ok(ending);
+            }
         }
     }
 }
 
-async fn within<T>(
+pub(crate) async fn within<T>(
     timeout: Duration,
     step: impl Future<Output = Result<T, ConnectionError>>,
 ) -> Result<T, ConnectionError> {

@@ -3,57 +3,61 @@
 use bytes::BufMut;
 
 use super::options::{ClientOption, Contexts, Inquiry};
-use super::{Session, Terms};
+use super::{Ending, Security, Session, Terms};
 use crate::wire::{allocation, export_flag, info, magic, option, option_reply};
 use crate::{BLOCK_MIN, BLOCK_PREFERRED, Backend, ConnectionError, Export, PAYLOAD_MAX};
 
 /// The reserved bytes that the oldest clients expect after `EXPORT_NAME`.
 const PADDING: usize = 124;
 
-pub(super) enum Step<V> {
-    Continue,
-    Leave,
-    Transmit(Session<V>),
-}
-
 pub(super) struct Negotiation<'a, B> {
     backend: &'a B,
     padded: bool,
+    security: Security<'a>,
     structured: bool,
     /// The export for which the client selected block status.
     block_status_of: Option<String>,
 }
 
 impl<'a, B: Backend> Negotiation<'a, B> {
-    pub(super) fn new(backend: &'a B, padded: bool) -> Self {
-        Negotiation { backend, padded, structured: false, block_status_of: None }
+    pub(super) fn new(backend: &'a B, padded: bool, security: Security<'a>) -> Self {
+        Negotiation { backend, padded, security, structured: false, block_status_of: None }
     }
 
-    /// Returns what to send, and what to do afterwards.
+    /// Returns what to send, and whether that is the end.
     pub(super) async fn handle(
         &mut self,
         code: u32,
         data: &[u8],
-    ) -> Result<(Vec<u8>, Step<B::Volume>), ConnectionError> {
+    ) -> Result<(Vec<u8>, Option<Ending<B::Volume>>), ConnectionError> {
         let mut out = Replies { code, bytes: Vec::new() };
-        let mut step = Step::Continue;
+        let mut ending = None;
         if code == option::SET_META_CONTEXT {
             // Even a selection that fails replaces the last one.
             self.block_status_of = None;
         }
         match ClientOption::decode(code, data) {
+            _ if self.security == Security::Required
+                && ![option::STARTTLS, option::ABORT].contains(&code) =>
+            {
+                if code == option::EXPORT_NAME {
+                    return Err(ConnectionError::TlsRequired);
+                }
+                out.error(option_reply::TLS_REQUIRED, "this gateway requires TLS");
+            }
+            Some(ClientOption::StartTls) => ending = self.start_tls(&mut out),
             Some(ClientOption::ExportName(name)) => {
-                step = Step::Transmit(self.open_by_name(name, &mut out.bytes).await?);
+                ending = Some(Ending::Transmit(self.open_by_name(name, &mut out.bytes).await?));
             }
             Some(ClientOption::Abort) => {
                 out.ack();
-                step = Step::Leave;
+                ending = Some(Ending::Leave);
             }
             Some(ClientOption::List) => self.list(&mut out),
             Some(ClientOption::Info(inquiry)) => drop(self.describe(&inquiry, &mut out).await),
             Some(ClientOption::Go(inquiry)) => {
                 if let Some(export) = self.describe(&inquiry, &mut out).await {
-                    step = Step::Transmit(self.session(inquiry.export, export));
+                    ending = Some(Ending::Transmit(self.session(inquiry.export, export)));
                 }
             }
             Some(ClientOption::StructuredReply) => {
@@ -68,7 +72,19 @@ impl<'a, B: Backend> Negotiation<'a, B> {
             None if code == option::EXPORT_NAME => return Err(unknown_export(data)),
             None => out.error(option_reply::INVALID, "the option is malformed"),
         }
-        Ok((out.bytes, step))
+        Ok((out.bytes, ending))
+    }
+
+    fn start_tls(&self, out: &mut Replies) -> Option<Ending<B::Volume>> {
+        match self.security {
+            Security::Unavailable => out.error(option_reply::UNSUPPORTED, "TLS is not offered"),
+            Security::Started { .. } => out.error(option_reply::INVALID, "TLS has been started"),
+            Security::Offered | Security::Required => {
+                out.ack();
+                return Some(Ending::StartTls);
+            }
+        }
+        None
     }
 
     /// The old way in, which has no means to report an error but to hang up.
@@ -77,8 +93,11 @@ impl<'a, B: Backend> Negotiation<'a, B> {
         name: &str,
         out: &mut Vec<u8>,
     ) -> Result<Session<B::Volume>, ConnectionError> {
-        let export =
-            self.backend.find(name).await.ok_or_else(|| unknown_export(name.as_bytes()))?;
+        let export = self
+            .backend
+            .find(name, self.security.host())
+            .await
+            .ok_or_else(|| unknown_export(name.as_bytes()))?;
         out.put_u64(export.size);
         out.put_u16(self.export_flags());
         out.put_bytes(0, if self.padded { PADDING } else { 0 });
@@ -86,7 +105,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
     }
 
     fn list(&self, out: &mut Replies) {
-        for name in self.backend.list() {
+        for name in self.backend.list(self.security.host()) {
             out.add(option_reply::SERVER, &[&(name.len() as u32).to_be_bytes(), name.as_bytes()]);
         }
         out.ack();
@@ -132,7 +151,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
 
     /// Tells the client if there is no such export.
     async fn find(&self, name: &str, out: &mut Replies) -> Option<Export<B::Volume>> {
-        let export = self.backend.find(name).await;
+        let export = self.backend.find(name, self.security.host()).await;
         if export.is_none() {
             let message = match name {
                 "" => "there is no default export: give the name of a volume".to_owned(),

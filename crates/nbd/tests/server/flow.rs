@@ -30,11 +30,11 @@ impl Backend for Holder {
     type Volume = ();
     type Permit = Option<OwnedSemaphorePermit>;
 
-    fn list(&self) -> Vec<String> {
+    fn list(&self, _: Option<&str>) -> Vec<String> {
         Vec::new()
     }
 
-    async fn find(&self, _: &str) -> Option<Export<()>> {
+    async fn find(&self, _: &str, _: Option<&str>) -> Option<Export<()>> {
         Some(Export { size: SIZE, volume: () })
     }
 

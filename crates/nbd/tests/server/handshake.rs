@@ -7,7 +7,10 @@ use crate::client::*;
 fn refused_options_leave_the_handshake_usable() {
     run(async {
         let mut client = Client::new(memory()).greet(3).await;
-        let unknown = (option_reply::UNKNOWN, b"no volume is called \"nope\"".to_vec());
+        let unknown = (
+            option_reply::UNKNOWN,
+            b"no volume is called \"nope\", or it is not attached to this host".to_vec(),
+        );
         assert_eq!(client.option(option::GO, &inquiry("nope")).await, [unknown]);
         let too_early = contexts("disk", allocation::NAME);
         for (code, data, verdict) in [

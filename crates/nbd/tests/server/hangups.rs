@@ -28,11 +28,11 @@ impl Backend for Recorder {
     type Volume = ();
     type Permit = ();
 
-    fn list(&self) -> Vec<String> {
+    fn list(&self, _: Option<&str>) -> Vec<String> {
         Vec::new()
     }
 
-    async fn find(&self, _: &str) -> Option<Export<()>> {
+    async fn find(&self, _: &str, _: Option<&str>) -> Option<Export<()>> {
         Some(Export { size: SIZE, volume: () })
     }
 
@@ -71,7 +71,12 @@ fn with_server(test: impl AsyncFnOnce(&Recorder, SocketAddr)) {
     LocalSet::new().block_on(&runtime, async {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (recorder, address) = (Rc::new(Recorder::default()), listener.local_addr().unwrap());
-        spawn_local(serve(listener, recorder.clone(), Limits { requests: 1, ..Limits::default() }));
+        spawn_local(serve(
+            listener.into(),
+            None,
+            recorder.clone(),
+            Limits { requests: 1, ..Limits::default() },
+        ));
         let test = tokio::time::timeout(Duration::from_secs(30), test(&recorder, address));
         test.await.expect("the test hung");
     });

@@ -28,7 +28,7 @@ impl Rig {
                 tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
             tokio::task::LocalSet::new().block_on(&runtime, async {
                 let listener = tokio::net::TcpListener::from_std(listener).unwrap();
-                serve(listener, Rc::new(memory), Limits::default()).await
+                serve(listener.into(), None, Rc::new(memory), Limits::default()).await
             })
         });
         Rig { address, dir: TempDir::new().unwrap() }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -11,7 +11,8 @@ use twinsite_protocol::ids::Peer;
 use twinsite_protocol::message::Lane;
 
 use super::{
-    CONFIRMATION, Endpoint, HANDSHAKE_PATIENCE, LastFailure, Opened, Socket, prepare, read_hello,
+    CONFIRMATION, Endpoint, HANDSHAKE_PATIENCE, LastFailure, Opened, Proven, Socket, read_hello,
+    send,
 };
 use crate::Error;
 use crate::wire::{ConnectionId, Hello};
@@ -56,24 +57,31 @@ pub(crate) async fn accept_forever(endpoint: Endpoint, listener: TcpListener) {
 
 /// One confirmed lane.
 struct Half {
+    proven: Proven,
     hello: Hello,
     answered: Instant,
     socket: Socket,
 }
 
 async fn answer(endpoint: Endpoint, stream: TcpStream) -> Result<Half, Error> {
-    let mut socket = prepare(stream)?;
+    let (mut socket, proven) = endpoint.tls.accept(stream).await?;
     let hello = read_hello(&mut socket).await?;
+    check(&hello, proven.peer, endpoint.me)?;
     endpoint.mutes.lifted(hello.from).await;
     let answered = Instant::now();
-    // Even a misdirected dialler is answered, so that it can say whom it reached.
-    socket.write_all(&hello.answer(endpoint.me).encode()).await?;
-    if hello.to != endpoint.me {
-        return Err(Error::Misdirected { expected: hello.to, found: endpoint.me });
-    }
+    send(&mut socket, &hello.answer(endpoint.me).encode()).await?;
     match socket.read_u8().await? {
-        CONFIRMATION => Ok(Half { hello, answered, socket }),
+        CONFIRMATION => Ok(Half { proven, hello, answered, socket }),
         _ => Err(Error::Handshake),
+    }
+}
+
+fn check(hello: &Hello, proven: Peer, me: Peer) -> Result<(), Error> {
+    match (proven, me) {
+        _ if hello.from != proven => Err(Error::Impostor { proven, claimed: hello.from }),
+        _ if hello.to != me => Err(Error::Misdirected { expected: hello.to, found: me }),
+        (Peer::Node(_), _) | (Peer::Gateway(_), Peer::Node(_)) => Ok(()),
+        _ => Err(Error::Unwelcome(proven)),
     }
 }
 
@@ -104,7 +112,8 @@ impl Pairing {
             return None;
         }
         *newest = beat.answered;
-        Some(Opened { peer, beat: beat.socket, data: data.socket, compress, in_use: None })
+        let (proven, beat, data) = (data.proven, beat.socket, data.socket);
+        Some(Opened { proven, beat, data, compress, in_use: None })
     }
 
     /// Waits until some lanes have been single for too long, and drops them.

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -10,7 +9,8 @@ use twinsite_protocol::ids::Peer;
 use twinsite_protocol::message::Lane;
 
 use super::{
-    CONFIRMATION, Endpoint, HANDSHAKE_PATIENCE, LastFailure, Opened, Socket, prepare, read_hello,
+    CONFIRMATION, Endpoint, HANDSHAKE_PATIENCE, LastFailure, Opened, Proven, Socket, read_hello,
+    send,
 };
 use crate::Error;
 use crate::wire::{ConnectionId, Hello};
@@ -26,10 +26,10 @@ pub(crate) async fn dial_forever(endpoint: Endpoint, peer: Peer, address: String
         let retry_at = Instant::now() + RETRY_PAUSE;
         let attempt = timeout(HANDSHAKE_PATIENCE, dial(&endpoint, peer, &address, compress));
         match attempt.await.unwrap_or(Err(Error::TimedOut)) {
-            Ok((beat, data)) => {
+            Ok((proven, beat, data)) => {
                 last_failure = LastFailure::default();
                 let (in_use, dropped) = oneshot::channel();
-                let opened = Opened { peer, beat, data, compress, in_use: Some(in_use) };
+                let opened = Opened { proven, beat, data, compress, in_use: Some(in_use) };
                 let _ = endpoint.opened.send(opened).await;
                 let _ = dropped.await;
             }
@@ -48,22 +48,29 @@ async fn dial(
     peer: Peer,
     address: &str,
     compress: bool,
-) -> Result<(Socket, Socket), Error> {
+) -> Result<(Proven, Socket, Socket), Error> {
     let (from, connection) = (endpoint.me, ConnectionId(rand::random()));
-    let lane = |lane| greet(address, Hello { from, to: peer, lane, connection, compress });
-    let (mut beat, mut data) = tokio::try_join!(lane(Lane::Beat), lane(Lane::Data))?;
+    let lane =
+        |lane| greet(endpoint, address, Hello { from, to: peer, lane, connection, compress });
+    let ((mut beat, proven), (mut data, _)) = tokio::try_join!(lane(Lane::Beat), lane(Lane::Data))?;
     endpoint.mutes.lifted(peer).await;
-    beat.write_u8(CONFIRMATION).await?;
-    data.write_u8(CONFIRMATION).await?;
-    Ok((beat, data))
+    send(&mut beat, &[CONFIRMATION]).await?;
+    send(&mut data, &[CONFIRMATION]).await?;
+    Ok((proven, beat, data))
 }
 
-async fn greet(address: &str, hello: Hello) -> Result<Socket, Error> {
-    let mut socket = prepare(TcpStream::connect(address).await?)?;
-    socket.write_all(&hello.encode()).await?;
-    match read_hello(&mut socket).await? {
-        answer if answer == hello.answer(hello.to) => Ok(socket),
-        answer if answer.from == hello.to => Err(Error::Handshake),
-        answer => Err(Error::Misdirected { expected: hello.to, found: answer.from }),
+async fn greet(
+    endpoint: &Endpoint,
+    address: &str,
+    hello: Hello,
+) -> Result<(Socket, Proven), Error> {
+    let (mut socket, proven) = endpoint.tls.connect(TcpStream::connect(address).await?).await?;
+    if proven.peer != hello.to {
+        return Err(Error::Misdirected { expected: hello.to, found: proven.peer });
     }
+    send(&mut socket, &hello.encode()).await?;
+    if read_hello(&mut socket).await? != hello.answer(hello.to) {
+        return Err(Error::Handshake);
+    }
+    Ok((socket, proven))
 }

@@ -1,28 +1,27 @@
 //! Opens connections.
 //!
-//! On each of two streams the dialler sends a hello and the acceptor answers with its own. When
+//! Each of two streams begins with mutual TLS. Then the dialler sends a hello, which must agree
+//! with its certificate,
+//! and the acceptor answers with its own. When
 //! it has both answers, the dialler confirms on both. An attempt that the dialler gave up is
 //! never confirmed, so however late its hellos arrive, it replaces nothing.
 
 mod accept;
 mod dial;
+mod tls;
 
 use std::time::Duration;
 
 pub(crate) use accept::accept_forever;
 pub(crate) use dial::dial_forever;
-use tokio::io::AsyncReadExt;
-use tokio::net::TcpStream;
+pub(crate) use tls::{Proven, Socket, Tls};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use twinsite_protocol::ids::Peer;
 
 use crate::Error;
 use crate::cuts::Mutes;
 use crate::wire::Hello;
-
-/// What a lane runs on. Beyond this module it is used only as `AsyncRead` and `AsyncWrite`, so
-/// that TLS can take its place.
-pub(crate) type Socket = TcpStream;
 
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -32,13 +31,14 @@ const CONFIRMATION: u8 = b'!';
 #[derive(Clone)]
 pub(crate) struct Endpoint {
     pub(crate) me: Peer,
+    pub(crate) tls: Tls,
     pub(crate) mutes: Mutes,
     pub(crate) opened: mpsc::Sender<Opened>,
 }
 
 /// A connection whose handshake is complete.
 pub(crate) struct Opened {
-    pub(crate) peer: Peer,
+    pub(crate) proven: Proven,
     pub(crate) beat: Socket,
     pub(crate) data: Socket,
     /// As in the dialler's hello.
@@ -47,9 +47,9 @@ pub(crate) struct Opened {
     pub(crate) in_use: Option<oneshot::Sender<()>>,
 }
 
-fn prepare(stream: TcpStream) -> Result<Socket, Error> {
-    stream.set_nodelay(true)?;
-    Ok(stream)
+async fn send(socket: &mut Socket, bytes: &[u8]) -> Result<(), Error> {
+    socket.write_all(bytes).await?;
+    Ok(socket.flush().await?)
 }
 
 async fn read_hello(socket: &mut Socket) -> Result<Hello, Error> {

@@ -1,4 +1,4 @@
-//! What a stream carries: a [`Hello`] each way, one byte of confirmation, and then frames.
+//! What a stream carries inside TLS: a [`Hello`] each way, one byte of confirmation, and then frames.
 
 mod compress;
 mod frame;
@@ -9,6 +9,7 @@ pub use frame::{FrameError, Inbox, Outbox};
 pub use hello::{ConnectionId, Hello, HelloError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use twinsite_protocol::ids::Site;
 use twinsite_protocol::message::{Lane, Message, Note};
 
 /// What frames are made of.
@@ -18,6 +19,11 @@ pub trait Payload: Serialize + DeserializeOwned {
     /// Whether it must be delivered as it arrives, without waiting for those sent after it.
     fn ends_frame(&self) -> bool {
         false
+    }
+
+    /// Where the sender says that it is. Its certificate must agree.
+    fn claimed_site(&self) -> Option<Site> {
+        None
     }
 }
 
@@ -29,6 +35,10 @@ impl Payload for Message {
 
     fn lane(&self) -> Lane {
         Message::lane(self)
+    }
+
+    fn claimed_site(&self) -> Option<Site> {
+        if let Message::Note(_, Note::Watch { site }) = self { Some(*site) } else { None }
     }
 }
 

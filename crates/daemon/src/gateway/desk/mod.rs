@@ -96,11 +96,11 @@ impl Backend for Desk {
     type Volume = Rc<Attachment>;
     type Permit = Permit;
 
-    fn list(&self) -> Vec<String> {
+    fn list(&self, _: Option<&str>) -> Vec<String> {
         self.volumes.current().volumes.keys().map(ToString::to_string).collect()
     }
 
-    async fn find(&self, name: &str) -> Option<Export<Rc<Attachment>>> {
+    async fn find(&self, name: &str, _: Option<&str>) -> Option<Export<Rc<Attachment>>> {
         let listing = self.volumes.find(name).await?;
         self.seat(&listing);
         Some(Export { size: listing.size, volume: self.attach(name, listing.address) })

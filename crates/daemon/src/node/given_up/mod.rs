@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::{io, thread};
 
 use tokio::sync::watch;
-use twinsite_api::sync::{Errand, Excerpt, GivenUpStatus, Parcel, Porter};
+use twinsite_api::sync::{Contact, Errand, Excerpt, GivenUpStatus, Parcel, Porter};
 use twinsite_protocol::ids::GroupId;
 use twinsite_protocol::node::{GiveUpId, GivenUp};
 use twinsite_settings::NodeSettings;
@@ -38,6 +38,7 @@ impl Keeper {
     /// The node's folder must have been claimed. `saved` hears of each save, in order.
     pub(super) fn start(
         settings: &NodeSettings,
+        manager: &Contact,
         saved: impl Fn(GiveUpId) + Send + 'static,
     ) -> io::Result<Keeper> {
         let root = std::path::absolute(settings.dir.join(FOLDER))?;
@@ -54,7 +55,7 @@ impl Keeper {
             };
             saver.run();
         })?;
-        let porter = Porter::new(&settings.manager);
+        let porter = Porter::new(manager);
         thread::Builder::new()
             .name("export".into())
             .spawn(move || export(&root, to_read, &porter))?;

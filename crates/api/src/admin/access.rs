@@ -1,0 +1,53 @@
+//! What an operator needs to be let in.
+
+use std::net::IpAddr;
+use std::path::Path;
+
+use twinsite_identity::{Credential, secret};
+use ureq::http::Uri;
+
+#[derive(Clone)]
+pub enum Access {
+    /// For `https://`. It must be an admin's.
+    Credential(Credential),
+    /// For the manager's plain listener, which is on loopback.
+    Token(String),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum AccessError {
+    #[error(transparent)]
+    File(#[from] twinsite_identity::Error),
+    #[error("{0} is not the URL of a manager: write https://HOST:PORT")]
+    BadUrl(String),
+    #[error("{0} would carry a token in the clear: plain HTTP is for loopback addresses only")]
+    Exposed(String),
+    #[error("{0} takes a token, and this file holds none; a certificate needs https://")]
+    NotAToken(String),
+}
+
+impl Access {
+    /// Reads what the URL's scheme calls for. Also returns the URL's `HOST:PORT`.
+    pub fn load(url: &str, file: &Path) -> Result<(String, Access), AccessError> {
+        let bad = || AccessError::BadUrl(url.into());
+        let uri: Uri = url.parse().map_err(|_| bad())?;
+        let address = uri.authority().filter(|_| matches!(uri.path(), "" | "/")).ok_or_else(bad)?;
+        let access = match uri.scheme_str() {
+            None | Some("https") => Access::Credential(Credential::load(file)?),
+            Some("http") if !is_loopback(address.host()) => {
+                return Err(AccessError::Exposed(url.into()));
+            }
+            Some("http") => match secret::read(file)?.trim() {
+                text if text.contains('\n') => return Err(AccessError::NotAToken(url.into())),
+                token => Access::Token(token.into()),
+            },
+            Some(_) => return Err(bad()),
+        };
+        Ok((address.to_string(), access))
+    }
+}
+
+fn is_loopback(host: &str) -> bool {
+    host == "localhost"
+        || host.trim_matches(['[', ']']).parse().is_ok_and(|ip| IpAddr::is_loopback(&ip))
+}

@@ -1,0 +1,99 @@
+//! How clients reach the manager: by TLS under their own identity, or plainly on loopback.
+
+use std::io::{Read, Write};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use twinsite_identity::{Credential, Identity, Role, server_name};
+use ureq::Agent;
+use ureq::config::Config;
+use ureq::unversioned::resolver::DefaultResolver;
+use ureq::unversioned::transport::{
+    Buffers, ConnectionDetails, Connector, LazyBuffers, NextTimeout, TcpConnector, Transport,
+    TransportAdapter,
+};
+
+pub(crate) fn tls_agent(credential: &Credential, connect_timeout: Duration) -> Agent {
+    let connector = ().chain(TcpConnector::default()).chain(ToManager(credential.client()));
+    Agent::with_parts(config(connect_timeout), connector, DefaultResolver::default())
+}
+
+pub(crate) fn plain_agent(connect_timeout: Duration) -> Agent {
+    config(connect_timeout).into()
+}
+
+/// Goes straight to the manager, and leaves error statuses to the caller.
+fn config(connect_timeout: Duration) -> Config {
+    let builder = Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false);
+    builder.timeout_connect(Some(connect_timeout)).build()
+}
+
+/// Knows the manager by the role in its certificate, where ureq's own TLS would go by the address.
+#[derive(Debug)]
+struct ToManager(Arc<ClientConfig>);
+
+impl<Plain: Transport> Connector<Plain> for ToManager {
+    type Out = Secured;
+
+    fn connect(
+        &self,
+        details: &ConnectionDetails,
+        plain: Option<Plain>,
+    ) -> Result<Option<Secured>, ureq::Error> {
+        let Some(plain) = plain else { return Ok(None) };
+        let mut socket = TransportAdapter::new(plain.boxed(), details.current_time.clone());
+        socket.set_timeout(details.timeout);
+        let mut tls = ClientConnection::new(self.0.clone(), server_name()).map_err(refusal)?;
+        tls.complete_io(&mut socket)?;
+        let server = Identity::of_peer(&tls).map_err(refusal)?;
+        if server.role() != Role::Manager {
+            return Err(refusal(format!("{server} is at that address")));
+        }
+        let config = details.config;
+        let buffers = LazyBuffers::new(config.input_buffer_size(), config.output_buffer_size());
+        Ok(Some(Secured { buffers, stream: StreamOwned::new(tls, socket) }))
+    }
+}
+
+fn refusal(reason: impl ToString) -> ureq::Error {
+    std::io::Error::other(reason.to_string()).into()
+}
+
+struct Secured {
+    buffers: LazyBuffers,
+    stream: StreamOwned<ClientConnection, TransportAdapter>,
+}
+
+impl Transport for Secured {
+    fn buffers(&mut self) -> &mut dyn Buffers {
+        &mut self.buffers
+    }
+
+    fn transmit_output(&mut self, len: usize, timeout: NextTimeout) -> Result<(), ureq::Error> {
+        self.stream.sock.set_timeout(timeout);
+        self.stream.write_all(&self.buffers.output()[..len])?;
+        Ok(self.stream.flush()?)
+    }
+
+    fn await_input(&mut self, timeout: NextTimeout) -> Result<bool, ureq::Error> {
+        self.stream.sock.set_timeout(timeout);
+        let len = self.stream.read(self.buffers.input_append_buf())?;
+        self.buffers.input_appended(len);
+        Ok(len > 0)
+    }
+
+    fn is_open(&mut self) -> bool {
+        self.stream.sock.get_mut().is_open()
+    }
+
+    fn is_tls(&self) -> bool {
+        true
+    }
+}
+
+impl std::fmt::Debug for Secured {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.stream.conn.fmt(f)
+    }
+}

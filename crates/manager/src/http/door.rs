@@ -1,0 +1,127 @@
+//! Who is calling, and what each caller may do.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::connect_info::Connected;
+use axum::extract::{ConnectInfo, Request, State};
+use axum::http::header::AUTHORIZATION;
+use axum::serve::{IncomingStream, Listener};
+use subtle::ConstantTimeEq;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use twinsite_identity::{Anonymous, Credential, Identity, Role};
+use twinsite_protocol::ids::Peer;
+
+use crate::error::Error;
+
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Streams beyond this many wait in the kernel's backlog.
+const HANDSHAKES_MAX: usize = 512;
+
+/// What the certificate of a connection says.
+#[derive(Clone, Debug)]
+pub(crate) struct Caller(Identity);
+
+impl Caller {
+    pub(super) fn must_be(&self, peer: Peer) -> Result<(), Error> {
+        self.require(self.0.role().peer() == Some(peer), "report as another")
+    }
+
+    pub(super) fn must_be_a_node(&self) -> Result<(), Error> {
+        self.require(matches!(self.role(), Role::Node(..)), "speak for a node")
+    }
+
+    fn require(&self, allowed: bool, act: &'static str) -> Result<(), Error> {
+        if allowed { Ok(()) } else { Err(Error::Forbidden { caller: self.0.clone(), act }) }
+    }
+
+    fn role(&self) -> Role {
+        self.0.role()
+    }
+}
+
+pub(super) async fn admins_only(
+    ConnectInfo(caller): ConnectInfo<Caller>,
+    request: Request,
+) -> Result<Request, Error> {
+    caller.require(caller.role() == Role::Admin, "administer the cluster").map(|()| request)
+}
+
+/// Runs before a body is read.
+pub(super) async fn peers_only(
+    ConnectInfo(caller): ConnectInfo<Caller>,
+    request: Request,
+) -> Result<Request, Error> {
+    caller.require(caller.role().peer().is_some(), "report as another").map(|()| request)
+}
+
+pub(super) async fn token_holders_only(
+    State(token): State<Arc<str>>,
+    request: Request,
+) -> Result<Request, Error> {
+    let header = request.headers().get(AUTHORIZATION);
+    let shown = header.and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    let matches = shown.is_some_and(|shown| shown.ct_eq(token.as_bytes()).into());
+    if matches { Ok(request) } else { Err(Error::NoToken) }
+}
+
+/// Yields only connections that have shown a certificate of this cluster.
+pub(crate) struct TlsListener {
+    listener: TcpListener,
+    acceptor: TlsAcceptor,
+    handshakes: JoinSet<io::Result<(TlsStream<TcpStream>, SocketAddr)>>,
+}
+
+impl TlsListener {
+    pub(crate) fn new(listener: TcpListener, credential: &Credential) -> TlsListener {
+        let acceptor = credential.server(Anonymous::Refused).into();
+        TlsListener { listener, acceptor, handshakes: JoinSet::new() }
+    }
+}
+
+async fn shake_hands(
+    acceptor: TlsAcceptor,
+    stream: TcpStream,
+    from: SocketAddr,
+) -> io::Result<(TlsStream<TcpStream>, SocketAddr)> {
+    stream.set_nodelay(true)?;
+    let stream = tokio::time::timeout(HANDSHAKE_PATIENCE, acceptor.accept(stream)).await??;
+    Identity::of_peer(stream.get_ref().1).map_err(io::Error::other)?;
+    Ok((stream, from))
+}
+
+impl Listener for TlsListener {
+    type Io = TlsStream<TcpStream>;
+    type Addr = SocketAddr;
+
+    async fn accept(&mut self) -> (Self::Io, SocketAddr) {
+        loop {
+            let has_room = self.handshakes.len() < HANDSHAKES_MAX;
+            tokio::select! {
+                (stream, from) = Listener::accept(&mut self.listener), if has_room => {
+                    self.handshakes.spawn(shake_hands(self.acceptor.clone(), stream, from));
+                }
+                Some(Ok(outcome)) = self.handshakes.join_next() => match outcome {
+                    Ok(accepted) => return accepted,
+                    Err(error) => tracing::debug!(%error, "refused a connection"),
+                }
+            }
+        }
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+}
+
+impl Connected<IncomingStream<'_, TlsListener>> for Caller {
+    fn connect_info(stream: IncomingStream<'_, TlsListener>) -> Caller {
+        Caller(Identity::of_peer(stream.io().get_ref().1).expect("the handshake found one"))
+    }
+}

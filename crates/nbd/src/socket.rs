@@ -1,0 +1,96 @@
+//! The two kinds of socket that hosts come by.
+
+use std::io::{self, IoSlice};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use rustix::net::sockopt;
+use tokio::io::{AsyncRead, Interest, Ready};
+use tokio::net::{TcpListener, TcpStream, UnixListener, tcp, unix};
+
+/// How long a connection may be silent before its host is probed, and the time between probes.
+const KEEPALIVE: Duration = Duration::from_secs(10);
+
+pub enum Listener {
+    Tcp(TcpListener),
+    Unix(UnixListener),
+}
+
+pub(crate) struct Accepted {
+    pub(crate) reader: Box<dyn AsyncRead + Unpin>,
+    pub(crate) writer: WriteHalf,
+    /// For the log.
+    pub(crate) client: String,
+}
+
+impl Listener {
+    pub(crate) async fn accept(&self) -> io::Result<Accepted> {
+        Ok(match self {
+            Listener::Tcp(listener) => {
+                let (stream, client) = listener.accept().await?;
+                if let Err(error) = tune(&stream) {
+                    tracing::debug!(%client, %error, "cannot set socket options");
+                }
+                let (reader, writer) = stream.into_split();
+                let (reader, writer) = (Box::new(reader), WriteHalf::Tcp(writer));
+                Accepted { reader, writer, client: client.to_string() }
+            }
+            Listener::Unix(listener) => {
+                let (reader, writer) = listener.accept().await?.0.into_split();
+                let (reader, writer) = (Box::new(reader), WriteHalf::Unix(writer));
+                Accepted { reader, writer, client: "local".into() }
+            }
+        })
+    }
+}
+
+impl From<TcpListener> for Listener {
+    fn from(listener: TcpListener) -> Listener {
+        Listener::Tcp(listener)
+    }
+}
+
+fn tune(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    sockopt::set_tcp_keepidle(stream, KEEPALIVE)?;
+    sockopt::set_tcp_keepintvl(stream, KEEPALIVE)?;
+    Ok(sockopt::set_socket_keepalive(stream, true)?)
+}
+
+pub(crate) enum WriteHalf {
+    Tcp(tcp::OwnedWriteHalf),
+    Unix(unix::OwnedWriteHalf),
+}
+
+impl WriteHalf {
+    pub(crate) async fn ready(&self, interest: Interest) -> io::Result<Ready> {
+        match self {
+            WriteHalf::Tcp(half) => half.ready(interest).await,
+            WriteHalf::Unix(half) => half.ready(interest).await,
+        }
+    }
+
+    pub(crate) fn poll_write_ready(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        match self {
+            WriteHalf::Tcp(half) => half.as_ref().poll_write_ready(cx),
+            WriteHalf::Unix(half) => half.as_ref().poll_write_ready(cx),
+        }
+    }
+
+    pub(crate) fn try_write_vectored(&self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        match self {
+            WriteHalf::Tcp(half) => half.try_write_vectored(slices),
+            WriteHalf::Unix(half) => half.try_write_vectored(slices),
+        }
+    }
+}
+
+impl AsFd for WriteHalf {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        match self {
+            WriteHalf::Tcp(half) => half.as_ref().as_fd(),
+            WriteHalf::Unix(half) => half.as_ref().as_fd(),
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Turns a stream into a [`Socket`], and says who is at its other end.
+
+use std::io;
+use std::sync::LazyLock;
+
+use tokio::io::BufReader;
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinSet;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use twinsite_identity::{Anonymous, Credential, Identity, server_name};
+use twinsite_protocol::ids::{Peer, Site};
+
+use crate::Error;
+
+/// What a lane runs on. Its records are sealed and opened by whoever polls it.
+pub(crate) type Socket = TlsStream<BufReader<TcpStream>>;
+
+/// Left to itself, rustls would read 4 KiB with each system call.
+const READ_AHEAD: usize = 64 << 10;
+
+/// How much is sealed ahead of the socket, and so how much one system call may write.
+const WRITE_BATCH: usize = 256 << 10;
+
+/// Signatures take long, and any stranger can ask for them, so they are kept off the thread that
+/// carries writes and beats. The sockets stay registered with that thread's runtime.
+static HANDSHAKER: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("handshakes").build();
+    runtime.expect("a process that is starting can spawn a thread")
+});
+
+/// What the certificate of a peer says.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Proven {
+    pub(crate) peer: Peer,
+    pub(crate) site: Option<Site>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Tls {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    pub(crate) fn new(credential: &Credential) -> Tls {
+        let acceptor = credential.server(Anonymous::Refused).into();
+        Tls { connector: credential.client().into(), acceptor }
+    }
+
+    pub(super) async fn connect(&self, stream: TcpStream) -> Result<(Socket, Proven), Error> {
+        shake_hands(self.connector.connect(server_name(), prepare(stream)?)).await
+    }
+
+    pub(super) async fn accept(&self, stream: TcpStream) -> Result<(Socket, Proven), Error> {
+        shake_hands(self.acceptor.accept(prepare(stream)?)).await
+    }
+}
+
+fn prepare(stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    stream.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(READ_AHEAD, stream))
+}
+
+async fn shake_hands<S: Into<Socket> + Send + 'static>(
+    handshake: impl Future<Output = io::Result<S>> + Send + 'static,
+) -> Result<(Socket, Proven), Error> {
+    // Dropping the set ends the handshake.
+    let mut task = JoinSet::new();
+    task.spawn_on(handshake, HANDSHAKER.handle());
+    let mut socket: Socket = task.join_all().await.remove(0)?.into();
+    match &mut socket {
+        TlsStream::Client(client) => client.get_mut().1.set_buffer_limit(Some(WRITE_BATCH)),
+        TlsStream::Server(server) => server.get_mut().1.set_buffer_limit(Some(WRITE_BATCH)),
+    }
+    let identity = Identity::of_peer(socket.get_ref().1)?;
+    let role = identity.role();
+    let peer = role.peer().ok_or(Error::NotAPeer(identity))?;
+    Ok((socket, Proven { peer, site: role.site() }))
+}
