@@ -59,12 +59,12 @@ impl Backend for Strict {
     type Volume = Volume;
     type Permit = ();
 
-    fn list(&self, _: Option<&str>) -> Vec<String> {
-        self.0.list()
+    fn list(&self, host: Option<&str>) -> Vec<String> {
+        self.0.list(host)
     }
 
-    async fn find(&self, name: &str, _: Option<&str>) -> Option<Export<Volume>> {
-        self.0.find(name).await
+    async fn find(&self, name: &str, host: Option<&str>) -> Option<Export<Volume>> {
+        self.0.find(name, host).await
     }
 
     async fn permit(&self, _: &Volume, _: Need) {}

@@ -45,6 +45,19 @@ enum Command {
         #[arg(long, value_parser = size::parse)]
         size: u64,
     },
+    /// Let a host use a volume. A volume may be attached to many.
+    Attach {
+        name: Name,
+        /// A gateway's name, which admits all its clients, or the name in a client's certificate.
+        #[arg(long)]
+        host: Name,
+    },
+    /// Stop a host from using a volume, even on connections that it has open.
+    Detach {
+        name: Name,
+        #[arg(long)]
+        host: Name,
+    },
     /// Delete a volume and all its data, at both sites.
     Delete { name: Name },
     /// Create many volumes, and any groups that they lack. Nothing is done if any row is bad.
@@ -71,6 +84,12 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         }
         Command::Grow { name, size } => format.print(&client.grow_volume(&name, size)?, |volume| {
             format!("Volume {name} now has {}.", size::show(volume.size_bytes))
+        }),
+        Command::Attach { name, host } => format.print(&client.attach(&name, &host)?, |_| {
+            format!("Attached volume {name} to {host}.")
+        }),
+        Command::Detach { name, host } => format.print(&client.detach(&name, &host)?, |_| {
+            format!("Detached volume {name} from {host}. A gateway that is out of reach obeys when it returns.")
         }),
         Command::Delete { name } => {
             client.delete_volume(&name)?;
@@ -99,7 +118,8 @@ fn list(volumes: &[VolumeView]) -> String {
             volume.group.to_string(),
             size::show(volume.size_bytes),
             if volume.pending { "change pending" } else { "ready" }.to_owned(),
+            volume.hosts.iter().map(Name::as_str).collect::<Vec<_>>().join(", "),
         ]
     });
-    table(["VOLUME", "GROUP", "SIZE", "STATE"], rows)
+    table(["VOLUME", "GROUP", "SIZE", "STATE", "HOSTS"], rows)
 }

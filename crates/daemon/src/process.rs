@@ -80,7 +80,7 @@ pub(crate) async fn listen(address: &str) -> anyhow::Result<TcpListener> {
 }
 
 /// Reads the settings file afresh, so that a node can be added with no restart.
-pub(crate) fn address_book<Settings: DeserializeOwned>(
+pub(crate) fn address_book<Settings: twinsite_settings::Check + DeserializeOwned>(
     file: PathBuf,
     read: fn(Settings) -> (Compression, Vec<NodeEntry>),
 ) -> impl Fn(Peer) -> Option<Destination> + Send + Sync {

@@ -95,7 +95,6 @@ impl Lab {
         self.state.cuts = CutList::default();
         self.state.session = Some(rand::random());
         self.write_configs()?;
-        credentials::issue(&self.folder, &self.plan())?;
         self.write_cuts()?;
         for node in self.plan().members().iter().filter(|member| member.role == Role::Node) {
             replace_json(&self.folder.disk_faults(node), &DiskFaults::default())?;
@@ -115,6 +114,7 @@ impl Lab {
             repair_after: *repair_after,
         };
         folder.make_subfolders()?;
+        credentials::issue(folder, plan)?;
         let write = |member| replace(&folder.config(member), configs.toml(member)?.as_bytes());
         plan.members().iter().try_for_each(write)
     }

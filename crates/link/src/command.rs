@@ -18,7 +18,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let settings: LinkSettings = twinsite_settings::load(&args.config)?;
+    let settings: LinkSettings = twinsite_settings::parse(&args.config)?;
     allow_many_sockets();
     let mut link = Link::start(settings.shape)?;
     link.set_cuts(&read_cuts(&settings.cuts_file)?);
@@ -29,7 +29,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     eprintln!("carrying {} routes, {:?}", settings.routes.len(), settings.shape);
     loop {
         let (mut asker, _) = control.accept().context("cannot take a control request")?;
-        open_routes(&mut link, &twinsite_settings::load(&args.config)?, &mut open)?;
+        open_routes(&mut link, &twinsite_settings::parse(&args.config)?, &mut open)?;
         link.set_cuts(&read_cuts(&settings.cuts_file)?);
         // An asker that has left wanted no answer.
         let _ = asker.write_all(&serde_json::to_vec(&link.stats())?);

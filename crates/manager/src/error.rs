@@ -12,6 +12,8 @@ use crate::ops::resync::CAP_MIN;
 pub(crate) enum Error {
     #[error("this listener wants the header `Authorization: Bearer TOKEN`, with the right token")]
     NoToken,
+    #[error("volume {volume} is not attached to {host}")]
+    NotAttached { volume: Name, host: Name },
     #[error("{caller} may not {act}")]
     Forbidden { caller: twinsite_identity::Identity, act: &'static str },
     #[error("{0}")]

@@ -3,9 +3,12 @@
 //! An address is `HOST:PORT` as seen from the process that reads the file, which is how the lab
 //! routes traffic through its link. A `credential` is a file from `twinsite certificates`.
 
+mod check;
+
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+pub use check::{Check, Problem};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::ids::{GatewayId, NodeId, Site, WitnessId};
@@ -41,12 +44,45 @@ pub struct GatewaySettings {
     pub site: Site,
     pub dir: PathBuf,
     pub credential: PathBuf,
-    pub nbd: String,
+    /// An address, or the absolute path of a Unix socket. If there is none, port 10809 on loopback.
+    pub nbd: Option<String>,
+    /// Allows `nbd` to be an address that other machines can reach.
+    #[serde(default)]
+    pub nbd_beyond_loopback: bool,
+    #[serde(default)]
+    pub nbd_tls: NbdTls,
+    /// Serves every volume to every client, as the lab does.
+    #[serde(default)]
+    pub serve_unattached: bool,
     pub manager: String,
     /// As for a node.
     pub compress: Option<bool>,
     pub cuts_file: Option<PathBuf>,
     pub nodes: Vec<NodeEntry>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NbdTls {
+    #[default]
+    Offered,
+    /// Together with a host's certificate.
+    Required,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NbdAddress<'a> {
+    Tcp(&'a str),
+    Unix(&'a Path),
+}
+
+impl GatewaySettings {
+    pub fn nbd_address(&self) -> NbdAddress<'_> {
+        match self.nbd.as_deref() {
+            Some(path) if path.starts_with('/') => NbdAddress::Unix(path.as_ref()),
+            address => NbdAddress::Tcp(address.unwrap_or("127.0.0.1:10809")),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,9 +166,17 @@ pub enum LoadError {
     Read { path: PathBuf, reason: std::io::Error },
     #[error("{} is not valid: {reason}", path.display())]
     Parse { path: PathBuf, reason: Box<toml::de::Error> },
+    #[error("{} is not valid: {reason}", path.display())]
+    Check { path: PathBuf, reason: Problem },
 }
 
-pub fn load<T: DeserializeOwned>(path: &Path) -> Result<T, LoadError> {
+pub fn load<T: Check + DeserializeOwned>(path: &Path) -> Result<T, LoadError> {
+    let settings: T = parse(path)?;
+    settings.check().map_err(|reason| LoadError::Check { path: path.into(), reason })?;
+    Ok(settings)
+}
+
+pub fn parse<T: DeserializeOwned>(path: &Path) -> Result<T, LoadError> {
     let text = std::fs::read_to_string(path)
         .map_err(|reason| LoadError::Read { path: path.into(), reason })?;
     toml::from_str(&text)

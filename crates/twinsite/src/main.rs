@@ -72,9 +72,10 @@ fn run(cli: Cli) -> anyhow::Result<()> {
     match cli.command {
         Command::Node(NodeArgs { run, manage }) => match (run, manage) {
             (Some(args), None) => twinsite_daemon::node::run(&args),
-            (None, Some(command)) => {
-                twinsite_cli::node::run(&Target { lab: cli.lab, api: cli.api }, command)
-            }
+            (None, Some(command)) => twinsite_cli::node::run(
+                &Target { lab: cli.lab, api: cli.api, credential: cli.credential },
+                command,
+            ),
             _ => anyhow::bail!("give either --config FILE, to run a node, or a command"),
         },
         Command::Gateway(args) => twinsite_daemon::gateway::run(&args),

@@ -159,6 +159,15 @@ impl Client {
         self.post(&format!("volumes/{volume}/grow"), &request, Some(CHANGE_TIMEOUT))
     }
 
+    /// `host` is the name of a gateway, or the name in an NBD client's certificate.
+    pub fn attach(&self, volume: &Name, host: &Name) -> Result<VolumeView, Error> {
+        self.post(&format!("volumes/{volume}/hosts/{host}"), &(), Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn detach(&self, volume: &Name, host: &Name) -> Result<VolumeView, Error> {
+        self.delete(&format!("volumes/{volume}/hosts/{host}"))
+    }
+
     pub fn delete_volume(&self, volume: &Name) -> Result<(), Error> {
         self.delete(&format!("volumes/{volume}"))
     }

@@ -124,6 +124,8 @@ pub struct VolumeView {
     pub group: Name,
     pub shard: u16,
     pub size_bytes: u64,
+    /// Those that it is attached to.
+    pub hosts: Vec<Name>,
     /// A creation, growth or deletion has been ordered and is not known to be committed.
     pub pending: bool,
 }

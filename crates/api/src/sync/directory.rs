@@ -1,6 +1,6 @@
 //! A gateway's list of volumes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::gateway::VolumeAddress;
@@ -22,6 +22,8 @@ pub struct Listing {
     pub size: u64,
     /// Those of the whole group.
     pub seats: Vec<Seat>,
+    /// The gateways and NBD clients that it is attached to.
+    pub hosts: BTreeSet<Name>,
 }
 
 impl Directory {

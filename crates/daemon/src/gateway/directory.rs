@@ -50,12 +50,18 @@ impl Volumes {
         self.directory.borrow()
     }
 
-    pub(super) async fn find(&self, name: &str) -> Option<Listing> {
+    /// A volume that is not `allowed` takes as long to refuse as one that does not exist.
+    pub(super) async fn find(
+        &self,
+        name: &str,
+        allowed: impl Fn(&Listing) -> bool,
+    ) -> Option<Listing> {
         let mut directory = self.directory.clone();
         if Instant::now() < self.doubted_until {
             let _ = timeout_at(self.doubted_until, directory.changed()).await;
         }
-        let listed = directory.wait_for(|directory| directory.volumes.contains_key(name));
+        let listed =
+            directory.wait_for(|directory| directory.volumes.get(name).is_some_and(&allowed));
         timeout(LOOKUP_PATIENCE, listed).await.ok()?.ok()?.volumes.get(name).cloned()
     }
 
@@ -77,7 +83,7 @@ pub(super) mod tests {
         let listed = |&(name, id, size): &(&str, u64, u64)| {
             let address =
                 VolumeAddress { group: GroupId(1), shard: ShardIndex(0), volume: VolumeId(id) };
-            (name.parse().unwrap(), Listing { address, size, seats: Vec::new() })
+            (name.parse().unwrap(), Listing { address, size, seats: Vec::new(), hosts: [].into() })
         };
         Directory { volumes: volumes.iter().map(listed).collect() }
     }
@@ -91,13 +97,13 @@ pub(super) mod tests {
                 tokio::time::sleep(Duration::from_millis(50)).await;
                 publisher.send_replace(directory_of(news));
             };
-            tokio::join!(volumes.find(name), publish).0.map(|listing| listing.size)
+            tokio::join!(volumes.find(name, |_| true), publish).0.map(|listing| listing.size)
         };
         assert_eq!(size_after("v", &[("v", 1, 1024)]).await, Some(1024));
         assert_eq!(size_after("w", &[("w", 2, 2048)]).await, Some(2048));
-        assert_eq!(volumes.find("v").await, None);
+        assert_eq!(volumes.find("v", |_| true).await, None);
 
         let (_silent, cached) = watch::channel(directory_of(&[("v", 1, 512)]));
-        assert!(Volumes::new(cached).find("v").await.is_some());
+        assert!(Volumes::new(cached).find("v", |_| true).await.is_some());
     }
 }

@@ -1,12 +1,14 @@
 //! `twinsite gateway`.
 //!
 //! The NBD server reads a request once the `turnstile` finds room for it in the `budget`, and the
-//! `desk` hands it to the machine. The `directory` says where each volume is.
+//! `desk` hands it to the machine. The `directory` says where each volume is, and the `entrance`
+//! who may use it.
 
 mod budget;
 mod cache;
 mod desk;
 mod directory;
+mod entrance;
 mod translate;
 mod turnstile;
 
@@ -24,6 +26,7 @@ use twinsite_storage::{Folder, Owner};
 
 use self::desk::Desk;
 use self::directory::Volumes;
+use self::entrance::Admission;
 use crate::{Args, process};
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
@@ -34,7 +37,9 @@ async fn serve(settings: GatewaySettings, file: PathBuf) -> anyhow::Result<Infal
     let role = Role::Gateway(settings.site, settings.id);
     let credential = Credential::load_as(&settings.credential, role)?;
     let _folder = Folder::claim(&settings.dir, Owner::Gateway(settings.id))?;
-    let listener = process::listen(&settings.nbd).await?;
+    let listener = entrance::listen(&settings).await?;
+    let (tls, admission) =
+        (entrance::tls(&settings, &credential), Admission::new(&settings, &credential));
     let (volumes, _manager) = Volumes::follow(&settings, credential.clone());
     let network = Network::start(Options {
         credential,
@@ -46,9 +51,9 @@ async fn serve(settings: GatewaySettings, file: PathBuf) -> anyhow::Result<Infal
     .with_address_book(process::address_book(file, |now| (compression(&now), now.nodes)));
     tracing::info!(volumes = volumes.current().volumes.len(), "the gateway is up");
 
-    let desk = Rc::new(Desk::new(volumes));
+    let desk = Rc::new(Desk::new(volumes, admission));
     spawn_local(desk.clone().follow_directory());
-    spawn_local(twinsite_nbd::serve(listener.into(), None, desk.clone(), Limits::default()));
+    spawn_local(twinsite_nbd::serve(listener, Some(tls), desk.clone(), Limits::default()));
     let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now());
     match drive(gateway, network, &*desk).await? {}
 }

@@ -44,7 +44,7 @@ async fn serve(
     file: PathBuf,
     departure: Departure,
 ) -> anyhow::Result<Infallible> {
-    let site = settings.site().context("this node is not among its own `nodes`")?;
+    let site = settings.site().expect("settings are checked as they are loaded");
     let credential = Credential::load_as(&settings.credential, Role::Node(site, settings.id))?;
     let manager = Contact { address: settings.manager.clone(), credential: credential.clone() };
     // The engine must not block on it. It is bounded all the same, by what the node has asked for.

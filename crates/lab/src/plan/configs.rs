@@ -5,7 +5,7 @@ use std::time::Duration;
 use twinsite_link::{LinkSettings, Place, Shape};
 use twinsite_protocol::ids::{GatewayId, NodeId, Peer};
 use twinsite_settings::{
-    GatewaySettings, LocalApi, ManagerSettings, NodeEntry, NodeSettings, WitnessEntry,
+    GatewaySettings, LocalApi, ManagerSettings, NbdTls, NodeEntry, NodeSettings, WitnessEntry,
     WitnessSettings,
 };
 
@@ -78,7 +78,10 @@ impl Configs<'_> {
             site: member.place.and_then(Place::data_site).expect("gateways are in data sites"),
             dir: self.folder.disk(member),
             credential: self.folder.credential(&member.name),
-            nbd: member.address.to_string(),
+            nbd: Some(member.address.to_string()),
+            nbd_beyond_loopback: false,
+            nbd_tls: NbdTls::Offered,
+            serve_unattached: true,
             manager: self.manager(member),
             compress: self.compress,
             cuts_file: Some(self.folder.cuts(member)),

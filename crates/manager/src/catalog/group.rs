@@ -1,5 +1,7 @@
 //! A group as the operator wants it.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
 use twinsite_api::admin::{GroupOptions, ResumeMode};
@@ -41,6 +43,9 @@ pub(crate) struct Volume {
     pub committed: Option<u64>,
     /// The revision that ordered its deletion.
     pub deleted_in: Option<u64>,
+    /// Those that it is attached to. Only gateways are told, so a change is no revision.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub hosts: BTreeSet<Name>,
 }
 
 /// What is left of a deleted group. Only this makes a node let go of data.
@@ -107,7 +112,13 @@ impl Group {
 
     pub(crate) fn add_volume(&mut self, name: Name, shard: ShardIndex, size: u64) {
         let spec = VolumeSpec { id: VolumeId(rand::random()), shard, size };
-        self.volumes.push(Volume { name, spec, committed: None, deleted_in: None });
+        self.volumes.push(Volume {
+            name,
+            spec,
+            committed: None,
+            deleted_in: None,
+            hosts: BTreeSet::new(),
+        });
     }
 
     pub(crate) fn layout(&self) -> Layout {

@@ -12,11 +12,14 @@ use twinsite_api::admin::*;
 
 use crate::error::Error;
 use crate::manager::{Manager, joined};
-use crate::ops::{given_up, groups, import, inspect, nodes, recovery, resync, verify, volumes};
+use crate::ops::{
+    given_up, groups, hosts, import, inspect, nodes, recovery, resync, verify, volumes,
+};
 
 // Rejections reach the handlers, so that they are answered as every other error is.
 type Body<T> = Result<Json<T>, JsonRejection>;
 type Named = Result<Path<Name>, PathRejection>;
+type TwiceNamed = Result<Path<(Name, Name)>, PathRejection>;
 type Filter = Result<Query<GroupFilter>, QueryRejection>;
 type Answer<T> = Result<Json<T>, Error>;
 
@@ -43,6 +46,7 @@ pub(super) fn routes(manager: &Manager) -> Router<Manager> {
         .route("/volumes", get(volumes).post(create_volume))
         .route("/volumes/{volume}", delete(delete_volume))
         .route("/volumes/{volume}/grow", post(grow_volume))
+        .route("/volumes/{volume}/hosts/{host}", post(attach).delete(detach))
         .route("/import", post(import))
         .route_layer(map_request_with_state(manager.clone(), once_introduced))
         .route("/roles", get(roles))
@@ -191,6 +195,16 @@ async fn grow_volume(
     body: Body<GrowVolume>,
 ) -> Answer<VolumeView> {
     to_the_end(volumes::grow(manager, name?.0, body?.size_bytes)).await
+}
+
+async fn attach(State(manager): State<Manager>, names: TwiceNamed) -> Answer<VolumeView> {
+    let (volume, host) = names?.0;
+    to_the_end(hosts::attach(manager, volume, host)).await
+}
+
+async fn detach(State(manager): State<Manager>, names: TwiceNamed) -> Answer<VolumeView> {
+    let (volume, host) = names?.0;
+    to_the_end(hosts::detach(manager, volume, host)).await
 }
 
 async fn delete_volume(State(manager): State<Manager>, name: Named) -> Answer<()> {

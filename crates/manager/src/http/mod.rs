@@ -52,7 +52,9 @@ fn status_of(error: &Error) -> StatusCode {
         | MixedPreference { .. }
         | CapTooLow
         | LossNotAccepted => StatusCode::BAD_REQUEST,
-        NoSuchGroup(_) | NoSuchVolume(_) | NoSuchNode(_) => StatusCode::NOT_FOUND,
+        NoSuchGroup(_) | NoSuchVolume(_) | NoSuchNode(_) | NotAttached { .. } => {
+            StatusCode::NOT_FOUND
+        }
         GroupExists(_)
         | VolumeExists { .. }
         | StillFounding(_)

@@ -109,6 +109,7 @@ fn volume_view(group: &Group, volume: &Volume) -> VolumeView {
         group: group.name.clone(),
         shard: volume.spec.shard.0,
         size_bytes: volume.spec.size,
+        hosts: volume.hosts.iter().cloned().collect(),
         pending: volume.is_pending(),
     }
 }

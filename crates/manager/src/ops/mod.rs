@@ -4,6 +4,7 @@ pub(crate) mod founding;
 pub(crate) mod given_up;
 pub(crate) mod groups;
 mod growth;
+pub(crate) mod hosts;
 pub(crate) mod import;
 pub(crate) mod inspect;
 pub(crate) mod nodes;

@@ -86,11 +86,15 @@ pub(super) async fn await_commit(
             return Err(Error::Uncommitted { reason: reason(manager, &group), group, volume });
         }
     }
+    await_gateways(manager).await;
+    Ok(())
+}
+
+pub(super) async fn await_gateways(manager: &Manager) {
     // A gateway either takes the directory or falls silent, and gets it when it returns.
     let version = manager.state().orders.directory_version();
     let told = |state: &State| state.reports.gateways_have(version, state.now).then_some(());
     manager.until(manager.patience(), told).await;
-    Ok(())
 }
 
 fn volumes_of<'a>(

@@ -13,4 +13,5 @@ mod resync_bench;
 mod rolling_restart;
 mod splits;
 mod try_script;
+mod uninvited;
 mod volumes;

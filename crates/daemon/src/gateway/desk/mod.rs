@@ -16,12 +16,14 @@ use twinsite_protocol::ids::{GroupId, VolumeId};
 use twinsite_protocol::layout::Seat;
 
 use super::directory::Volumes;
+use super::entrance::Admission;
 use super::translate;
 use super::turnstile::{Permit, Turnstile};
 
 pub(super) struct Desk {
     volumes: Volumes,
-    attached: RefCell<HashMap<VolumeId, Weak<Attachment>>>,
+    admission: Admission,
+    attached: RefCell<HashMap<VolumeAndHost, Weak<Attachment>>>,
     /// What the machine has been told. It hears only of groups that hosts have used.
     seats: RefCell<HashMap<GroupId, Vec<Seat>>>,
     turnstile: Turnstile,
@@ -31,6 +33,8 @@ pub(super) struct Desk {
     driver: Cell<Option<Waker>>,
 }
 
+type VolumeAndHost = (VolumeId, Option<String>);
+
 /// A request that the machine has. Only the machine knows when a write can no longer land, so
 /// nothing but its answer ends one.
 struct Running {
@@ -38,17 +42,18 @@ struct Running {
     permit: Permit,
 }
 
-/// A volume that has connections.
+/// A volume that has connections from one host, or from clients that have proved no name.
 pub(super) struct Attachment {
     name: String,
     address: VolumeAddress,
     deleted: Cell<bool>,
+    detached: Cell<bool>,
 }
 
 impl Desk {
-    pub(super) fn new(volumes: Volumes) -> Desk {
+    pub(super) fn new(volumes: Volumes, admission: Admission) -> Desk {
         let (attached, seats, turnstile, last_tag, running, inputs, driver) = Default::default();
-        Desk { volumes, attached, seats, turnstile, last_tag, running, inputs, driver }
+        Desk { volumes, admission, attached, seats, turnstile, last_tag, running, inputs, driver }
     }
 
     /// Applies each change of the directory to the volumes that have connections.
@@ -56,10 +61,13 @@ impl Desk {
         let mut volumes = self.volumes.clone();
         while volumes.changed().await {
             let directory = volumes.current();
-            self.attached.borrow_mut().retain(|_, attachment| {
+            self.attached.borrow_mut().retain(|(_, host), attachment| {
                 let Some(attachment) = attachment.upgrade() else { return false };
                 match directory.volumes.get(attachment.name.as_str()) {
-                    Some(listing) if listing.address == attachment.address => self.seat(listing),
+                    Some(listing) if listing.address == attachment.address => {
+                        attachment.detached.set(!self.admission.allows(listing, host.as_deref()));
+                        self.seat(listing);
+                    }
                     _ => attachment.deleted.set(true),
                 }
                 !attachment.deleted.get()
@@ -67,12 +75,12 @@ impl Desk {
         }
     }
 
-    fn attach(&self, name: &str, address: VolumeAddress) -> Rc<Attachment> {
+    fn attach(&self, name: &str, host: Option<&str>, address: VolumeAddress) -> Rc<Attachment> {
         let mut attached = self.attached.borrow_mut();
-        let known = attached.entry(address.volume).or_default();
+        let known = attached.entry((address.volume, host.map(Into::into))).or_default();
         known.upgrade().unwrap_or_else(|| {
-            let attachment =
-                Rc::new(Attachment { name: name.into(), address, deleted: false.into() });
+            let (deleted, detached) = Default::default();
+            let attachment = Rc::new(Attachment { name: name.into(), address, deleted, detached });
             *known = Rc::downgrade(&attachment);
             attachment
         })
@@ -96,14 +104,17 @@ impl Backend for Desk {
     type Volume = Rc<Attachment>;
     type Permit = Permit;
 
-    fn list(&self, _: Option<&str>) -> Vec<String> {
-        self.volumes.current().volumes.keys().map(ToString::to_string).collect()
+    fn list(&self, host: Option<&str>) -> Vec<String> {
+        let directory = self.volumes.current();
+        let allowed = directory.volumes.iter().filter(|(_, it)| self.admission.allows(it, host));
+        allowed.map(|(name, _)| name.to_string()).collect()
     }
 
-    async fn find(&self, name: &str, _: Option<&str>) -> Option<Export<Rc<Attachment>>> {
-        let listing = self.volumes.find(name).await?;
+    async fn find(&self, name: &str, host: Option<&str>) -> Option<Export<Rc<Attachment>>> {
+        let listing =
+            self.volumes.find(name, |listing| self.admission.allows(listing, host)).await?;
         self.seat(&listing);
-        Some(Export { size: listing.size, volume: self.attach(name, listing.address) })
+        Some(Export { size: listing.size, volume: self.attach(name, host, listing.address) })
     }
 
     fn permit(&self, volume: &Rc<Attachment>, need: Need) -> impl Future<Output = Permit> {
@@ -113,6 +124,10 @@ impl Backend for Desk {
     fn submit(&self, volume: &Rc<Attachment>, command: nbd::Command, reply: Reply, permit: Permit) {
         if volume.deleted.get() {
             return reply.send(translate::answer(Err(Failure::OutOfRange)));
+        }
+        if volume.detached.get() {
+            return reply
+                .send(Err(nbd::Failure::Io("the volume has been detached from this host")));
         }
         self.last_tag.update(|last| last + 1);
         let tag = Tag(self.last_tag.get());

@@ -1,0 +1,73 @@
+//! Where hosts come in, and which volumes each may use.
+
+use std::fs::{self, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+
+use anyhow::Context;
+use tokio::net::UnixListener;
+use twinsite_api::sync::Listing;
+use twinsite_identity::Credential;
+use twinsite_nbd::{Listener, Tls};
+use twinsite_settings::{GatewaySettings, NbdAddress, NbdTls};
+
+use crate::process;
+
+pub(super) enum Admission {
+    Everybody,
+    /// A volume goes to the hosts that it is attached to. If this gateway is one, it goes to all.
+    Attached {
+        gateway: String,
+    },
+}
+
+impl Admission {
+    pub(super) fn new(settings: &GatewaySettings, credential: &Credential) -> Admission {
+        let gateway = credential.identity().name().to_owned();
+        if settings.serve_unattached {
+            Admission::Everybody
+        } else {
+            Admission::Attached { gateway }
+        }
+    }
+
+    /// `host` is the name in the client's certificate.
+    pub(super) fn allows(&self, Listing { hosts, .. }: &Listing, host: Option<&str>) -> bool {
+        let Admission::Attached { gateway } = self else { return true };
+        hosts.contains(gateway.as_str()) || host.is_some_and(|host| hosts.contains(host))
+    }
+}
+
+pub(super) fn tls(settings: &GatewaySettings, credential: &Credential) -> Tls {
+    match settings.nbd_tls {
+        NbdTls::Offered => Tls::offered(credential),
+        NbdTls::Required => Tls::required(credential),
+    }
+}
+
+pub(super) async fn listen(settings: &GatewaySettings) -> anyhow::Result<Listener> {
+    match settings.nbd_address() {
+        NbdAddress::Tcp(address) => process::listen(address).await.map(Listener::Tcp),
+        NbdAddress::Unix(path) => {
+            let listener =
+                bind(path).with_context(|| format!("cannot listen on {}", path.display()))?;
+            tracing::info!("listening on {}", path.display());
+            Ok(Listener::Unix(listener))
+        }
+    }
+}
+
+/// Takes the place of a socket that a dead process left, and of nothing else.
+fn bind(path: &Path) -> io::Result<UnixListener> {
+    let is_socket = fs::symlink_metadata(path).is_ok_and(|it| it.file_type().is_socket());
+    let refuses =
+        || UnixStream::connect(path).is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused);
+    if is_socket && refuses() {
+        fs::remove_file(path)?;
+    }
+    let listener = UnixListener::bind(path)?;
+    fs::set_permissions(path, Permissions::from_mode(0o660))?;
+    Ok(listener)
+}

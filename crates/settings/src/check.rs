@@ -1,0 +1,114 @@
+//! What a file can get wrong though it parses.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr};
+
+use crate::{
+    GatewaySettings, ManagerSettings, NbdAddress, NodeEntry, NodeSettings, WitnessSettings,
+};
+
+pub trait Check {
+    fn check(&self) -> Result<(), Problem>;
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Problem {
+    #[error("{field} = {value:?} is not an address: write HOST:PORT")]
+    BadAddress { field: &'static str, value: String },
+    #[error("two of its `{list}` have the {what} {value}")]
+    Duplicate { list: &'static str, what: &'static str, value: String },
+    #[error("its `nodes` must include this node, whose id is {0}")]
+    Unlisted(u32),
+    #[error("it lists no `witnesses`, and no group can be made without one")]
+    NoWitness,
+    #[error(
+        "other machines could reach nbd = {0:?}; if they should, set nbd_beyond_loopback = true, \
+         and consider nbd_tls = \"required\""
+    )]
+    NbdExposed(String),
+    #[error("[local] carries its token in the clear, so it cannot listen on {0}, beyond loopback")]
+    LocalExposed(SocketAddr),
+}
+
+impl Check for NodeSettings {
+    fn check(&self) -> Result<(), Problem> {
+        split("listen", &self.listen)?;
+        dialled("manager", &self.manager)?;
+        nodes(&self.nodes)?;
+        self.site().ok_or(Problem::Unlisted(self.id.0))?;
+        self.witnesses.first().ok_or(Problem::NoWitness)?;
+        unique("witnesses", "id", self.witnesses.iter().map(|witness| witness.id.0))?;
+        unique("witnesses", "address", self.witnesses.iter().map(|witness| &witness.address))?;
+        self.witnesses.iter().try_for_each(|witness| dialled("address", &witness.address))
+    }
+}
+
+impl Check for GatewaySettings {
+    fn check(&self) -> Result<(), Problem> {
+        if let NbdAddress::Tcp(address) = self.nbd_address() {
+            let (host, _) = split("nbd", address)?;
+            if !self.nbd_beyond_loopback && !is_loopback(host) {
+                return Err(Problem::NbdExposed(address.into()));
+            }
+        }
+        dialled("manager", &self.manager)?;
+        nodes(&self.nodes)
+    }
+}
+
+impl Check for WitnessSettings {
+    fn check(&self) -> Result<(), Problem> {
+        split("listen", &self.listen)?;
+        dialled("manager", &self.manager)
+    }
+}
+
+impl Check for ManagerSettings {
+    fn check(&self) -> Result<(), Problem> {
+        split("listen", &self.listen)?;
+        if let Some(local) = self.local.as_ref().filter(|it| !it.listen.ip().is_loopback()) {
+            return Err(Problem::LocalExposed(local.listen));
+        }
+        nodes(&self.nodes)
+    }
+}
+
+fn nodes(nodes: &[NodeEntry]) -> Result<(), Problem> {
+    unique("nodes", "id", nodes.iter().map(|node| node.id.0))?;
+    unique("nodes", "name", nodes.iter().map(|node| &node.name))?;
+    unique("nodes", "address", nodes.iter().map(|node| &node.address))?;
+    nodes.iter().try_for_each(|node| dialled("address", &node.address))
+}
+
+fn unique<T: Copy + Ord + ToString>(
+    list: &'static str,
+    what: &'static str,
+    mut values: impl Iterator<Item = T>,
+) -> Result<(), Problem> {
+    let mut seen = BTreeSet::new();
+    let repeated = values.find(|value| !seen.insert(*value));
+    repeated.map_or(Ok(()), |it| Err(Problem::Duplicate { list, what, value: it.to_string() }))
+}
+
+fn dialled(field: &'static str, address: &str) -> Result<(), Problem> {
+    match split(field, address)? {
+        (_, 0) => Err(Problem::BadAddress { field, value: address.into() }),
+        _ => Ok(()),
+    }
+}
+
+/// Names are not looked up, so that a process can start while the name service is down.
+fn split<'a>(field: &'static str, address: &'a str) -> Result<(&'a str, u16), Problem> {
+    let parse = || {
+        let (host, port) = address.rsplit_once(':')?;
+        let is_name = host.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c))
+            && host.contains(|c: char| c.is_ascii_alphabetic());
+        (is_name || address.parse::<SocketAddr>().is_ok()).then_some((host, port.parse().ok()?))
+    };
+    parse().ok_or_else(|| Problem::BadAddress { field, value: address.into() })
+}
+
+fn is_loopback(host: &str) -> bool {
+    let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    host == "localhost" || ip.is_ok_and(|ip| ip.is_loopback())
+}
