@@ -49,7 +49,9 @@ pub(crate) async fn discard(manager: Manager, name: Name) -> Result<GivenUp, Err
         let keepers = state.reports.given_up(group).filter(|(_, kept)| !kept.parcels.is_empty());
         let errands: Vec<_> = keepers.map(|(node, _)| (node, Errand(rand::random()))).collect();
         errands.iter().try_for_each(|(node, _)| require_in_reach(&state, *node).map(drop))?;
-        if !errands.is_empty() && Evidence::of(&state, group).is_catching_up() {
+        let evidence = Evidence::of(&state, group);
+        let is_busy = |node| evidence.is_catching_up() || evidence.may_have_begun_to_catch_up(node);
+        if errands.iter().any(|(node, _)| is_busy(*node)) {
             return Err(Error::StillGivingUp(name));
         }
         (group.id, listed, errands)

@@ -33,6 +33,11 @@ impl<'a> Evidence<'a> {
         self.resyncs().any(is_moving)
     }
 
+    /// A joiner's report can be ahead of its source's, which then still has it as away.
+    pub(crate) fn may_have_begun_to_catch_up(&self, node: NodeId) -> bool {
+        self.resyncs().any(|resync| resync.joiner == node && resync.state == ResyncState::Away)
+    }
+
     /// What a copy that is behind, and in its source's reach, is doing.
     pub(super) fn progress_of(&self, node: NodeId) -> Option<&'static str> {
         let phase = self.resyncs().filter(|resync| resync.joiner == node).find_map(phase)?;
