@@ -9,6 +9,10 @@ use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 use twinsite_cli::Target;
 
+/// The system's allocator took a quarter of a node's time in a stampede.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A block store that runs in two data centers at once.
 #[derive(Parser)]
 #[command(name = "twinsite", version)]
