@@ -228,7 +228,7 @@ pub enum Rule {
     NoSplit,
 }
 
-/// A time when a site's gateway was dead or frozen, and so owed no answers.
+/// A time when a process of a site was dead or frozen.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outage {
     pub site: Site,
@@ -251,7 +251,11 @@ pub struct History {
     pub images: Vec<Image>,
     pub samples: Vec<Sample>,
     pub duties: Vec<Duty>,
+    /// When a site's gateway owed no answers.
     pub outages: Vec<Outage>,
+    /// When a node of a site could report nothing.
+    #[serde(default)]
+    pub node_outages: Vec<Outage>,
     pub accepted_losses: Vec<AcceptedLoss>,
 }
 

@@ -26,23 +26,22 @@ pub(crate) struct Moment {
 }
 
 impl Fault<'_> {
-    /// The site whose gateway this fault stops, if any.
-    fn silences(self) -> Option<Site> {
+    /// The site in which this fault stops a process of `role`, if any.
+    fn silences(self, role: &str) -> Option<Site> {
         let (Fault::Kill(name) | Fault::PowerLoss(name) | Fault::Pause(name)) = self else {
             return None;
         };
         Site::BOTH
             .into_iter()
-            .find(|site| name == site.name() || name == format!("{site}-gateway-0"))
+            .find(|site| name == site.name() || name.starts_with(&format!("{site}-{role}-")))
     }
 }
 
 impl Stage {
     pub(crate) fn inject(&self, fault: Fault) -> Result<Moment> {
-        if let Some(site) = fault.silences() {
-            let during = self.now()..Time::MAX;
-            self.recorder.history().outages.push(Outage { site, during });
-        }
+        let outage = |site| Outage { site, during: self.now()..Time::MAX };
+        self.recorder.history().outages.extend(fault.silences("gateway").map(outage));
+        self.recorder.history().node_outages.extend(fault.silences("node").map(outage));
         match fault {
             Fault::Cut(x, y) => self.control("cut", &[x, y]),
             Fault::OneWayCut(x, y) => self.control("cut", &[x, y, "--one-way"]),
@@ -60,11 +59,12 @@ impl Stage {
             Fault::Pause(name) => self.control("resume", &[name]),
             Fault::Disk(name, _) => self.control("disk-fault", &[name, "none"]),
         }?;
-        if let Some(site) = fault.silences() {
+        if let Some(site) = fault.silences("gateway") {
             self.recorder.move_gateways(self.lab.gateways()?);
-            for outage in self.recorder.history().outages.iter_mut().filter(|o| o.site == site) {
-                outage.during.end = outage.during.end.min(moment.after);
-            }
+            end(&mut self.recorder.history().outages, site, moment.after);
+        }
+        if let Some(site) = fault.silences("node") {
+            end(&mut self.recorder.history().node_outages, site, moment.after);
         }
         Ok(moment)
     }
@@ -78,5 +78,11 @@ impl Stage {
         self.note(&format!("lab {verb} {}", args.join(" ")));
         self.lab.control(verb, args)?;
         Ok(Moment { before, after: self.now() })
+    }
+}
+
+fn end(outages: &mut [Outage], site: Site, at: Time) {
+    for outage in outages.iter_mut().filter(|outage| outage.site == site) {
+        outage.during.end = outage.during.end.min(at);
     }
 }
