@@ -63,6 +63,9 @@ impl Checkpoint {
             // Copy 0 is always written first, so it is never the older.
             Some(newest) if first == second => Ok(newest),
             Some(newest) => Ok(write_copy(disk, 1, &first).map(|()| newest)?),
+            None if intact(&first).or(intact(&second)).is_none() => {
+                Err(OpenError::RottenCheckpoints)
+            }
             None => Checkpoint::decode(&second).ok_or(OpenError::NoCheckpoint),
         }
     }
@@ -74,13 +77,15 @@ impl Checkpoint {
     }
 
     fn decode(encoded: &[u8]) -> Option<Checkpoint> {
-        let (body, sum) = encoded.split_last_chunk()?;
-        if checksum::of_bytes(body) != u64::from_le_bytes(*sum) {
-            return None;
-        }
-        let checkpoint: Checkpoint = postcard::from_bytes(body).ok()?;
+        let checkpoint: Checkpoint = postcard::from_bytes(intact(encoded)?).ok()?;
         (checkpoint.mark.is_sound() && checkpoint.snapshot.is_sound()).then_some(checkpoint)
     }
+}
+
+/// The body of a copy that passes its checksum.
+fn intact(encoded: &[u8]) -> Option<&[u8]> {
+    let (body, sum) = encoded.split_last_chunk()?;
+    (checksum::of_bytes(body) == u64::from_le_bytes(*sum)).then_some(body)
 }
 
 fn write_copy(disk: &mut impl Disk, copy: u8, encoded: &[u8]) -> Result<(), DiskError> {

@@ -19,6 +19,7 @@ mod geometry;
 mod journal;
 mod marker;
 mod recovery;
+mod ruins;
 mod store;
 
 pub use checkpoint::Checkpoint;

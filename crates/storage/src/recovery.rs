@@ -68,9 +68,9 @@ pub enum OpenError {
     UnknownFormat { found: String },
     #[error("it belongs to {found}, not to {expected}")]
     WrongOwner { found: String, expected: Owner },
-    #[error(
-        "both copies of its checkpoint are damaged; empty it to rebuild the node from its peers"
-    )]
+    #[error("both copies of its checkpoint fail their checksums")]
+    RottenCheckpoints,
+    #[error("its checkpoint passes its checksum but makes no sense")]
     NoCheckpoint,
     #[error("record {} is intact, but this version cannot decode it: {reason}", lsn.0)]
     Undecodable { lsn: Lsn, reason: postcard::Error },

@@ -96,7 +96,7 @@ pub(super) fn bit_rot_on_a_survivor(stage: &mut Stage) -> Result<()> {
     stage.rides_out(stage.inject(STOP_B)?, At::Only(Site::A))?;
     write_cold_data(stage)?;
     stop_and_rot(stage, NODES[0])?;
-    try_to_start(stage, STOP_A);
+    stage.undo(STOP_A)?;
     read_victims(stage)?;
     stage.undo(STOP_B)?;
     read_victims(stage)
@@ -104,16 +104,9 @@ pub(super) fn bit_rot_on_a_survivor(stage: &mut Stage) -> Result<()> {
 
 fn rot_both_and_read(stage: &Stage) -> Result<()> {
     NODES.iter().try_for_each(|node| stop_and_rot(stage, node).map(drop))?;
-    try_to_start(stage, STOP_A);
-    try_to_start(stage, STOP_B);
+    stage.undo(STOP_A)?;
+    stage.undo(STOP_B)?;
     read_victims(stage)
-}
-
-/// With nothing to repair from, a node may refuse to start: clients then get errors, as promised.
-fn try_to_start(stage: &Stage, stopped: Fault) {
-    if let Err(refusal) = stage.undo(stopped) {
-        stage.note(&refusal.to_string());
-    }
 }
 
 /// With no good copy left an error is the right answer; old data and zeros are not.

@@ -35,6 +35,7 @@ use crate::disk::DiskError;
 use crate::folder::{ClaimError, Folder};
 use crate::geometry::Geometry;
 use crate::recovery::{OpenError, Recovered, recover};
+use crate::ruins;
 
 #[derive(Clone, Debug)]
 pub struct EngineOptions {
@@ -64,8 +65,18 @@ impl Engine {
         options: EngineOptions,
         deliver: impl Fn(Result<NodeInput, DiskError>) + Send + Sync + 'static,
     ) -> Result<(Engine, Ledger, Lsn), ClaimError> {
-        let path = options.dir.clone();
-        Engine::start(options, Arc::new(deliver)).map_err(|reason| ClaimError { path, reason })
+        let deliver: threads::Deliver = Arc::new(deliver);
+        let start = || Engine::start(options.clone(), deliver.clone());
+        let start_empty = |reason| {
+            let kept = ruins::set_aside(&Folder::lock(&options.dir)?)?;
+            tracing::error!(%reason, kept = %kept.display(), "the node starts with an empty disk");
+            start()
+        };
+        let started = match start() {
+            Err(reason @ OpenError::RottenCheckpoints) => start_empty(reason),
+            other => other,
+        };
+        started.map_err(|reason| ClaimError { path: options.dir, reason })
     }
 
     /// Never blocks.

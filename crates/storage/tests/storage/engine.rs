@@ -165,6 +165,23 @@ fn a_full_or_hung_disk_stalls_until_it_works_again() {
 }
 
 #[test]
+fn with_both_checkpoints_rotten_it_starts_empty_and_keeps_the_old_files() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = |name: &str| dir.path().join("node").join(name);
+    for ruins in ["ruins-1", "ruins-2"] {
+        let mut node = Node::open(dir.path());
+        node.append_until(|input| matches!(input, NodeInput::Synced(_))).unwrap();
+        drop(node);
+        let journal = std::fs::read(file("journal")).unwrap();
+        for copy in ["checkpoint.0", "checkpoint.1"] {
+            std::fs::write(file(copy), "rot, and more rot").unwrap();
+        }
+        assert_eq!(Node::open(dir.path()).last, Lsn(0));
+        assert!(std::fs::read(file(ruins).join("journal")).unwrap() == journal);
+    }
+}
+
+#[test]
 fn a_failed_sync_is_final() {
     let dir = tempfile::tempdir().unwrap();
     let mut node = Node::open(dir.path());

@@ -104,7 +104,7 @@ fn a_torn_batch_of_an_earlier_run_never_comes_back() {
 fn two_bad_checkpoints_are_an_error() {
     let mut rig = five_batches();
     (0..2).for_each(|copy| overwrite(&mut rig.disk, FileId::Checkpoint(copy), 3, b"rot"));
-    assert!(matches!(Rig::recover(&mut rig.disk, GEOMETRY), Err(OpenError::NoCheckpoint)));
+    assert!(matches!(Rig::recover(&mut rig.disk, GEOMETRY), Err(OpenError::RottenCheckpoints)));
 }
 
 /// The newer checkpoint frees a slot that the older one needs, and recovery wipes free slots.

@@ -1,0 +1,34 @@
+//! What a node does when both copies of its checkpoint have rotted.
+//!
+//! Nothing in the folder can be read without one, and the protocol knows how to rebuild an empty
+//! disk. So the node starts empty. The old files are only moved, as they may be the last of their kind.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use crate::disk::{DiskError, FileId};
+use crate::folder::Folder;
+
+/// Moves the node's files to a new folder inside its own, and leaves that ready to be formatted.
+pub(crate) fn set_aside(folder: &Folder) -> Result<PathBuf, DiskError> {
+    let failed = |reason| DiskError::Failed { action: "move", name: "its files".into(), reason };
+    move_files(folder.path()).map_err(failed)
+}
+
+/// The marker goes last, so after a crash recovery again finds no checkpoint and comes back here.
+fn move_files(dir: &Path) -> io::Result<PathBuf> {
+    let mut names = (1..=u32::MAX).map(|number| dir.join(format!("ruins-{number}")));
+    let ruins = names.find(|path| !path.exists()).ok_or(io::ErrorKind::AlreadyExists)?;
+    fs::create_dir(&ruins)?;
+    let marker = dir.join(FileId::Marker.to_string());
+    for entry in fs::read_dir(dir)?.collect::<io::Result<Vec<_>>>()? {
+        if entry.file_type()?.is_file() && entry.path() != marker {
+            fs::rename(entry.path(), ruins.join(entry.file_name()))?;
+        }
+    }
+    File::open(&ruins)?.sync_all()?;
+    File::open(dir)?.sync_all()?;
+    fs::rename(marker, dir.join(FileId::MarkerDraft.to_string()))?;
+    Ok(ruins)
+}
