@@ -31,8 +31,8 @@ are restarts of a witness with its own, an older or an empty disk, `reboots` wit
 `restarts`, `wipes` and `rollbacks` are a node's. `aab` is two nodes in site a and one in b. "Out"
 is how many nodes have been removed at the start, which used one poll and one grant.
 
-The tests' own bounds are in `main.rs`: 21 searches of up to 583,000 states, 41 s on one core in all,
-and 300 MB at most. Each also fails unless it reaches its landmarks, such as a voided grant, rival
+The tests' own bounds are in `main.rs`: 25 searches of up to 2.2 million states, about 70 s on one core in all.
+Each also fails unless it reaches its landmarks, such as a voided grant, rival
 grants or a source that thaws too soon. These larger ones were run once, through `MODEL_BOUNDS`, on a
 busy machine, on the code as of "Let copies move, shards be added and nodes hand over".
 **Each ran to the end and found no violation.**
@@ -80,7 +80,11 @@ Both need a node to lose its disk while it deals with a witness that is behind.
    *while* a node is the only member matters, was wrong: a rollback *to* such a time does too.
 2. **A fork that nobody uses.** A joiner and its source adopt an admission, and the witness puts it in
    force. Then the witness goes back to an older disk, and the joiner's is wiped or rolled back. The
-   next term takes the admission for dead, and builds on the configuration before it. To see it,
-   run `a_node_and_the_witness_both_lose_their_disks` with `grants=2 seals=1`. It is not fixed. With the
-   check for forks taken out by hand, the other two held in all 1,709,318 states with a rollback, and
-   in all 2,418,024 with a wipe and a delay.
+   next term takes the admission for dead, and builds on the configuration before it. It is not fixed: nobody is left who could know, and the
+   source, having adopted the admission, served under neither. A test keeps it on record, and then
+   searches on past the fork, with a wipe and with a rollback. The other two checks hold.
+
+The searches in which both lose their disks leave out the first case and no more: a node keeps its disk
+while it is or may be about to be the only member, and is not rolled back to such a time. At first they
+spared any node that had ever been the only member, which also left out a survivor that loses its disk
+after its peer has rejoined.

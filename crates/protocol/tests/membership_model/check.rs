@@ -7,6 +7,7 @@ use twinsite_protocol::status::Rule;
 
 use crate::action::Action;
 use crate::node::Node;
+use crate::scenario::Scenario;
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,10 +42,10 @@ impl History {
     }
 }
 
-pub(crate) fn violation(world: &World) -> Option<Violation> {
+pub(crate) fn violation(world: &World, scenario: &Scenario) -> Option<Violation> {
     let newest = world.history.newest();
     let lacking = |node: &Node| node.is_trusted() && !node.is_complete();
-    if world.history.forked {
+    if world.history.forked && !scenario.overlooks_forks {
         Some(Violation::Fork)
     } else if world.serving().any(|config| config.id != newest.id) {
         Some(Violation::TwoWinners)

@@ -138,6 +138,19 @@ fn a_node_and_the_witness_both_lose_their_disks() {
     );
 }
 
+/// Only the joiner and the witness knew that the admission was in force. The source had adopted it,
+/// so it served nobody meanwhile.
+#[test]
+fn a_joiner_and_the_witness_that_both_forget_an_admission_drop_it_harmlessly() {
+    for loss in ["wipes=1", "rollbacks=1"] {
+        let bounds = format!("terms=2 polls=1 grants=2 seals=1 amnesias=1 {loss}");
+        let scenario =
+            Scenario { spares_lone_member: true, ..Scenario::new(PAIR, 1, Serving, &bounds) };
+        fails(scenario, Violation::Fork);
+        is_safe(Scenario { overlooks_forks: true, ..scenario }, &[JoinerServes]);
+    }
+}
+
 #[test]
 fn three_nodes_fall_out() {
     is_safe(

@@ -127,6 +127,10 @@ impl Node {
         self.backup.is_some()
     }
 
+    pub(crate) fn backup(&self) -> Option<&Allegiance> {
+        self.backup.as_ref().map(|disk| &disk.allegiance)
+    }
+
     pub(crate) fn has_met(&self, mate: &Node) -> bool {
         mate.id() == self.id() || self.run.met.get(&mate.id()) == Some(&mate.run.boot)
     }

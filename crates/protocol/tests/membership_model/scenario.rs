@@ -15,8 +15,11 @@ pub(crate) struct Scenario {
     pub(crate) witnesses: u8,
     pub(crate) start: Start,
     pub(crate) bounds: Bounds,
-    /// Whether a node keeps its disk once it has been, or may be about to be, the only member.
+    /// Whether a node keeps its disk while it is, or may be about to be, the only member, and is
+    /// never rolled back to such a time.
     pub(crate) spares_lone_member: bool,
+    /// Whether the search goes on past a fork, to see what harm comes of it.
+    pub(crate) overlooks_forks: bool,
     pub(crate) flaw: Option<Flaw>,
 }
 
@@ -76,7 +79,15 @@ pub(crate) enum Flaw {
 impl Scenario {
     pub(crate) fn new(sites: &'static [Site], witnesses: u8, start: Start, bounds: &str) -> Self {
         let bounds = Bounds::default().with(bounds);
-        Scenario { sites, witnesses, start, bounds, spares_lone_member: false, flaw: None }
+        Scenario {
+            sites,
+            witnesses,
+            start,
+            bounds,
+            spares_lone_member: false,
+            overlooks_forks: false,
+            flaw: None,
+        }
     }
 
     pub(crate) fn overridden(self) -> Scenario {

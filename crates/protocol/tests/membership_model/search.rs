@@ -45,7 +45,7 @@ fn search(scenario: &Scenario) -> Findings {
     let mut findings = Findings::default();
     let mut next = 0;
     while let Some(world) = visited.get_index(next).map(|(world, _)| world.clone()) {
-        if let Some(violation) = check::violation(&world) {
+        if let Some(violation) = check::violation(&world, scenario) {
             findings.violation = Some((violation, trace(&visited, &actions, next)));
             next += 1;
             break;
@@ -76,9 +76,13 @@ fn is_within(world: &World, bounds: Bounds) -> bool {
 }
 
 fn robs_lone_member(world: &World, action: Action) -> bool {
-    let Action::RestartNode(node, NodeDisk::Old | NodeDisk::Empty) = action else { return false };
-    let adopted = &world.node(node).allegiance().adopted;
-    let mut configs = adopted.iter().chain(&world.history.chain);
+    let Action::RestartNode(node, disk @ (NodeDisk::Old | NodeDisk::Empty)) = action else {
+        return false;
+    };
+    let adopted = world.node(node).allegiance().adopted.iter();
+    let restored = world.node(node).backup().filter(|_| disk == NodeDisk::Old);
+    let restored = restored.into_iter().flat_map(|it| it.in_force.iter().chain(&it.adopted));
+    let mut configs = adopted.chain([world.history.newest()]).chain(restored);
     configs.any(|config| config.members.iter().all(|seat| seat.node == node))
 }
 
