@@ -13,6 +13,9 @@ use crate::wire::{RequestHeader, command};
 /// Payloads share an allocation of this size, which lives as long as any of them.
 const SLAB: usize = 128 << 10;
 
+/// A connection's allocations double from this, so that thousands of quiet ones cost little.
+const FIRST_SLAB: usize = 8 << 10;
+
 /// Shorter payloads are copied out, so that none keeps more than four times its size alive.
 const SHARED_MIN: usize = SLAB / 4;
 
@@ -28,12 +31,13 @@ const LEFTOVERS_MAX: u64 = 64 << 20;
 pub(super) struct Inbox<R> {
     reader: R,
     buffer: BytesMut,
+    next_slab: usize,
     read_this_turn: usize,
 }
 
 impl<R: AsyncRead + Unpin> Inbox<R> {
     pub(super) fn new(reader: R) -> Inbox<R> {
-        Inbox { reader, buffer: BytesMut::new(), read_this_turn: 0 }
+        Inbox { reader, buffer: BytesMut::new(), next_slab: FIRST_SLAB, read_this_turn: 0 }
     }
 
     pub(super) async fn header(&mut self) -> Result<RequestHeader, ConnectionError> {
@@ -91,7 +95,8 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
     async fn fill(&mut self, len: usize) -> io::Result<()> {
         if self.buffer.capacity() < len {
             // Not `reserve`, which would keep the allocation of a large payload for ever.
-            let mut fresh = BytesMut::with_capacity(len.max(SLAB));
+            let mut fresh = BytesMut::with_capacity(len.max(self.next_slab));
+            self.next_slab = (2 * self.next_slab).min(SLAB);
             fresh.extend_from_slice(&self.buffer);
             self.buffer = fresh;
         }
