@@ -1,6 +1,8 @@
 //! Wake-up calls for the few groups that are waiting for something. An idle group has none.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashMap;
 
 use crate::ids::GroupId;
 use crate::time::Instant;
@@ -9,7 +11,7 @@ use crate::time::Instant;
 #[derive(Default)]
 pub(crate) struct Alarms {
     by_time: BTreeSet<(Instant, GroupId)>,
-    by_group: BTreeMap<GroupId, Instant>,
+    by_group: FxHashMap<GroupId, Instant>,
 }
 
 impl Alarms {
@@ -21,6 +23,12 @@ impl Alarms {
             self.by_time.remove(&(later, group));
         }
         self.by_time.insert((at, group));
+    }
+
+    pub(crate) fn cancel(&mut self, group: GroupId) {
+        if let Some(at) = self.by_group.remove(&group) {
+            self.by_time.remove(&(at, group));
+        }
     }
 
     pub(crate) fn pop_due(&mut self, now: Instant) -> Option<GroupId> {

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{NodeId, ShardIndex, Site, WitnessId, newtype};
 use crate::layout::{Layout, Seat};
+use crate::tables::Few;
 use crate::time::WallTime;
 
 /// One witness's spell as a group's arbiter. The nonce tells apart two runs of a witness that
@@ -46,14 +47,14 @@ pub struct Config {
     pub id: ConfigId,
     pub prefer: Site,
     /// The in-sync copies, sorted. A site has members for every shard or for none.
-    pub members: Vec<Seat>,
+    pub members: Few<Seat, 4>,
     /// Copies that have been members, sorted.
-    pub absent: Vec<Seat>,
+    pub absent: Few<Seat, 4>,
     /// While a site is out, the copies that it had when it dropped out. Only together do their
     /// images keep the order of writes.
-    pub fallback: Vec<NodeId>,
+    pub fallback: Few<NodeId>,
     /// Each copy's latest admission. It is how a copy learns that its staged layer counts.
-    pub admissions: Vec<(NodeId, Seal)>,
+    pub admissions: Few<(NodeId, Seal)>,
     /// How often each site has dropped out.
     pub losses: [u32; 2],
     /// When the members came to lie in one site.
@@ -63,15 +64,15 @@ pub struct Config {
 impl Config {
     /// The configuration that a group is founded with.
     pub fn first(layout: &Layout) -> Config {
-        let mut members = layout.seats.clone();
+        let mut members = Few::from_slice(&layout.seats);
         members.sort();
         Config {
             id: ConfigId::default(),
             prefer: layout.prefer,
             members,
-            absent: Vec::new(),
-            fallback: Vec::new(),
-            admissions: Vec::new(),
+            absent: Few::new(),
+            fallback: Few::new(),
+            admissions: Few::new(),
             losses: [0; 2],
             exposed_since: None,
         }
@@ -150,10 +151,10 @@ impl Config {
     /// The successor with these members. It still has to be given an id.
     pub(crate) fn keeping(&self, mut members: Vec<Seat>) -> Config {
         members.sort();
-        let mut absent: Vec<_> =
+        let mut absent: Few<_, 4> =
             self.seats().filter(|seat| members.iter().all(|it| it.node != seat.node)).collect();
         absent.sort();
-        let mut next = Config { members, absent, ..self.clone() };
+        let mut next = Config { members: Few::from_slice(&members), absent, ..self.clone() };
         match next.sole_site().map(Site::other) {
             Some(lost) if self.has_site(lost) => {
                 next.losses[lost.index()] += 1;

@@ -20,6 +20,7 @@ pub mod sabotage;
 pub mod session;
 pub mod status;
 pub mod store;
+pub mod tables;
 pub mod time;
 mod turns;
 mod window;

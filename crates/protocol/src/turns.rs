@@ -1,19 +1,22 @@
 //! A queue that holds each item at most once.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
+use std::hash::Hash;
+
+use rustc_hash::FxHashSet;
 
 pub(crate) struct Turns<T> {
     order: VecDeque<T>,
-    queued: BTreeSet<T>,
+    queued: FxHashSet<T>,
 }
 
 impl<T> Default for Turns<T> {
     fn default() -> Turns<T> {
-        Turns { order: VecDeque::new(), queued: BTreeSet::new() }
+        Turns { order: VecDeque::new(), queued: FxHashSet::default() }
     }
 }
 
-impl<T: Copy + Ord> Turns<T> {
+impl<T: Copy + Eq + Hash> Turns<T> {
     pub(crate) fn push(&mut self, item: T) {
         if self.queued.insert(item) {
             self.order.push_back(item);

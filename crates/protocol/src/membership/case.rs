@@ -9,6 +9,7 @@ use crate::ids::{Boot, NodeId, WitnessId};
 use crate::layout::Seat;
 use crate::sabotage::{self, Bug};
 use crate::status::Rule;
+use crate::tables::Few;
 use crate::time::WallTime;
 
 /// How many of a node's runs a term remembers the oaths of.
@@ -49,7 +50,7 @@ pub(super) struct Testimony {
     /// Whether the connection that it came on is still open.
     pub(super) live: bool,
     /// The runs of this node that have sworn to the present term.
-    oaths: Vec<Boot>,
+    oaths: Few<Boot>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -188,9 +189,9 @@ impl Case {
     }
 
     /// The copies that should be told of rulings.
-    pub fn audience(&self) -> Vec<NodeId> {
+    pub fn audience(&self) -> Few<NodeId, 8> {
         let seats = self.in_force.iter().flat_map(Config::seats).map(|seat| seat.node);
-        let mut nodes: Vec<_> = seats.chain(self.testimonies.keys().copied()).collect();
+        let mut nodes: Few<_, 8> = seats.chain(self.testimonies.keys().copied()).collect();
         nodes.sort();
         nodes.dedup();
         nodes

@@ -28,6 +28,7 @@ use crate::config::{Config, ConfigId, Seal, Term};
 use crate::ids::{Boot, NodeId, newtype};
 use crate::layout::Seat;
 use crate::log::Index;
+use crate::tables::Few;
 
 newtype! {
     /// Counts a term's roll calls. A copy answers one after a write to its disk.
@@ -47,9 +48,9 @@ pub struct Report {
     pub damaged: bool,
     pub answered: Poll,
     /// Members of its shard that it cannot work with.
-    pub suspects: Vec<NodeId>,
+    pub suspects: Few<NodeId>,
     /// The run of each member that it last worked with.
-    pub met: Vec<(NodeId, Boot)>,
+    pub met: Few<(NodeId, Boot)>,
     /// Copies that it has all but caught up, or has sealed.
     pub joiners: Vec<(NodeId, Option<Seal>)>,
     /// Whether its node is shutting down, and would like the others to go on without it.

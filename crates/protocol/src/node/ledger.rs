@@ -17,6 +17,7 @@ use crate::membership::{Allegiance, Image, Pledge};
 use crate::message::Basis;
 use crate::status::Exposure;
 use crate::store::{Change, Unencoded};
+use crate::tables::Map;
 
 /// One record of the journal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,7 +67,7 @@ impl Record {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
     /// Each is shared with a checkpoint's snapshot until it next changes.
-    copies: BTreeMap<GroupId, Arc<Copy>>,
+    copies: Map<GroupId, Arc<Copy>>,
     /// Kept so that an old catalog cannot bring a group back.
     deleted: BTreeSet<GroupId>,
     pub(super) resync_limit: ResyncLimit,
@@ -96,7 +97,7 @@ impl Ledger {
                 if matches!(record, Record::DeleteGroup(_)) {
                     self.deleted.insert(*group);
                 }
-                let volumes = self.copies.remove(group).map(|copy| copy.log.volumes().clone());
+                let volumes = self.copies.swap_remove(group).map(|copy| copy.log.volumes().clone());
                 changes.push(Change::DiscardStaged { group: *group });
                 let volumes = volumes.unwrap_or_default().into_keys();
                 changes.extend(volumes.map(|volume| Change::DropVolume { volume }));

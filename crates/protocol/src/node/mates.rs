@@ -8,6 +8,7 @@ use crate::ids::{Boot, NodeId, Peer};
 use crate::layout::Seat;
 use crate::log::{Index, View};
 use crate::message::{Credit, Reached, Readiness, Stance, Standing, Ticket};
+use crate::tables::Few;
 use crate::time::{Instant, LEASE, with_drift};
 
 /// How long a member may be silent, or unsure of itself, before it is complained of.
@@ -173,7 +174,7 @@ impl Mates {
         holders.map(|mate| mate.leased_until).max().unwrap_or_default()
     }
 
-    pub(super) fn met(&self, config: &Config) -> Vec<(NodeId, Boot)> {
+    pub(super) fn met(&self, config: &Config) -> Few<(NodeId, Boot)> {
         self.members(config).filter_map(|mate| Some((mate.seat.node, mate.met?))).collect()
     }
 
@@ -185,14 +186,14 @@ impl Mates {
         }
     }
 
-    pub(super) fn unreachable(&self, cx: &Cx, config: &Config) -> Vec<NodeId> {
+    pub(super) fn unreachable(&self, cx: &Cx, config: &Config) -> Few<NodeId> {
         let down = self.members(config).filter(|mate| !cx.host.sessions.is_up(mate.peer()));
         down.map(|mate| mate.seat.node).collect()
     }
 
-    pub(super) fn suspects(&mut self, cx: &mut Cx, config: &Config) -> Vec<NodeId> {
+    pub(super) fn suspects(&mut self, cx: &mut Cx, config: &Config) -> Few<NodeId> {
         let members = self.all.iter_mut().filter(|mate| config.has(mate.seat.node));
-        let mut suspects: Vec<_> = members
+        let mut suspects: Few<_> = members
             .filter_map(|mate| mate.is_suspect(cx, config).then_some(mate.seat.node))
             .collect();
         // Those lost in the same cut are a moment behind. One change is enough for them all.

@@ -13,8 +13,6 @@ mod replica;
 mod resync;
 mod view;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
 use std::time::Duration;
 
 use self::host::{Cx, Host};
@@ -28,6 +26,7 @@ use crate::message::{Note, Reply, ResyncNote, Route};
 use crate::session::{Change, Heard};
 use crate::status::{Changes, CopyState, CopyStatus, ResyncState};
 use crate::store::{Answer, QueryId, StoreOp};
+use crate::tables::{Map, Set};
 use crate::time::Instant;
 use crate::{Effect, Event, Machine};
 
@@ -80,11 +79,11 @@ pub enum NodeOutput {
 
 pub struct Node {
     ledger: Ledger,
-    replicas: BTreeMap<GroupId, Box<Replica>>,
+    replicas: Map<GroupId, Box<Replica>>,
     host: Host,
     scrub: Scrub,
     /// The groups whose status may have changed.
-    changed: BTreeSet<GroupId>,
+    changed: Set<GroupId>,
 }
 
 /// Where the background scrub has got to. It visits one group at a time.
@@ -99,9 +98,11 @@ impl Node {
     pub fn new(options: NodeOptions, ledger: Ledger, last: Lsn, now: Instant) -> Node {
         let mut host = Host::new(&options, ledger.resync_limit, last, now);
         let pause = options.scrub_pause;
-        let scrub = Scrub { group: GroupId(host.dice.wide()), next_step: now + pause, pause };
+        // Anywhere, so that a node that restarts often still gets round.
+        let group = ledger.groups().min_by_key(|_| host.dice.wide()).unwrap_or_default();
+        let scrub = Scrub { group, next_step: now + pause, pause };
         let mut node =
-            Node { ledger, replicas: BTreeMap::new(), host, scrub, changed: BTreeSet::new() };
+            Node { ledger, replicas: Map::default(), host, scrub, changed: Set::default() };
         for group in node.ledger.groups().collect::<Vec<_>>() {
             node.wake(now, group);
         }
@@ -223,9 +224,9 @@ impl Node {
         if now >= self.scrub.next_step {
             self.scrub.next_step = now + self.scrub.pause;
             if self.with(now, self.scrub.group, Replica::scrub) != Some(true) {
-                let later =
-                    self.replicas.range((Bound::Excluded(self.scrub.group), Bound::Unbounded));
-                let next = later.chain(&self.replicas).next();
+                let done = self.replicas.get_index_of(&self.scrub.group);
+                let later = done.and_then(|index| self.replicas.get_index(index + 1));
+                let next = later.or(self.replicas.first());
                 self.scrub.group = next.map(|(group, _)| *group).unwrap_or_default();
             }
         }
@@ -236,7 +237,7 @@ impl Node {
             NodeInput::Layout(layout) => self.follow(now, layout),
             NodeInput::DeleteGroup(group) => {
                 if self.with(now, group, Replica::dissolve).is_some() {
-                    self.replicas.remove(&group);
+                    self.replicas.swap_remove(&group);
                     self.record(Record::DeleteGroup(group));
                 }
             }
@@ -285,7 +286,7 @@ impl Node {
         });
         if let Some(layout) = redundant.flatten() {
             self.with(now, group, Replica::dissolve);
-            self.replicas.remove(&group);
+            self.replicas.swap_remove(&group);
             self.record(Record::DropCopy(group));
             // It may have been given another seat in the same group.
             self.follow(now, layout);

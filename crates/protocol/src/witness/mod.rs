@@ -5,7 +5,7 @@
 mod docket;
 mod saves;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use self::docket::Docket;
@@ -21,6 +21,7 @@ use crate::message::{Note, Progress};
 use crate::sabotage::{self, Bug};
 use crate::session::{Change, Heard, Sessions};
 use crate::status::{Arbitration, Changes, GroupStatus, Rule};
+use crate::tables::{Map, Set};
 use crate::time::{Instant, WallTime};
 use crate::turns::Turns;
 use crate::{Effect, Event, Machine};
@@ -88,13 +89,13 @@ pub struct Witness {
     dice: Dice,
     wall: WallTime,
     sessions: Sessions,
-    files: BTreeMap<GroupId, Box<File>>,
+    files: Map<GroupId, Box<File>>,
     /// The groups whose status may have changed.
-    changed: BTreeSet<GroupId>,
+    changed: Set<GroupId>,
     stirred: Turns<GroupId>,
     alarms: Alarms,
     /// Groups whose progress has not been saved, and when it next will be.
-    progressed: BTreeSet<GroupId>,
+    progressed: Set<GroupId>,
     next_progress_save: Instant,
     disk: Saves,
     disk_is_slow: bool,
@@ -120,7 +121,7 @@ impl Witness {
                 .collect(),
             stirred: Turns::default(),
             alarms: Alarms::default(),
-            progressed: BTreeSet::new(),
+            progressed: Set::default(),
             next_progress_save: now,
             disk: Saves::default(),
             disk_is_slow: false,
@@ -236,7 +237,7 @@ impl Witness {
                 self.stirred.push(group);
             }
             WitnessInput::DeleteGroup(group) => {
-                if self.files.remove(&group).is_some() {
+                if self.files.swap_remove(&group).is_some() {
                     self.disk.save(now, group, None);
                     self.changed.insert(group);
                 }
@@ -267,8 +268,9 @@ impl Witness {
         }
         let rule = self.consider(group, patience, Case::deliberate)?;
         let file = self.files.get_mut(&group)?;
-        if let Some(alarm) = file.time(now, self.sessions.awake_since()) {
-            self.alarms.set(group, alarm);
+        match file.time(now, self.sessions.awake_since()) {
+            Some(alarm) => self.alarms.set(group, alarm),
+            None => self.alarms.cancel(group),
         }
         self.file_docket(now, group, rule);
         let file = self.files.get_mut(&group)?;

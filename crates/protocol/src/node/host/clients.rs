@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use crate::ids::{GatewayId, GroupId, Site};
 use crate::log::RequestId;
 use crate::message::Route;
+use crate::tables::{Few, Map};
 
 /// Where a reply goes.
 #[derive(Clone, Copy, Debug)]
@@ -21,19 +22,24 @@ pub(in crate::node) struct Clients {
     connected: BTreeMap<GatewayId, (u64, Site)>,
     connections: u64,
     /// The route that each watcher was last told.
-    watchers: BTreeMap<(GroupId, GatewayId), Option<Route>>,
+    watchers: Map<GroupId, Few<(GatewayId, Option<Route>)>>,
 }
 
 impl Clients {
     pub(in crate::node) fn watch(&mut self, group: GroupId, gateway: GatewayId, site: Site) {
         self.connections += 1;
         self.connected.entry(gateway).or_insert((self.connections, site));
-        self.watchers.insert((group, gateway), None);
+        let watchers = self.watchers.entry(group).or_default();
+        watchers.retain(|(watcher, _)| *watcher != gateway);
+        watchers.push((gateway, None));
     }
 
     pub(in crate::node) fn forget(&mut self, gateway: GatewayId) {
         self.connected.remove(&gateway);
-        self.watchers.retain(|(_, watcher), _| *watcher != gateway);
+        self.watchers.retain(|_, watchers| {
+            watchers.retain(|(watcher, _)| *watcher != gateway);
+            !watchers.is_empty()
+        });
     }
 
     pub(in crate::node) fn caller(&self, gateway: GatewayId, id: RequestId) -> Option<Caller> {
@@ -51,10 +57,9 @@ impl Clients {
         group: GroupId,
         route: impl Fn(Site) -> Route,
     ) -> impl Iterator<Item = (GatewayId, Route)> {
-        let watchers =
-            self.watchers.range_mut((group, GatewayId(0))..=(group, GatewayId(u32::MAX)));
+        let watchers = self.watchers.get_mut(&group).into_iter().flatten();
         let connected = &self.connected;
-        watchers.filter_map(move |((_, gateway), told)| {
+        watchers.filter_map(move |(gateway, told)| {
             let route = route(connected.get(gateway)?.1);
             (told.replace(route) != Some(route)).then_some((*gateway, route))
         })

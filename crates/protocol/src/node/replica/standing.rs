@@ -9,6 +9,7 @@ use crate::node::Step;
 use crate::node::host::Cx;
 use crate::node::mates::Evidence;
 use crate::sabotage::{self, Bug};
+use crate::tables::Few;
 use crate::time::{LEASE, with_drift};
 
 impl Replica {
@@ -184,7 +185,7 @@ impl Replica {
             Some(config) if cx.membership().is_some() => {
                 (self.mates.suspects(cx, &config), self.mates.met(&config))
             }
-            Some(config) => (self.mates.unreachable(cx, &config), Vec::new()),
+            Some(config) => (self.mates.unreachable(cx, &config), Few::new()),
             None => Default::default(),
         };
         let allegiance = &cx.copy.allegiance;
