@@ -5,15 +5,17 @@
 //! so a write that failed cannot land on top of a later one.
 
 mod job;
+mod rounds;
 mod shard;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
 use self::job::Jobs;
-use self::shard::{Links, Shard};
+use self::rounds::Rounds;
+use self::shard::{Links, Shard, Shortage, Turn};
 use crate::dice::Dice;
 use crate::extent::{Extent, Piece, Run};
 use crate::ids::{Boot, GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId, newtype};
@@ -101,8 +103,10 @@ pub struct Gateway {
     /// The shards that have been used. The rest cost no connection.
     shards: BTreeMap<ShardId, Shard>,
     /// Those with requests outstanding, and those that may have something to send.
-    busy: BTreeSet<ShardId>,
+    busy: Rounds<ShardId>,
     senders: Turns<ShardId>,
+    /// Those that are not looked at again until a window has room for them.
+    crowded_out: BTreeMap<Shortage, Turns<ShardId>>,
 }
 
 impl Gateway {
@@ -122,8 +126,9 @@ impl Gateway {
             jobs: Jobs::default(),
             seats: BTreeMap::new(),
             shards: BTreeMap::new(),
-            busy: BTreeSet::new(),
+            busy: Rounds::default(),
             senders: Turns::default(),
+            crowded_out: BTreeMap::new(),
         }
     }
 
@@ -185,12 +190,23 @@ impl Gateway {
     }
 
     fn handle_tick(&mut self, now: Instant) {
-        self.busy.retain(|id| {
-            let shard = self.shards.get_mut(id).expect("a busy shard is in use");
+        self.busy.visit(|id| {
+            let shard = self.shards.get_mut(&id).expect("a busy shard is in use");
             shard.give_up_overdue(now, &mut self.links, &mut self.jobs);
-            self.senders.push(*id);
+            self.senders.push(id);
             shard.is_busy()
         });
+    }
+
+    /// Shards take turns, so that a busy one cannot keep a node's window to itself.
+    fn next_sender(&mut self) -> Option<ShardId> {
+        let mut relieved = self.crowded_out.iter_mut().filter(|(it, _)| it.is_over(&self.links));
+        let Some((&shortage, waiting)) = relieved.next() else { return self.senders.pop() };
+        let id = waiting.pop();
+        if waiting.is_empty() {
+            self.crowded_out.remove(&shortage);
+        }
+        id
     }
 }
 
@@ -214,17 +230,14 @@ impl Machine for Gateway {
     }
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<GatewayOutput>>) {
-        // Shards take turns, so that a busy one cannot keep a node's window to itself.
-        let mut crowded_out = Vec::new();
-        while let Some(id) = self.senders.pop() {
+        while let Some(id) = self.next_sender() {
             let shard = self.shards.get_mut(&id).expect("a sender is in use");
             match shard.take_turn(now, &mut self.links, &mut self.jobs) {
-                shard::Turn::Done => {}
-                shard::Turn::More => self.senders.push(id),
-                shard::Turn::NoRoom => crowded_out.push(id),
+                Turn::Done => {}
+                Turn::More => self.senders.push(id),
+                Turn::NoRoom(shortage) => self.crowded_out.entry(shortage).or_default().push(id),
             }
         }
-        crowded_out.into_iter().for_each(|id| self.senders.push(id));
         self.links.sessions.flush(effects);
         effects.extend(self.jobs.take_answers().map(Effect::Local));
     }

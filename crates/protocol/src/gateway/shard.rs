@@ -42,7 +42,20 @@ impl Links {
 pub(super) enum Turn {
     Done,
     More,
-    NoRoom,
+    NoRoom(Shortage),
+}
+
+/// Of room in a node's window. A shard with nothing in flight is favoured.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Shortage {
+    node: NodeId,
+    favoured: bool,
+}
+
+impl Shortage {
+    pub(super) fn is_over(self, links: &Links) -> bool {
+        links.windows.get(&self.node).is_none_or(|window| window.has_room_for(self.favoured))
+    }
 }
 
 struct Pending {
@@ -171,10 +184,11 @@ impl Shard {
         let mut sent = 0;
         while let Some(id) = self.next_to_send(now, links) {
             let pending = &self.pending[&id];
+            let favoured = self.unsent.len() == self.pending.len();
             if now.since(pending.arrived) > LAST_CALL || !jobs.is_wanted(pending.part.tag) {
                 self.fail(now, jobs, id, Failure::Unavailable);
-            } else if !links.window(target).has_room_for(self.unsent.len() == self.pending.len()) {
-                return Turn::NoRoom;
+            } else if !links.window(target).has_room_for(favoured) {
+                return Turn::NoRoom(Shortage { node: target, favoured });
             } else if sent >= PART_MAX {
                 return Turn::More;
             } else {
