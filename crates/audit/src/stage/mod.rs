@@ -7,6 +7,7 @@ pub(crate) mod disks;
 mod faults;
 mod lab;
 mod plan;
+mod pulse;
 mod sampler;
 
 use std::cell::RefCell;
@@ -20,6 +21,7 @@ use anyhow::{Context, Result, ensure};
 pub(crate) use self::faults::{Fault, Moment};
 pub(crate) use self::lab::{GroupStatus, Lab};
 pub(crate) use self::plan::{CROWD_SECTORS, Plan};
+use self::pulse::Pulse;
 use self::sampler::Sampler;
 use crate::history::{Duty, GroupId, History, Rule, Site, State, Time};
 use crate::record::{Load, Pattern, Recorder, eventually};
@@ -40,6 +42,7 @@ pub(crate) struct Stage {
     // Fields drop in this order: the clients stop before the lab does.
     load: Option<Load>,
     _sampler: Sampler,
+    pulse: Pulse,
     pub(crate) lab: Arc<Lab>,
     pub(crate) recorder: Arc<Recorder>,
     /// The groups under load.
@@ -58,6 +61,7 @@ impl Stage {
         Ok(Stage {
             load: None,
             _sampler: Sampler::start(lab.clone(), recorder.clone()),
+            pulse: Pulse::start(folder, recorder.clone())?,
             lab,
             recorder,
             groups: (0..plan.groups.len()).map(GroupId).collect(),
@@ -69,8 +73,9 @@ impl Stage {
 
     /// Stops everything. Returns the record, and a diary of what was done when.
     pub(crate) fn strike(self) -> (History, Vec<String>) {
-        let (recorder, diary) = (self.recorder.clone(), self.diary.take());
-        drop(self);
+        let Stage { load, _sampler, pulse, lab, recorder, diary, .. } = self;
+        drop((load, _sampler, lab));
+        let diary = [diary.into_inner(), pulse.finish()].concat();
         let history = std::mem::take(&mut *recorder.history());
         (history, diary)
     }
