@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -101,6 +102,14 @@ impl FileDisk {
         self.health
             .watch(access, || self.open(id, OFlags::CREATE)?.write_all_at(data, offset))
             .map_err(|error| failed("write", &self.path(id), error))
+    }
+
+    /// Waits for the writes that the last call started, and starts those made since. This only sets
+    /// their pace: nothing is durable before a sync. Like a sync, it must not be repeated if it fails.
+    pub(super) fn write_behind(&self, id: FileId) -> Result<(), DiskError> {
+        self.if_present(id, Access::Sync, write_behind)
+            .map(drop)
+            .map_err(|error| failed("sync", &self.path(id), error))
     }
 
     /// Lends out `len` bytes that are aligned for direct I/O.
@@ -232,6 +241,19 @@ fn read_until_end(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<usi
         }
     }
     Ok(done)
+}
+
+#[allow(unsafe_code)]
+fn write_behind(file: &File) -> io::Result<()> {
+    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+    // SAFETY: the call takes no pointer, and the descriptor is open for as long as it is borrowed.
+    if unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } == 0 {
+        return Ok(());
+    }
+    match io::Error::last_os_error() {
+        error if error.kind() == io::ErrorKind::Unsupported => file.sync_data(),
+        error => Err(error),
+    }
 }
 
 fn failed(action: &'static str, path: &Path, reason: io::Error) -> DiskError {

@@ -10,7 +10,7 @@ use std::fmt;
 pub use file::FileDisk;
 pub(crate) use health::Health;
 pub use sim::SimDisk;
-pub(crate) use write_back::WriteBack;
+pub(crate) use write_back::{Gauge, Pressure, WriteBack};
 
 /// Every file is endless and reads as zeros where it was never written, even if it is missing.
 ///

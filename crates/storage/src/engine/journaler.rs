@@ -1,7 +1,5 @@
 //! The thread that writes the journal. A batch is whatever arrived during the one before it.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
 
@@ -9,11 +7,10 @@ use twinsite_protocol::ids::Lsn;
 use twinsite_protocol::node::{NodeInput, Record};
 
 use super::threads::Context;
-use crate::disk::DiskError;
+use crate::disk::{DiskError, Pressure};
 use crate::journal::{Journal, Mark};
 
-/// While the store has this many bytes yet to flush, the journal holds back.
-const BACKLOG_MAX: u64 = 192 << 20;
+/// How long the journal waits at a time for a flusher that is too far behind.
 const HOLD_BACK: Duration = Duration::from_micros(500);
 
 /// After this long without a record, the journal is sealed.
@@ -31,7 +28,6 @@ pub(super) struct Journaler {
     pub(super) journal: Journal,
     pub(super) jobs: Receiver<JournalJob>,
     pub(super) marks: Sender<Mark>,
-    pub(super) store_queue: Arc<AtomicU64>,
 }
 
 impl Journaler {
@@ -58,7 +54,8 @@ impl Journaler {
             if self.journal.take_checkpoint_due() {
                 context.deliver(NodeInput::CheckpointDue);
             }
-            if self.store_queue.load(Relaxed) + context.cache.backlog() > BACKLOG_MAX {
+            context.cache.gauge().set_ring_room(self.journal.room());
+            if context.cache.gauge().pressure() >= Pressure::FULL {
                 std::thread::sleep(HOLD_BACK);
             } else if let Some(batch) = self.journal.next_batch() {
                 batch.write(&mut context.disk)?;

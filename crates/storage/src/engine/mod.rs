@@ -20,7 +20,6 @@ mod watchdog;
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Sender, channel};
 
 use twinsite_protocol::ids::{Lsn, NodeId};
@@ -51,9 +50,7 @@ pub struct EngineOptions {
 pub struct Engine {
     journal: Sender<JournalJob>,
     store: Sender<StoreJob>,
-    /// The bytes of data in the store's channel.
-    store_queue: Arc<AtomicU64>,
-    _threads: Threads,
+    threads: Threads,
 }
 
 impl Engine {
@@ -102,7 +99,7 @@ impl Engine {
             self.journal.send(JournalJob::BeginCheckpoint(lsn)).ok();
         }
         if !ops.is_empty() {
-            self.store_queue.fetch_add(ops.iter().map(storekeeper::payload).sum(), Relaxed);
+            self.threads.gauge().enqueue(ops.iter().map(storekeeper::payload).sum());
             self.store.send(StoreJob::Run(ops)).ok();
         }
     }
@@ -130,28 +127,19 @@ impl Engine {
 
         let ((to_journal, journal_jobs), (to_store, store_jobs)) = (channel(), channel());
         let ((to_marks, marks), (to_snapshots, snapshots)) = (channel(), channel());
-        let store_queue = Arc::<AtomicU64>::default();
-        let journaler = Journaler {
-            journal,
-            jobs: journal_jobs,
-            marks: to_marks,
-            store_queue: store_queue.clone(),
-        };
+        let journaler = Journaler { journal, jobs: journal_jobs, marks: to_marks };
         let storekeeper = Storekeeper {
             store,
             jobs: store_jobs,
             snapshots: to_snapshots,
             journal: to_journal.clone(),
-            queue: store_queue.clone(),
         };
         let checkpointer =
             Checkpointer { marks, snapshots, journal: to_journal.clone(), store: to_store.clone() };
         threads.spawn("journal", |context| journaler.run(context))?;
         threads.spawn("store", |context| storekeeper.run(context))?;
         threads.spawn("checkpoint", |context| checkpointer.run(context))?;
-        let engine =
-            Engine { journal: to_journal, store: to_store, store_queue, _threads: threads };
-        Ok((engine, ledger, last))
+        Ok((Engine { journal: to_journal, store: to_store, threads }, ledger, last))
     }
 }
 

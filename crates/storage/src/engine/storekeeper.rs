@@ -1,7 +1,5 @@
 //! The thread that owns the store. Its writes go to memory, so only reads make it wait.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
@@ -11,13 +9,12 @@ use twinsite_protocol::store::{Change, StoreOp, Unencoded};
 
 use super::journaler::JournalJob;
 use super::threads::Context;
-use crate::disk::DiskError;
+use crate::disk::{DiskError, Pressure};
 use crate::store::{Snapshot, Store};
 
-/// Tidying takes about one part in this many of the thread's time, and none while the flusher has
-/// this much to do.
+/// Tidying takes about one part in this many of the thread's time, and none while the flusher is
+/// under pressure.
 const TIDY_SHARE: u32 = 5;
-const TIDY_BACKLOG_MAX: u64 = 32 << 20;
 const TIDY_RETRY: Duration = Duration::from_millis(10);
 
 /// How long space that only a checkpoint can free waits for one to come by itself.
@@ -34,7 +31,6 @@ pub(super) struct Storekeeper {
     pub(super) jobs: Receiver<StoreJob>,
     pub(super) snapshots: Sender<(Snapshot, Unencoded)>,
     pub(super) journal: Sender<JournalJob>,
-    pub(super) queue: Arc<AtomicU64>,
 }
 
 impl Storekeeper {
@@ -78,13 +74,13 @@ impl Storekeeper {
                 self.snapshots.send((self.store.begin_checkpoint(), state)).ok();
             }
         }
-        self.queue.fetch_sub(payload, Relaxed);
+        context.cache.gauge().dequeue(payload);
         Ok(())
     }
 
     /// Takes a step if the flusher can bear it, and returns the time from this one to the next.
     fn tidy(&mut self, context: &mut Context) -> Result<Duration, DiskError> {
-        if context.cache.backlog() > TIDY_BACKLOG_MAX {
+        if context.cache.gauge().pressure() > Pressure::EASY {
             return Ok(TIDY_RETRY);
         }
         let began = Instant::now();

@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 
 use twinsite_protocol::node::NodeInput;
 
-use crate::disk::{DiskError, FileDisk, Health, WriteBack};
+use crate::disk::{DiskError, FileDisk, Gauge, Health, WriteBack};
 use crate::folder::Folder;
 
 pub(super) type Deliver = Arc<dyn Fn(Result<NodeInput, DiskError>) + Send + Sync>;
@@ -42,6 +42,10 @@ impl Threads {
 
     pub(super) fn context(&self) -> Context {
         self.context.clone()
+    }
+
+    pub(super) fn gauge(&self) -> &Gauge {
+        self.context.cache.gauge()
     }
 
     /// The first error of any thread is delivered, and nothing touches the disk after it.

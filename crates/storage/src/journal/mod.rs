@@ -151,6 +151,12 @@ impl Journal {
         self.durable
     }
 
+    /// The bytes that fit in the ring before a checkpoint must end, less some for its last steps.
+    pub(crate) fn room(&self) -> u64 {
+        let ring = self.run.geometry.journal_bytes;
+        (ring - ring / 16).saturating_sub(self.head.ring - self.tail.ring)
+    }
+
     /// Makes a checkpoint due however empty the ring is, unless one is under way.
     pub fn want_checkpoint(&mut self) {
         if self.checkpoint == Progress::Idle {

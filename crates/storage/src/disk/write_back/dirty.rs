@@ -56,6 +56,12 @@ impl Dirty {
 
     pub(super) fn insert(&mut self, start: u64, patch: Patch) {
         let end = start + patch.len();
+        // A rewrite of the same block is the common case, and needs only one search.
+        if let Some(old) = self.patches.get_mut(&start).filter(|old| old.len() == patch.len()) {
+            self.weight = self.weight - old.weight() + patch.weight();
+            *old = patch;
+            return;
+        }
         while let Some((from, old)) = self.remove_last_within(start..end) {
             if from + old.len() > end {
                 self.put(end, old.slice(end - from..old.len()));

@@ -1,45 +1,55 @@
-//! Writes a generation out, in batches that the journal hardly notices.
+//! Writes a generation out, in a trickle that the journal hardly notices.
+//!
+//! A journal write queues behind whatever the disk has been given already. So the disk is given one
+//! short **burst** at a time, and the next is prepared while it works on that.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-
-use super::Generation;
 use super::dirty::{Dirty, Patch};
-use crate::disk::{Disk, DiskError, FileId};
+use super::{Gauge, Generation};
+use crate::disk::{Disk, DiskError, FileDisk, FileId};
 
 const PAGE: u64 = 4096;
 
-/// A journal write may queue behind a whole batch, so batches are short. They grow only when the
-/// flusher falls behind, because a longer one spreads its sync over more pages.
-const BATCH_PAGES_MIN: u64 = 32;
-const BATCH_PAGES_MAX: u64 = 512;
-const BACKLOG_EASY: u64 = 48 << 20;
-const BACKLOG_PER_PAGE: u64 = 256 << 10;
+/// Work is reckoned in the time that the disk takes to transfer a page. Starting somewhere new
+/// costs it this much more.
+const SEEK: u64 = 3;
+
+/// The work in a burst: 8 scattered blocks, and up to 64 when the flusher has to hurry.
+const BURST_MIN: u64 = 8 * (SEEK + 1);
+const BURST_MAX: u64 = 64 * (SEEK + 1);
+
+/// The work between two syncs, which is all that the kernel ever holds unsynced.
+const SYNC_EVERY: u64 = 256 * (SEEK + 1);
+
+/// Long writes are cut to fit a burst.
+const WRITE_STEP: usize = (BURST_MIN * PAGE) as usize;
 
 /// A hole is punched in steps, so that freeing terabytes is not taken for a hung disk.
 const PUNCH_STEP: u64 = 64 << 20;
 
-/// The pages of writing that one punch is reckoned to cost.
-const PUNCH_PAGES: u64 = 4;
-
 pub(super) fn flush(
-    disk: &mut impl Disk,
+    disk: &mut FileDisk,
     generation: &Generation,
-    backlog: &AtomicU64,
+    gauge: &Gauge,
 ) -> Result<(), DiskError> {
     let mut debt = Debt {
-        backlog,
+        gauge,
         weight: generation.values().map(Dirty::weight).sum(),
-        pages: generation.values().flat_map(steps).map(|step| step.pages).sum(),
+        work: generation.values().flat_map(steps).map(|step| step.work).sum(),
     };
     for (file, dirty) in generation {
-        let mut batch = Batch { disk, file: *file, run: Vec::new(), end: 0, pages: 0 };
+        let mut writer = Writer { disk, file: *file, run: Vec::new(), end: 0, unsynced: 0 };
+        let mut burst = 0;
         for step in steps(dirty) {
-            batch.add(step)?;
-            if batch.pages >= debt.batch_pages() {
-                debt.pay(batch.finish()?);
+            // A step that is no work shares its page with the one before, so it shares its burst.
+            if step.work > 0 && burst >= debt.burst() {
+                writer.end_burst()?;
+                debt.pay(std::mem::take(&mut burst));
             }
+            burst += step.work;
+            writer.add(step)?;
         }
-        debt.pay(batch.finish()?);
+        writer.sync()?;
+        debt.pay(burst);
     }
     Ok(())
 }
@@ -47,16 +57,16 @@ pub(super) fn flush(
 /// What is left of a generation. The backlog falls with the work done, not with the bytes written:
 /// otherwise a journal that is held back would stand still for as long as the checksums take.
 struct Debt<'a> {
-    backlog: &'a AtomicU64,
+    gauge: &'a Gauge,
     weight: u64,
-    pages: u64,
+    work: u64,
 }
 
 struct Step<'a> {
     offset: u64,
     action: Action<'a>,
-    /// The pages that it dirties and the step before it did not.
-    pages: u64,
+    /// What it adds to that of the step before it.
+    work: u64,
 }
 
 enum Action<'a> {
@@ -64,52 +74,62 @@ enum Action<'a> {
     Write(&'a [u8]),
 }
 
-struct Batch<'a, D> {
-    disk: &'a mut D,
+struct Writer<'a> {
+    disk: &'a mut FileDisk,
     file: FileId,
     /// Adjacent writes, joined into one, that reach up to `end`.
     run: Vec<u8>,
     end: u64,
-    pages: u64,
+    /// The work since the last sync.
+    unsynced: u64,
 }
 
 /// Holes go first: on a full disk, they may be what makes room for the data.
 fn steps(dirty: &Dirty) -> impl Iterator<Item = Step<'_>> {
+    punches(dirty).chain(writes(dirty))
+}
+
+fn punches(dirty: &Dirty) -> impl Iterator<Item = Step<'_>> {
     let holes = dirty.iter().filter(|(_, patch)| matches!(patch, Patch::Hole(_)));
-    let punches = holes.flat_map(|(start, hole)| {
+    holes.flat_map(|(start, hole)| {
         (0..hole.len()).step_by(PUNCH_STEP as usize).map(move |done| Step {
             offset: start + done,
             action: Action::Punch(PUNCH_STEP.min(hole.len() - done)),
-            pages: PUNCH_PAGES,
+            work: BURST_MIN,
         })
+    })
+}
+
+fn writes(dirty: &Dirty) -> impl Iterator<Item = Step<'_>> {
+    let parts = dirty.iter().flat_map(|(start, patch)| {
+        let data = if let Patch::Data(data) = patch { &data[..] } else { &[] };
+        (start..).step_by(WRITE_STEP).zip(data.chunks(WRITE_STEP))
     });
     let mut next_page = 0;
-    let writes = dirty.iter().filter_map(move |(offset, patch)| {
-        let Patch::Data(data) = patch else { return None };
+    parts.map(move |(offset, data)| {
+        let seek = if offset / PAGE > next_page { SEEK } else { 0 };
         let first_new = next_page.max(offset / PAGE);
-        next_page = (offset + patch.len()).div_ceil(PAGE);
-        Some(Step { offset, action: Action::Write(data), pages: next_page - first_new })
-    });
-    punches.chain(writes)
+        next_page = (offset + data.len() as u64).div_ceil(PAGE);
+        Step { offset, action: Action::Write(data), work: seek + next_page - first_new }
+    })
 }
 
 impl Debt<'_> {
-    fn batch_pages(&self) -> u64 {
-        let excess = self.backlog.load(Relaxed).saturating_sub(BACKLOG_EASY);
-        BATCH_PAGES_MAX.min(BATCH_PAGES_MIN + excess / BACKLOG_PER_PAGE)
+    fn burst(&self) -> u64 {
+        BURST_MIN + ((BURST_MAX - BURST_MIN) as f64 * self.gauge.pressure().hurry()) as u64
     }
 
-    fn pay(&mut self, pages: u64) {
-        let share = (self.weight * pages).checked_div(self.pages).unwrap_or(self.weight);
-        self.backlog.fetch_sub(share, Relaxed);
+    fn pay(&mut self, work: u64) {
+        let share = (self.weight * work).checked_div(self.work).unwrap_or(self.weight);
+        self.gauge.pay(share);
         self.weight -= share;
-        self.pages -= pages;
+        self.work -= work;
     }
 }
 
-impl<D: Disk> Batch<'_, D> {
-    fn add(&mut self, Step { offset, action, pages }: Step) -> Result<(), DiskError> {
-        self.pages += pages;
+impl Writer<'_> {
+    fn add(&mut self, Step { offset, action, work }: Step) -> Result<(), DiskError> {
+        self.unsynced += work;
         let data = match action {
             Action::Punch(len) => return self.disk.punch(self.file, offset, len),
             Action::Write(data) => data,
@@ -122,11 +142,16 @@ impl<D: Disk> Batch<'_, D> {
         Ok(())
     }
 
-    /// Makes the batch durable, and returns its pages.
-    fn finish(&mut self) -> Result<u64, DiskError> {
+    fn end_burst(&mut self) -> Result<(), DiskError> {
         self.write_run()?;
-        self.disk.sync(self.file)?;
-        Ok(std::mem::take(&mut self.pages))
+        self.disk.write_behind(self.file)?;
+        if self.unsynced >= SYNC_EVERY { self.sync() } else { Ok(()) }
+    }
+
+    fn sync(&mut self) -> Result<(), DiskError> {
+        self.write_run()?;
+        self.unsynced = 0;
+        self.disk.sync(self.file)
     }
 
     fn write_run(&mut self) -> Result<(), DiskError> {

@@ -2,32 +2,30 @@
 //!
 //! Left to the kernel, they would outlive a kill, so that killing a node would not test what a
 //! power loss does. They would also reach the disk in one burst, on top of the journal's syncs.
-//! Here a flusher takes everything that has gathered, as one **generation**, and writes it in order
-//! of offset and in small batches, each synced at once.
+//!
+//! Here they gather into a **generation**, in which a block that is written many times costs the
+//! disk one write. So under load a generation stays open for as long as it can: until a checkpoint
+//! needs it, or it is too heavy. A flusher then writes it out gently, while the next one gathers.
 
 mod dirty;
 mod flush;
+mod pressure;
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use self::dirty::{Dirty, Patch};
+pub(crate) use self::pressure::{Gauge, Pressure};
 use super::{Disk, DiskError, FileDisk, FileId, FileKind};
 
-/// With this much data gathered, a generation is flushed without waiting for it to age.
-const GENERATION_WEIGHT: u64 = 16 << 20;
-const GENERATION_AGE: Duration = Duration::from_secs(1);
+const GENERATION_WEIGHT: u64 = 128 << 20;
 
-/// A checksum dirties a whole page, so under load they wait for others to share it with.
-const SUMS_WEIGHT: u64 = 32 << 20;
-
-/// A write waits above this backlog. The engine holds the journal back long before, so only
-/// recovery gets here.
-const BACKLOG_MAX: u64 = 384 << 20;
+/// A generation that gains less than this weight in this time has little to gain by waiting.
+const LULL_WEIGHT: u64 = 4 << 20;
+const LULL: Duration = Duration::from_millis(500);
 
 type Generation = BTreeMap<FileId, Dirty>;
 
@@ -42,8 +40,7 @@ pub(crate) struct WriteBack {
 #[derive(Default)]
 struct Shared {
     state: Mutex<State>,
-    /// The weight of all that has yet to be flushed.
-    backlog: AtomicU64,
+    gauge: Gauge,
     work: Condvar,
     progress: Condvar,
 }
@@ -51,10 +48,10 @@ struct Shared {
 #[derive(Default)]
 struct State {
     gathering: Generation,
-    flushing: Arc<Generation>,
-    /// Counts the calls to `sync`, and those of them that have been satisfied.
-    syncs_asked: u64,
-    syncs_done: u64,
+    /// The generations that wait for the flusher. It is at work on the first.
+    sealed: VecDeque<Arc<Generation>>,
+    /// How many it has finished.
+    flushed: u64,
     closed: bool,
 }
 
@@ -63,8 +60,8 @@ impl WriteBack {
         WriteBack { disk, shared: Arc::default() }
     }
 
-    pub(crate) fn backlog(&self) -> u64 {
-        self.shared.backlog.load(Relaxed)
+    pub(crate) fn gauge(&self) -> &Gauge {
+        &self.shared.gauge
     }
 
     /// Ends the flusher and fails whoever waits for it. What is unflushed is lost.
@@ -75,11 +72,11 @@ impl WriteBack {
     }
 
     pub(crate) fn flush_forever(mut self) -> Result<(), DiskError> {
-        while let Some((generation, syncs)) = self.shared.next_generation() {
-            flush::flush(&mut self.disk, &generation, &self.shared.backlog)?;
+        while let Some(generation) = self.shared.next_generation() {
+            flush::flush(&mut self.disk, &generation, &self.shared.gauge)?;
             let mut state = self.shared.lock();
-            state.flushing = Arc::default();
-            state.syncs_done = syncs;
+            state.sealed.pop_front();
+            state.flushed += 1;
             drop(state);
             self.shared.progress.notify_all();
         }
@@ -87,13 +84,14 @@ impl WriteBack {
     }
 
     fn patch(&mut self, file: FileId, offset: u64, patch: Patch) -> Result<(), DiskError> {
-        let mut state = self.shared.wait_until(|_| self.backlog() < BACKLOG_MAX)?;
+        let gauge = self.gauge();
+        let mut state = self.shared.wait_until(|_| gauge.cache_pressure() < Pressure::BURSTING)?;
         let dirty = state.gathering.entry(file).or_default();
         let before = dirty.weight();
         dirty.insert(offset, patch);
-        let after = dirty.weight();
-        self.shared.backlog.fetch_add(after.wrapping_sub(before), Relaxed);
-        if before / GENERATION_WEIGHT < after / GENERATION_WEIGHT {
+        gauge.reweigh(before, dirty.weight());
+        if state.gathered() >= GENERATION_WEIGHT {
+            state.seal();
             self.shared.work.notify_one();
         }
         Ok(())
@@ -118,33 +116,38 @@ impl Shared {
         Ok(state)
     }
 
-    /// Waits for something to flush, and says which syncs it will satisfy.
-    fn next_generation(&self) -> Option<(Arc<Generation>, u64)> {
-        let idle = |state: &mut State| {
-            !state.closed
-                && state.syncs_asked == state.syncs_done
-                && state.weight(FileKind::Data) < GENERATION_WEIGHT
-        };
-        let waited = self.work.wait_timeout_while(self.lock(), GENERATION_AGE, idle);
-        let (mut state, wait) = waited.expect("no holder of the lock panics");
-        let mut generation = std::mem::take(&mut state.gathering);
-        let sums: u64 = weight(&generation, FileKind::Checksums);
-        if !wait.timed_out() && state.syncs_asked == state.syncs_done && sums < SUMS_WEIGHT {
-            state.gathering = generation.split_off(&FileId::Sums(0));
+    /// Waits for something to flush.
+    fn next_generation(&self) -> Option<Arc<Generation>> {
+        let idle = |state: &mut State| !state.closed && state.sealed.is_empty();
+        let mut state = self.lock();
+        while idle(&mut state) {
+            let before = state.gathered();
+            let waited = self.work.wait_timeout_while(state, LULL, idle);
+            state = waited.expect("no holder of the lock panics").0;
+            if idle(&mut state) && state.gathered() < before + LULL_WEIGHT {
+                state.seal();
+            }
         }
-        state.flushing = Arc::new(generation);
-        (!state.closed).then(|| (state.flushing.clone(), state.syncs_asked))
+        state.sealed.front().filter(|_| !state.closed).cloned()
     }
 }
 
 impl State {
-    fn weight(&self, kind: FileKind) -> u64 {
-        weight(&self.gathering, kind)
+    fn gathered(&self) -> u64 {
+        self.gathering.values().map(Dirty::weight).sum()
     }
-}
 
-fn weight(generation: &Generation, kind: FileKind) -> u64 {
-    generation.iter().filter(|(file, _)| file.kind() == kind).map(|(_, dirty)| dirty.weight()).sum()
+    fn seal(&mut self) {
+        if !self.gathering.is_empty() {
+            self.sealed.push_back(Arc::new(std::mem::take(&mut self.gathering)));
+        }
+    }
+
+    /// What has not been flushed to `file`, the oldest first.
+    fn dirty(&self, file: FileId) -> impl Iterator<Item = &Dirty> {
+        let generations = self.sealed.iter().map(Arc::as_ref).chain([&self.gathering]);
+        generations.filter_map(move |generation| generation.get(&file))
+    }
 }
 
 fn is_cached(file: FileId) -> bool {
@@ -156,7 +159,7 @@ impl Disk for WriteBack {
         // The patches are taken first. What they leave out is not being flushed, so is in the file.
         let mut patches = Dirty::default();
         let state = self.shared.lock();
-        for dirty in [&*state.flushing, &state.gathering].into_iter().filter_map(|g| g.get(&file)) {
+        for dirty in state.dirty(file) {
             let within = dirty.within(offset..offset + buffer.len() as u64);
             within.for_each(|(start, patch)| patches.insert(start, patch));
         }
@@ -197,16 +200,17 @@ impl Disk for WriteBack {
         let mut uncached = files.iter().filter(|file| !is_cached(**file));
         uncached.try_for_each(|file| self.disk.sync(*file))?;
         let mut state = self.shared.lock();
-        let is_dirty =
-            |file| state.gathering.contains_key(file) || state.flushing.contains_key(file);
-        if !files.iter().any(is_dirty) {
+        if files.iter().all(|file| state.dirty(*file).next().is_none()) {
             return Ok(());
         }
-        state.syncs_asked += 1;
-        let ticket = state.syncs_asked;
+        state.seal();
+        let goal = state.flushed + state.sealed.len() as u64;
+        self.gauge().owe_backlog();
         drop(state);
         self.shared.work.notify_one();
-        self.shared.wait_until(|state| state.syncs_done >= ticket).map(drop)
+        let synced = self.shared.wait_until(|state| state.flushed >= goal).map(drop);
+        self.gauge().forgive();
+        synced
     }
 
     fn reserve(&mut self, file: FileId, len: u64) -> Result<(), DiskError> {
