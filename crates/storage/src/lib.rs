@@ -18,6 +18,7 @@ mod folder;
 mod geometry;
 mod journal;
 mod marker;
+mod ranges;
 mod recovery;
 mod ruins;
 mod store;

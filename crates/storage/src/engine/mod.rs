@@ -4,6 +4,7 @@
 //! submit ─┬─> journal ──────────────> the ring           Synced, CheckpointDue
 //!         └─> store ──> write-back ─> flusher ─> data    Answer
 //!     (both) ─> checkpointer ───────> checkpoint files
+//!               reclaimer ──────────> holes in data
 //!               watchdog                                 DiskStalled
 //! ```
 //!
@@ -13,6 +14,7 @@
 
 mod checkpointer;
 mod journaler;
+mod reclaimer;
 mod storekeeper;
 mod threads;
 mod watchdog;
@@ -111,6 +113,7 @@ impl Engine {
         let mut threads = Threads::new(Folder::lock(&options.dir)?, deliver);
         threads.spawn("watchdog", |context| watchdog::run(&context, options.disk_faults_file))?;
         threads.spawn("flusher", |context| context.cache.flush_forever())?;
+        threads.spawn("reclaimer", reclaimer::run)?;
 
         let geometry = Geometry::PRODUCTION;
         let geometry =

@@ -11,10 +11,10 @@ use twinsite_protocol::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use twinsite_protocol::ids::VolumeId;
 
 use super::mask::Mask;
-use super::ranges::Ranges;
 use super::slots::Slot;
 use crate::checksum::{self, POISON};
 use crate::disk::{Disk, DiskError, FileId, salvage};
+use crate::ranges::Ranges;
 
 const SUM_LEN: u64 = 4;
 

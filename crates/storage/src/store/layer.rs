@@ -7,8 +7,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::mask::Mask;
-use super::ranges::Ranges;
 use super::slots::Slot;
+use crate::ranges::Ranges;
 
 /// The spans whose fragments are kept, and copied on write, together.
 const REGION_SPANS: u64 = 256;

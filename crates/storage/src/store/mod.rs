@@ -24,7 +24,6 @@ mod fold;
 mod layer;
 mod mask;
 mod query;
-mod ranges;
 mod slots;
 mod soundness;
 mod write;
@@ -37,10 +36,10 @@ use twinsite_protocol::store::Change;
 
 use self::files::Files;
 use self::layer::{Layer, Overlay};
-use self::ranges::Ranges;
 use self::slots::Slots;
 use crate::disk::{Disk, DiskError};
 use crate::geometry::Geometry;
+use crate::ranges::Ranges;
 
 /// A call that fails with [`DiskError::Full`] may be repeated. Any other error is the end.
 pub struct Store {

@@ -4,8 +4,8 @@
 use super::Snapshot;
 use super::layer::{Fragment, Layer};
 use super::mask::Mask;
-use super::ranges::Ranges;
 use super::slots::Slot;
+use crate::ranges::Ranges;
 
 /// Far beyond any volume, and far from overflowing as a count of bytes.
 const BLOCKS_MAX: u64 = 1 << 50;

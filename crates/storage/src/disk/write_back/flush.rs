@@ -1,4 +1,4 @@
-//! Writes a generation out, in a trickle that the journal hardly notices.
+//! Writes a generation's data out, in a trickle that the journal hardly notices.
 //!
 //! A journal write queues behind whatever the disk has been given already. So the disk is given one
 //! short **burst** at a time, and the next is prepared while it works on that.
@@ -22,9 +22,6 @@ const SYNC_EVERY: u64 = 256 * (SEEK + 1);
 
 /// Long writes are cut to fit a burst.
 const WRITE_STEP: usize = (BURST_MIN * PAGE) as usize;
-
-/// A hole is punched in steps, so that freeing terabytes is not taken for a hung disk.
-const PUNCH_STEP: u64 = 64 << 20;
 
 pub(super) fn flush(
     disk: &mut FileDisk,
@@ -64,14 +61,9 @@ struct Debt<'a> {
 
 struct Step<'a> {
     offset: u64,
-    action: Action<'a>,
+    data: &'a [u8],
     /// What it adds to that of the step before it.
     work: u64,
-}
-
-enum Action<'a> {
-    Punch(u64),
-    Write(&'a [u8]),
 }
 
 struct Writer<'a> {
@@ -84,23 +76,7 @@ struct Writer<'a> {
     unsynced: u64,
 }
 
-/// Holes go first: on a full disk, they may be what makes room for the data.
 fn steps(dirty: &Dirty) -> impl Iterator<Item = Step<'_>> {
-    punches(dirty).chain(writes(dirty))
-}
-
-fn punches(dirty: &Dirty) -> impl Iterator<Item = Step<'_>> {
-    let holes = dirty.iter().filter(|(_, patch)| matches!(patch, Patch::Hole(_)));
-    holes.flat_map(|(start, hole)| {
-        (0..hole.len()).step_by(PUNCH_STEP as usize).map(move |done| Step {
-            offset: start + done,
-            action: Action::Punch(PUNCH_STEP.min(hole.len() - done)),
-            work: BURST_MIN,
-        })
-    })
-}
-
-fn writes(dirty: &Dirty) -> impl Iterator<Item = Step<'_>> {
     let parts = dirty.iter().flat_map(|(start, patch)| {
         let data = if let Patch::Data(data) = patch { &data[..] } else { &[] };
         (start..).step_by(WRITE_STEP).zip(data.chunks(WRITE_STEP))
@@ -110,7 +86,7 @@ fn writes(dirty: &Dirty) -> impl Iterator<Item = Step<'_>> {
         let seek = if offset / PAGE > next_page { SEEK } else { 0 };
         let first_new = next_page.max(offset / PAGE);
         next_page = (offset + data.len() as u64).div_ceil(PAGE);
-        Step { offset, action: Action::Write(data), work: seek + next_page - first_new }
+        Step { offset, data, work: seek + next_page - first_new }
     })
 }
 
@@ -128,12 +104,8 @@ impl Debt<'_> {
 }
 
 impl Writer<'_> {
-    fn add(&mut self, Step { offset, action, work }: Step) -> Result<(), DiskError> {
+    fn add(&mut self, Step { offset, data, work }: Step) -> Result<(), DiskError> {
         self.unsynced += work;
-        let data = match action {
-            Action::Punch(len) => return self.disk.punch(self.file, offset, len),
-            Action::Write(data) => data,
-        };
         if offset != self.end {
             self.write_run()?;
         }

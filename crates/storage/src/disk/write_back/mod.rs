@@ -10,6 +10,7 @@
 mod dirty;
 mod flush;
 mod pressure;
+mod reclaim;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
@@ -19,9 +20,10 @@ use bytes::Bytes;
 
 use self::dirty::{Dirty, Patch};
 pub(crate) use self::pressure::{Gauge, Pressure};
+use self::reclaim::Holes;
 use super::{Disk, DiskError, FileDisk, FileId, FileKind};
 
-const GENERATION_WEIGHT: u64 = 128 << 20;
+const GENERATION_WEIGHT: u64 = 160 << 20;
 
 /// A generation that gains less than this weight in this time has little to gain by waiting.
 const LULL_WEIGHT: u64 = 4 << 20;
@@ -41,6 +43,7 @@ pub(crate) struct WriteBack {
 struct Shared {
     state: Mutex<State>,
     gauge: Gauge,
+    holes: Holes,
     work: Condvar,
     progress: Condvar,
 }
@@ -73,6 +76,7 @@ impl WriteBack {
 
     pub(crate) fn flush_forever(mut self) -> Result<(), DiskError> {
         while let Some(generation) = self.shared.next_generation() {
+            self.shared.holes.update(&mut self.disk, &generation)?;
             flush::flush(&mut self.disk, &generation, &self.shared.gauge)?;
             let mut state = self.shared.lock();
             state.sealed.pop_front();
@@ -81,6 +85,11 @@ impl WriteBack {
             self.shared.progress.notify_all();
         }
         Ok(())
+    }
+
+    /// Punches a little of what has been given up. Returns whether there was anything.
+    pub(crate) fn reclaim(&mut self) -> Result<bool, DiskError> {
+        self.shared.holes.punch_some(&mut self.disk)
     }
 
     fn patch(&mut self, file: FileId, offset: u64, patch: Patch) -> Result<(), DiskError> {

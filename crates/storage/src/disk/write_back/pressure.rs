@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// The weight of unflushed changes at which the pressure is full.
-const BACKLOG_FULL: u64 = 192 << 20;
+const BACKLOG_FULL: u64 = 256 << 20;
 
 /// The flusher races two things: the cache filling up and, during a checkpoint, the ring filling
 /// up. The pressure is how it stands in the closer race. At 1 it is about to lose.
@@ -18,7 +18,7 @@ impl Pressure {
     /// From here the journal goes no faster than the flusher.
     pub(crate) const FULL: Pressure = Pressure(1.0);
     /// From here writes to the cache wait. Only recovery, which has no journal to slow, gets here.
-    pub(super) const BURSTING: Pressure = Pressure(2.0);
+    pub(super) const BURSTING: Pressure = Pressure(1.5);
 
     /// From 0 at [`HIGH`](Pressure::HIGH) to 1 at [`FULL`](Pressure::FULL).
     pub(super) fn hurry(self) -> f64 {
@@ -46,7 +46,11 @@ impl Gauge {
         Pressure(of_ring.max(backlog as f64 / BACKLOG_FULL as f64))
     }
 
-    /// The same for the cache alone.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.backlog.load(Relaxed) == 0
+    }
+
+    /// The pressure of the cache alone.
     pub(super) fn cache_pressure(&self) -> Pressure {
         Pressure(self.backlog.load(Relaxed) as f64 / BACKLOG_FULL as f64)
     }

@@ -7,22 +7,26 @@ use serde::{Deserialize, Serialize};
 
 /// The end of each run, by its start. Runs never touch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Ranges(BTreeMap<u64, u64>);
+pub(crate) struct Ranges(BTreeMap<u64, u64>);
 
 impl Ranges {
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = Range<u64>> + '_ {
+    pub(crate) fn runs(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = Range<u64>> + '_ {
         self.0.iter().map(|(start, end)| *start..*end)
     }
 
-    pub(super) fn first(&self) -> Option<Range<u64>> {
+    pub(crate) fn first(&self) -> Option<Range<u64>> {
         self.iter().next()
     }
 
-    pub(super) fn insert(&mut self, Range { mut start, mut end }: Range<u64>) {
+    pub(crate) fn insert(&mut self, Range { mut start, mut end }: Range<u64>) {
         while let Some((&from, &to)) =
             self.0.range(..=end).next_back().filter(|run| *run.1 >= start)
         {
@@ -33,7 +37,7 @@ impl Ranges {
     }
 
     /// Returns the parts of `range` that were in the set.
-    pub(super) fn remove(&mut self, Range { start, end }: Range<u64>) -> Vec<Range<u64>> {
+    pub(crate) fn remove(&mut self, Range { start, end }: Range<u64>) -> Vec<Range<u64>> {
         let mut removed = Vec::new();
         while let Some((&from, &to)) = self.0.range(..end).next_back().filter(|run| *run.1 > start)
         {
