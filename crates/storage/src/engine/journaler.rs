@@ -54,7 +54,7 @@ impl Journaler {
             if self.journal.take_checkpoint_due() {
                 context.deliver(NodeInput::CheckpointDue);
             }
-            context.cache.gauge().set_ring_room(self.journal.room());
+            context.cache.gauge().set_ring(self.journal.room(), self.journal.size());
             if context.cache.gauge().pressure() >= Pressure::FULL {
                 std::thread::sleep(HOLD_BACK);
             } else if let Some(batch) = self.journal.next_batch() {

@@ -151,10 +151,13 @@ impl Journal {
         self.durable
     }
 
-    /// The bytes that fit in the ring before a checkpoint must end, less some for its last steps.
+    pub(crate) fn size(&self) -> u64 {
+        self.run.geometry.journal_bytes
+    }
+
+    /// The bytes that fit in the ring before a checkpoint has to free some.
     pub(crate) fn room(&self) -> u64 {
-        let ring = self.run.geometry.journal_bytes;
-        (ring - ring / 16).saturating_sub(self.head.ring - self.tail.ring)
+        self.size() - (self.head.ring - self.tail.ring)
     }
 
     /// Makes a checkpoint due however empty the ring is, unless one is under way.
@@ -213,9 +216,8 @@ impl Journal {
             return None;
         }
         let len = self.run.batch_len((draft.bytes.len() - HEADER_LEN) as u64);
-        let fits = self.head.ring + len <= self.tail.ring + self.run.geometry.journal_bytes;
         match self.checkpoint {
-            _ if fits => Some(Place::Ring),
+            _ if len <= self.room() => Some(Place::Ring),
             Progress::Saving { .. } => None,
             Progress::Idle | Progress::Wanted | Progress::Asked => Some(Place::Spill),
         }

@@ -37,13 +37,21 @@ pub(crate) struct Gauge {
     owed: AtomicU64,
     /// The bytes that the journal can write before it too must wait for that checkpoint.
     ring_room: AtomicU64,
+    ring_size: AtomicU64,
 }
 
 impl Gauge {
     pub(crate) fn pressure(&self) -> Pressure {
         let backlog = self.queued.load(Relaxed) + self.backlog.load(Relaxed);
-        let of_ring = self.owed.load(Relaxed) as f64 / self.ring_room.load(Relaxed).max(1) as f64;
-        Pressure(of_ring.max(backlog as f64 / BACKLOG_FULL as f64))
+        Pressure(self.of_ring().max(backlog as f64 / BACKLOG_FULL as f64))
+    }
+
+    /// A checkpoint begins with half the ring free. This is how much of that lead the flusher will
+    /// have lost if it pays its debt only as fast as the journal writes.
+    fn of_ring(&self) -> f64 {
+        let [owed, room, size] =
+            [&self.owed, &self.ring_room, &self.ring_size].map(|bytes| bytes.load(Relaxed) as f64);
+        if owed == 0.0 { 0.0 } else { 1.0 - (room - owed) / (size / 2.0).max(1.0) }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -63,8 +71,10 @@ impl Gauge {
         self.queued.fetch_sub(bytes, Relaxed);
     }
 
-    pub(crate) fn set_ring_room(&self, bytes: u64) {
-        self.ring_room.store(bytes, Relaxed);
+    pub(crate) fn set_ring(&self, room: u64, size: u64) {
+        // A checkpoint has a few syncs left to do when the flusher is done.
+        self.ring_room.store(room.saturating_sub(size / 32), Relaxed);
+        self.ring_size.store(size, Relaxed);
     }
 
     /// Something in the cache has changed its weight.
@@ -94,15 +104,24 @@ mod tests {
     fn during_a_checkpoint_the_journal_gains_a_byte_for_each_that_is_flushed() {
         let gauge = Gauge::default();
         gauge.reweigh(0, 1000);
-        gauge.set_ring_room(1000);
+        gauge.set_ring(1100, 3200);
         assert!(gauge.pressure() < Pressure::EASY);
         gauge.owe_backlog();
         assert!(gauge.pressure() >= Pressure::FULL);
         gauge.pay(100);
-        gauge.set_ring_room(901);
+        gauge.set_ring(1001, 3200);
         assert!(gauge.pressure() < Pressure::FULL);
-        gauge.set_ring_room(900);
+        gauge.set_ring(1000, 3200);
         assert!(gauge.pressure() >= Pressure::FULL);
+    }
+
+    #[test]
+    fn the_flusher_hurries_well_before_the_journal_has_to_wait() {
+        let gauge = Gauge::default();
+        gauge.reweigh(0, 1 << 20);
+        gauge.owe_backlog();
+        gauge.set_ring(48 << 20, 512 << 20);
+        assert!(gauge.pressure().hurry() > 0.5 && gauge.pressure() < Pressure::FULL);
     }
 
     #[test]
