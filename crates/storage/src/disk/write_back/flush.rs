@@ -13,11 +13,11 @@ const PAGE: u64 = 4096;
 /// costs it this much more.
 const SEEK: u64 = 3;
 
-/// The work in a burst: 8 scattered blocks, and up to 64 when the flusher has to hurry.
+/// The work in a burst: 8 scattered blocks, and up to 512 when the flusher has to hurry.
 const BURST_MIN: u64 = 8 * (SEEK + 1);
-const BURST_MAX: u64 = 64 * (SEEK + 1);
+const BURST_MAX: u64 = 512 * (SEEK + 1);
 
-/// The work between two syncs, which is all that the kernel ever holds unsynced.
+/// A burst that brings the unsynced work to this is synced, so the kernel never holds much of it.
 const SYNC_EVERY: u64 = 256 * (SEEK + 1);
 
 /// Long writes are cut to fit a burst.
@@ -91,8 +91,10 @@ fn steps(dirty: &Dirty) -> impl Iterator<Item = Step<'_>> {
 }
 
 impl Debt<'_> {
+    /// Grows geometrically, so that a little pressure costs the journal little.
     fn burst(&self) -> u64 {
-        BURST_MIN + ((BURST_MAX - BURST_MIN) as f64 * self.gauge.pressure().hurry()) as u64
+        let growth = ((BURST_MAX / BURST_MIN) as f64).powf(self.gauge.pressure().hurry());
+        (BURST_MIN as f64 * growth) as u64
     }
 
     fn pay(&mut self, work: u64) {

@@ -4,8 +4,8 @@
 //! power loss does. They would also reach the disk in one burst, on top of the journal's syncs.
 //!
 //! Here they gather into a **generation**, in which a block that is written many times costs the
-//! disk one write. So under load a generation stays open for as long as it can: until a checkpoint
-//! needs it, or it is too heavy. A flusher then writes it out gently, while the next one gathers.
+//! disk one write. A flusher writes it out gently while the next one gathers. So the harder the
+//! load, the larger the generations and the more rewrites they absorb.
 
 mod dirty;
 mod flush;
@@ -23,11 +23,12 @@ pub(crate) use self::pressure::{Gauge, Pressure};
 use self::reclaim::Holes;
 use super::{Disk, DiskError, FileDisk, FileId, FileKind};
 
-const GENERATION_WEIGHT: u64 = 160 << 20;
+/// With this much data gathered, an idle flusher does not wait for the generation to age.
+const GENERATION_WEIGHT: u64 = 32 << 20;
+const GENERATION_AGE: Duration = Duration::from_secs(1);
 
-/// A generation that gains less than this weight in this time has little to gain by waiting.
-const LULL_WEIGHT: u64 = 4 << 20;
-const LULL: Duration = Duration::from_millis(500);
+/// A checksum dirties a whole page, so under load they wait for others to share it with.
+const SUMS_WEIGHT: u64 = 32 << 20;
 
 type Generation = BTreeMap<FileId, Dirty>;
 
@@ -99,8 +100,7 @@ impl WriteBack {
         let before = dirty.weight();
         dirty.insert(offset, patch);
         gauge.reweigh(before, dirty.weight());
-        if state.gathered() >= GENERATION_WEIGHT {
-            state.seal();
+        if before / GENERATION_WEIGHT < dirty.weight() / GENERATION_WEIGHT {
             self.shared.work.notify_one();
         }
         Ok(())
@@ -127,14 +127,22 @@ impl Shared {
 
     /// Waits for something to flush.
     fn next_generation(&self) -> Option<Arc<Generation>> {
-        let idle = |state: &mut State| !state.closed && state.sealed.is_empty();
+        let idle = |state: &mut State| {
+            !state.closed
+                && state.sealed.is_empty()
+                && state.gathered(FileKind::Data) < GENERATION_WEIGHT
+        };
         let mut state = self.lock();
-        while idle(&mut state) {
-            let before = state.gathered();
-            let waited = self.work.wait_timeout_while(state, LULL, idle);
-            state = waited.expect("no holder of the lock panics").0;
-            if idle(&mut state) && state.gathered() < before + LULL_WEIGHT {
+        while !state.closed && state.sealed.is_empty() {
+            let wait;
+            (state, wait) = (self.work.wait_timeout_while(state, GENERATION_AGE, idle))
+                .expect("no holder of the lock panics");
+            if wait.timed_out() || state.gathered(FileKind::Checksums) >= SUMS_WEIGHT {
                 state.seal();
+            } else {
+                let sums = state.gathering.split_off(&FileId::Sums(0));
+                state.seal();
+                state.gathering = sums;
             }
         }
         state.sealed.front().filter(|_| !state.closed).cloned()
@@ -142,8 +150,9 @@ impl Shared {
 }
 
 impl State {
-    fn gathered(&self) -> u64 {
-        self.gathering.values().map(Dirty::weight).sum()
+    fn gathered(&self, kind: FileKind) -> u64 {
+        let files = self.gathering.iter().filter(|(file, _)| file.kind() == kind);
+        files.map(|(_, dirty)| dirty.weight()).sum()
     }
 
     fn seal(&mut self) {

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// The weight of unflushed changes at which the pressure is full.
-const BACKLOG_FULL: u64 = 256 << 20;
+const BACKLOG_FULL: u64 = 192 << 20;
 
 /// The flusher races two things: the cache filling up and, during a checkpoint, the ring filling
 /// up. The pressure is how it stands in the closer race. At 1 it is about to lose.
@@ -12,13 +12,13 @@ pub(crate) struct Pressure(f64);
 
 impl Pressure {
     /// Below this there is room for background work.
-    pub(crate) const EASY: Pressure = Pressure(0.7);
+    pub(crate) const EASY: Pressure = Pressure(0.25);
     /// From here the flusher hurries, at the cost of the journal's latency.
-    pub(super) const HIGH: Pressure = Pressure(0.75);
+    pub(super) const HIGH: Pressure = Pressure(0.35);
     /// From here the journal goes no faster than the flusher.
     pub(crate) const FULL: Pressure = Pressure(1.0);
     /// From here writes to the cache wait. Only recovery, which has no journal to slow, gets here.
-    pub(super) const BURSTING: Pressure = Pressure(1.5);
+    pub(super) const BURSTING: Pressure = Pressure(2.0);
 
     /// From 0 at [`HIGH`](Pressure::HIGH) to 1 at [`FULL`](Pressure::FULL).
     pub(super) fn hurry(self) -> f64 {
