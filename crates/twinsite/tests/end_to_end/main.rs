@@ -3,6 +3,7 @@
 mod bad_input;
 mod clients;
 mod compression;
+mod guests;
 mod harness;
 mod lab_commands;
 mod overload;

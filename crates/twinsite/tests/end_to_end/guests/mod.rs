@@ -1,0 +1,7 @@
+//! Real programs on volumes: Debian's kernel, ext4 and PostgreSQL, in guests that QEMU emulates.
+
+mod database;
+mod file_system;
+mod guest;
+mod image;
+mod monitor;
