@@ -1,6 +1,6 @@
 //! The one key that a cluster trusts. It belongs on none of the cluster's machines.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use rcgen::{
@@ -16,7 +16,8 @@ const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
-    certificate: String,
+    /// Its own certificate, and during a rotation that of the other authority too.
+    trusted: String,
 }
 
 /// A certificate is valid from the distant past, so that a slow clock refuses nobody.
@@ -46,6 +47,26 @@ impl Authority {
         if !path.try_exists().map_err(|error| Error::from(error).in_file(path))? {
             secret::write(path, &generate_pem()?)?;
         }
+        let mut authority = Authority::open(path)?;
+        for other in [Authority::next(path), Authority::old(path)] {
+            if other.exists() {
+                authority.trusted += &Authority::open(&other)?.trusted;
+            }
+        }
+        Ok(authority)
+    }
+
+    /// Where a rotation keeps the authority that does not sign yet.
+    pub(crate) fn next(path: &Path) -> PathBuf {
+        path.with_extension("next.key")
+    }
+
+    /// Where it keeps the one that signs no longer.
+    pub(crate) fn old(path: &Path) -> PathBuf {
+        path.with_extension("old.key")
+    }
+
+    fn open(path: &Path) -> Result<Authority, Error> {
         Authority::parse(&secret::read(path)?).map_err(|error| error.in_file(path))
     }
 
@@ -54,7 +75,7 @@ impl Authority {
         let (key, certificate) = text.split_at(start);
         let key = KeyPair::from_pem(key).map_err(|_| Error::Lacks("a key"))?;
         let issuer = Issuer::from_ca_cert_pem(certificate, key)?;
-        Ok(Authority { issuer, certificate: certificate.into() })
+        Ok(Authority { issuer, trusted: certificate.into() })
     }
 
     /// Writes the file that [`Credential::load`] reads.
@@ -92,11 +113,11 @@ impl Authority {
         params.not_after = terms.expires.min(params.not_after.into()).into();
         let key = KeyPair::generate()?;
         let certificate = params.signed_by(&key, &self.issuer)?.pem();
-        Ok(Pem { key: key.serialize_pem(), certificate, authority: self.certificate.clone() })
+        Ok(Pem { key: key.serialize_pem(), certificate, authority: self.trusted.clone() })
     }
 }
 
-fn generate_pem() -> Result<String, Error> {
+pub(crate) fn generate_pem() -> Result<String, Error> {
     let (mut params, key) = (CertificateParams::default(), KeyPair::generate()?);
     // With a name of its own, another cluster's certificate is unknown rather than forged.
     let tail = key.public_key_raw().last_chunk().expect("a key is longer than 8 bytes");

@@ -1,6 +1,7 @@
 //! `twinsite certificates`.
 
 use std::fs::DirBuilder;
+use std::net::IpAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -8,9 +9,12 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, bail, ensure};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
+use x509_parser::prelude::GeneralName;
 
 use crate::credential::terms_of;
-use crate::{Authority, Identity, Role, Terms};
+use crate::rotation::Step;
+use crate::tls::SERVER_NAME;
+use crate::{Authority, Identity, Role, Terms, identity};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -22,11 +26,15 @@ pub struct Args {
     pub addresses: Vec<String>,
     #[arg(long, default_value = "10years", value_parser = humantime::parse_duration)]
     pub valid_for: Duration,
-    /// Replace what has been issued under these names. The old ones stay valid.
+    /// Replace what has been issued under these names. The old ones stay valid, and without
+    /// --address their addresses are kept.
     #[arg(long)]
     pub renew: bool,
+    /// Take one of the three steps that replace the authority. Each issues every credential anew.
+    #[arg(long, value_name = "STEP", conflicts_with_all = ["holders", "renew", "addresses", "valid_for"])]
+    pub rotate: Option<Step>,
     /// A role is node/SITE/ID, gateway/SITE/ID, witness/ID, manager, admin or host.
-    #[arg(required = true, value_name = "NAME=ROLE", value_parser = parse_holder)]
+    #[arg(required_unless_present = "rotate", value_name = "NAME=ROLE", value_parser = parse_holder)]
     pub holders: Vec<Identity>,
 }
 
@@ -37,8 +45,10 @@ fn parse_holder(text: &str) -> anyhow::Result<Identity> {
 
 /// Writes nothing unless the whole request is sound.
 pub fn run(args: &Args) -> anyhow::Result<()> {
+    if let Some(step) = args.rotate {
+        return rotate(&args.dir, step);
+    }
     let expires = SystemTime::now().checked_add(args.valid_for).context("that is too long")?;
-    let terms = Terms { expires, addresses: args.addresses.clone() };
     let issued = issued_in(&args.dir);
     check(args, &issued)?;
 
@@ -56,26 +66,52 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         println!("{}: a new cluster's authority; keep it safe", file.display());
     }
     for holder in &args.holders {
-        let mut path = args.dir.join(holder.name());
-        if holder.role() == Role::Host {
-            authority.issue_to_host(&path, holder, &terms)?;
-        } else {
-            path.add_extension("pem");
-            authority.issue_to(&path, holder, &terms)?;
-        }
-        println!("{}: {}", path.display(), holder.role());
+        let addresses = match issued.iter().find(|(other, _)| other == holder) {
+            Some((_, before)) if args.addresses.is_empty() => &before.addresses,
+            _ => &args.addresses,
+        };
+        issue(&authority, &args.dir, holder, &Terms { expires, addresses: addresses.clone() })?;
     }
     Ok(())
 }
 
+/// Each holder keeps its terms, so a rotation gives nobody more time.
+fn rotate(dir: &Path, step: Step) -> anyhow::Result<()> {
+    let authority = step.take(&dir.join(Authority::FILE))?;
+    for (holder, terms) in issued_in(dir) {
+        if terms.expires > SystemTime::now() {
+            issue(&authority, dir, &holder, &terms)?;
+        }
+    }
+    println!("{}", step.advice());
+    Ok(())
+}
+
+fn issue(
+    authority: &Authority,
+    dir: &Path,
+    holder: &Identity,
+    terms: &Terms,
+) -> anyhow::Result<()> {
+    let mut path = dir.join(holder.name());
+    if holder.role() == Role::Host {
+        authority.issue_to_host(&path, holder, terms)?;
+    } else {
+        path.add_extension("pem");
+        authority.issue_to(&path, holder, terms)?;
+    }
+    println!("{}: {}", path.display(), holder.role());
+    Ok(())
+}
+
 /// No two holders may share a name or an id.
-fn check(args: &Args, issued: &[Identity]) -> anyhow::Result<()> {
+fn check(args: &Args, issued: &[(Identity, Terms)]) -> anyhow::Result<()> {
     for (index, holder) in args.holders.iter().enumerate() {
         let id = holder.role().peer();
         let clashes = |other: &&Identity| {
             other.name() == holder.name() || id.is_some() && other.role().peer() == id
         };
-        match issued.iter().chain(&args.holders[..index]).find(clashes) {
+        match issued.iter().map(|(other, _)| other).chain(&args.holders[..index]).find(clashes) {
             None => {}
             Some(same) if same == holder && args.renew => {}
             Some(same) if same == holder => bail!("{holder} has a credential; --renew replaces it"),
@@ -85,10 +121,26 @@ fn check(args: &Args, issued: &[Identity]) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn issued_in(dir: &Path) -> Vec<Identity> {
+fn issued_in(dir: &Path) -> Vec<(Identity, Terms)> {
     let holder = |path: PathBuf| {
         let file = if path.is_dir() { path.join("client-cert.pem") } else { path };
-        Some(terms_of(&CertificateDer::from_pem_file(file).ok()?).ok()?.0)
+        let certificate = CertificateDer::from_pem_file(file).ok()?;
+        let (identity, expires) = terms_of(&certificate).ok()?;
+        Some((identity, Terms { expires, addresses: addresses_in(&certificate)? }))
     };
     dir.read_dir().into_iter().flatten().flatten().filter_map(|it| holder(it.path())).collect()
+}
+
+fn addresses_in(certificate: &CertificateDer) -> Option<Vec<String>> {
+    let certificate = identity::parse(certificate).ok()?;
+    let names = &certificate.subject_alternative_name().ok()??.value.general_names;
+    let address = |name: &GeneralName| match *name {
+        GeneralName::DNSName(name) if name != SERVER_NAME => Some(name.to_owned()),
+        GeneralName::IPAddress(bytes) => {
+            let v4 = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
+            Some(v4.or(<[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()?.to_string())
+        }
+        _ => None,
+    };
+    Some(names.iter().filter_map(address).collect())
 }

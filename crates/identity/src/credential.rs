@@ -1,26 +1,42 @@
 //! All that one party needs for TLS, from one file.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, RwLock};
 use std::time::{Duration, SystemTime};
 
 use rustls::RootCertStore;
+use rustls::client::WebPkiServerVerifier;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::CertifiedKey;
 
-use crate::{Anonymous, Error, Identity, Role, identity, secret, tls};
+use crate::{Error, Identity, Role, identity, renewal, secret, tls};
 
 /// How long before its end a credential draws a warning.
 const NOTICE: Duration = Duration::from_secs(60 * 24 * 3600);
 
-/// It can exist only if its parts belong together and it had not expired when it was read.
+/// Its identity is fixed. Its key, its certificate and whom it trusts can be replaced while in use.
 #[derive(Clone)]
 pub struct Credential {
     identity: Identity,
-    expires: SystemTime,
+    pub(crate) current: Arc<Current>,
+}
+
+/// The edition that the next handshake will use.
+#[derive(Debug)]
+pub(crate) struct Current(RwLock<Arc<Edition>>);
+
+/// One version of the file. It can exist only if its parts belong together and it had not expired
+/// when it was read.
+#[derive(Debug)]
+pub(crate) struct Edition {
+    pub(crate) identity: Identity,
+    pub(crate) expires: SystemTime,
     pub(crate) key: Arc<CertifiedKey>,
-    pub(crate) authority: Arc<RootCertStore>,
+    pub(crate) clients: Arc<dyn ClientCertVerifier>,
+    pub(crate) servers: Arc<WebPkiServerVerifier>,
 }
 
 /// The parts of a credential's file.
@@ -38,21 +54,17 @@ impl Pem {
 
 impl Credential {
     pub fn load(path: &Path) -> Result<Credential, Error> {
-        let parsed = Credential::parse(&secret::read(path)?);
-        let credential = parsed.map_err(|error| error.in_file(path))?;
-        if credential.expires < SystemTime::now() + NOTICE {
-            let expires = humantime::format_rfc3339_seconds(credential.expires);
-            tracing::warn!(%expires, "{} must be renewed soon", path.display());
-        }
-        Ok(credential)
+        Credential::from_file(path, &secret::read(path)?)
     }
 
-    /// Loads the credential of a process that knows what it is.
+    /// Loads the credential of a process that knows what it is, and follows the file from then on.
     pub fn load_as(path: &Path, expected: Role) -> Result<Credential, Error> {
-        let credential = Credential::load(path)?;
+        let text = secret::read(path)?;
+        let credential = Credential::from_file(path, &text)?;
         if credential.identity.role() != expected {
             return Err(Error::SomebodyElses { found: credential.identity, expected }.in_file(path));
         }
+        renewal::follow(path.into(), text, Arc::downgrade(&credential.current))?;
         Ok(credential)
     }
 
@@ -60,23 +72,63 @@ impl Credential {
         &self.identity
     }
 
+    /// When the certificate now in use ends.
+    pub fn expires(&self) -> SystemTime {
+        self.current.get().expires
+    }
+
+    fn from_file(path: &Path, text: &str) -> Result<Credential, Error> {
+        let credential = Credential::parse(text).map_err(|error| error.in_file(path))?;
+        credential.current.get().warn_if_ending(path);
+        Ok(credential)
+    }
+
     pub(crate) fn parse(text: &str) -> Result<Credential, Error> {
+        let edition = Edition::parse(text)?;
+        let identity = edition.identity.clone();
+        Ok(Credential { identity, current: Current(RwLock::new(edition.into())).into() })
+    }
+}
+
+impl Current {
+    pub(crate) fn get(&self) -> Arc<Edition> {
+        self.0.read().expect("no holder of the lock can panic").clone()
+    }
+
+    pub(crate) fn set(&self, edition: Edition) {
+        *self.0.write().expect("no holder of the lock can panic") = edition.into();
+    }
+}
+
+impl Edition {
+    /// The first certificate is the holder's, and the others are the authorities that it trusts.
+    pub(crate) fn parse(text: &str) -> Result<Edition, Error> {
         let mut certificates = CertificateDer::pem_slice_iter(text.as_bytes()).flatten();
         let certificate = certificates.next().ok_or(Error::Lacks("a certificate"))?;
         let key = PrivateKeyDer::from_pem_slice(text.as_bytes()).map_err(|_| Error::Lacks("a key"));
-        let mut authority = RootCertStore::empty();
-        authority.add(certificates.next().ok_or(Error::Lacks("the authority's certificate"))?)?;
+        let mut trusted = RootCertStore::empty();
+        certificates.try_for_each(|authority| trusted.add(authority))?;
+        let trusted = Arc::new(trusted);
+        let clients = WebPkiClientVerifier::builder_with_provider(trusted.clone(), tls::provider());
+        let servers = WebPkiServerVerifier::builder_with_provider(trusted, tls::provider());
+        let (Ok(clients), Ok(servers)) = (clients.build(), servers.build()) else {
+            return Err(Error::Lacks("the authority's certificate"));
+        };
 
         let (identity, expires) = terms_of(&certificate)?;
         if expires < SystemTime::now() {
             return Err(Error::Expired(expires));
         }
         let key = CertifiedKey::from_der(vec![certificate.clone()], key?, &tls::provider())?;
-        let credential =
-            Credential { identity, expires, key: key.into(), authority: authority.into() };
-        let verifier = credential.client_verifier(Anonymous::Refused);
-        verifier.verify_client_cert(&certificate, &[], UnixTime::now())?;
-        Ok(credential)
+        clients.verify_client_cert(&certificate, &[], UnixTime::now())?;
+        Ok(Edition { identity, expires, key: key.into(), clients, servers })
+    }
+
+    pub(crate) fn warn_if_ending(&self, path: &Path) {
+        if self.expires < SystemTime::now() + NOTICE {
+            let expires = humantime::format_rfc3339_seconds(self.expires);
+            tracing::warn!(%expires, "{} must be renewed soon", path.display());
+        }
     }
 }
 

@@ -10,8 +10,11 @@ pub mod command;
 mod credential;
 mod error;
 mod identity;
+mod renewal;
+mod rotation;
 pub mod secret;
 mod tls;
+mod verifier;
 
 pub use authority::{Authority, Terms};
 pub use credential::Credential;

@@ -6,13 +6,11 @@ use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, cipher_suite};
 use rustls::pki_types::ServerName;
-use rustls::server::WebPkiClientVerifier;
-use rustls::server::danger::ClientCertVerifier;
-use rustls::sign::SingleCertAndKey;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ServerConfig};
 
 use crate::Credential;
+use crate::verifier::Clients;
 
 pub(crate) const SERVER_NAME: &str = "twinsite.invalid";
 
@@ -45,8 +43,9 @@ impl Credential {
         let mut config = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has suites of TLS 1.3")
-            .with_root_certificates(self.authority.clone())
-            .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(self.key.clone())));
+            .dangerous()
+            .with_custom_certificate_verifier(self.current.clone())
+            .with_client_cert_resolver(self.current.clone());
         config.resumption = Resumption::disabled();
         config.into()
     }
@@ -55,20 +54,13 @@ impl Credential {
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has suites of TLS 1.3")
-            .with_client_cert_verifier(self.client_verifier(anonymous))
-            .with_cert_resolver(Arc::new(SingleCertAndKey::from(self.key.clone())));
+            .with_client_cert_verifier(Arc::new(Clients {
+                current: self.current.clone(),
+                anonymous,
+            }))
+            .with_cert_resolver(self.current.clone());
         config.send_tls13_tickets = 0;
         config.ignore_client_order = true;
         config.into()
-    }
-
-    pub(crate) fn client_verifier(&self, anonymous: Anonymous) -> Arc<dyn ClientCertVerifier> {
-        let builder =
-            WebPkiClientVerifier::builder_with_provider(self.authority.clone(), provider());
-        let builder = match anonymous {
-            Anonymous::Refused => builder,
-            Anonymous::Admitted => builder.allow_unauthenticated(),
-        };
-        builder.build().expect("there is an authority")
     }
 }

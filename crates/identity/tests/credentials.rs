@@ -6,7 +6,10 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use clap::Parser;
-use twinsite_identity::{Authority, Credential, Identity, Role, Terms, command, secret};
+use rustls::{ClientConnection, Connection, ServerConnection};
+use twinsite_identity::{
+    Anonymous, Authority, Credential, Identity, Role, Terms, command, secret, server_name,
+};
 
 fn certificates(dir: &Path, words: &str) -> Result<(), String> {
     #[derive(Parser)]
@@ -86,4 +89,47 @@ fn a_bad_credential_is_refused_with_its_reason() {
         secret::write(&file, &parts.concat()).unwrap();
         assert_says(Credential::load(&file), "it lacks");
     }
+}
+
+/// Whether a handshake between the two succeeds.
+fn meet(client: &Credential, server: &Credential) -> bool {
+    let mut ends: [Connection; 2] = [
+        ClientConnection::new(client.client(), server_name()).unwrap().into(),
+        ServerConnection::new(server.server(Anonymous::Refused)).unwrap().into(),
+    ];
+    while ends.iter().any(|end| end.is_handshaking()) {
+        let mut flight = Vec::new();
+        while ends[0].wants_write() {
+            ends[0].write_tls(&mut flight).unwrap();
+        }
+        ends[1].read_tls(&mut &flight[..]).unwrap();
+        if ends[1].process_new_packets().is_err() {
+            return false;
+        }
+        ends.reverse();
+    }
+    true
+}
+
+#[test]
+fn holders_one_step_of_a_rotation_apart_accept_each_other() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    assert_says(certificates(dir, "--rotate begin"), "no authority");
+    certificates(dir, "--valid-for 1year node=node/a/1").unwrap();
+    let load = || Credential::load(&dir.join("node.pem")).unwrap();
+    let mut editions = vec![load()];
+    for (step, too_early) in [("begin", "switch"), ("switch", "finish"), ("finish", "begin")] {
+        let rotate = |step| certificates(dir, &format!("--rotate {step}"));
+        assert_says(rotate(too_early), &format!("--rotate {step}"));
+        rotate(step).and_then(|()| rotate(step)).unwrap();
+        editions.push(load());
+    }
+    for (one, client) in editions.iter().enumerate() {
+        assert_eq!(client.expires(), editions[0].expires());
+        for (other, server) in editions.iter().enumerate() {
+            assert_eq!(meet(client, server), one.abs_diff(other) <= 1, "{one} and {other}");
+        }
+    }
+    assert_eq!(dir.read_dir().unwrap().count(), 2);
 }

@@ -12,6 +12,7 @@ mod promotion;
 mod resync;
 mod resync_bench;
 mod rolling_restart;
+mod rotation;
 mod splits;
 mod try_script;
 mod uninvited;

@@ -1,0 +1,58 @@
+//! Replacing the authority, in three steps.
+//!
+//! Holders that are one step apart accept each other, so the files of a step can be handed out in
+//! any order and at any pace. A step can be repeated, which is also the remedy for an interruption.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::ensure;
+
+use crate::authority::generate_pem;
+use crate::{Authority, secret};
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Step {
+    /// Make a new authority. Both are trusted, and the old one signs.
+    Begin,
+    /// Both are trusted, and the new one signs.
+    Switch,
+    /// Delete the old authority. What it signed is refused.
+    Finish,
+}
+
+impl Step {
+    /// Returns the authority as it is after this step.
+    pub(crate) fn take(self, file: &Path) -> anyhow::Result<Authority> {
+        ensure!(file.exists(), "there is no authority to replace: {} is missing", file.display());
+        let (next, old) = (Authority::next(file), Authority::old(file));
+        match self {
+            Step::Begin => {
+                ensure!(!old.exists(), "the last rotation still needs `--rotate finish`");
+                if !next.exists() {
+                    secret::write(&next, &generate_pem()?)?;
+                }
+            }
+            Step::Switch if next.exists() => {
+                secret::write(&old, &secret::read(file)?)?;
+                fs::rename(next, file)?;
+            }
+            Step::Switch => ensure!(old.exists(), "`--rotate begin` comes first"),
+            Step::Finish => {
+                ensure!(!next.exists(), "`--rotate switch` comes first");
+                if old.exists() {
+                    fs::remove_file(old)?;
+                }
+            }
+        }
+        Ok(Authority::open_or_create(file)?)
+    }
+
+    pub(crate) fn advice(self) -> &'static str {
+        match self {
+            Step::Begin => "Once every holder uses its new file, go on with `--rotate switch`.",
+            Step::Switch => "Once every holder uses its new file, go on with `--rotate finish`.",
+            Step::Finish => "Once every holder uses its new file, the old authority is void.",
+        }
+    }
+}
