@@ -10,6 +10,7 @@ mod size;
 mod status;
 mod target;
 mod volume;
+mod witness;
 
 use std::time::Duration;
 
@@ -60,6 +61,13 @@ pub enum Wait {
         #[command(flatten)]
         format: Format,
     },
+    /// Wait until a witness could arbitrate for every group. Takes two seconds at least.
+    Witness {
+        #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+        timeout: Duration,
+        #[command(flatten)]
+        format: Format,
+    },
     /// Wait until repair, draining and rebalancing have nothing left to move, and all is in sync.
     Settled {
         #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
@@ -82,6 +90,7 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
                 .print(&serde_json::json!({"in_sync": true}), |_| "All groups are in sync.".into())
         }
         Command::Wait(Wait::Settled { timeout, format }) => node::wait(&client, timeout, format),
+        Command::Wait(Wait::Witness { timeout, format }) => witness::wait(&client, timeout, format),
         Command::Rebalance { format } => node::rebalance(&client, format),
         Command::Events { group, format } => status::events(&client, group.as_ref(), format),
     }

@@ -79,16 +79,16 @@ pub(crate) async fn listen(address: &str) -> anyhow::Result<TcpListener> {
     Ok(listener)
 }
 
-/// Reads the settings file afresh, so that a node can be added with no restart.
+/// Reads the settings file afresh, so that a node can be added or a witness moved with no restart.
 pub(crate) fn address_book<Settings: twinsite_settings::Check + DeserializeOwned>(
     file: PathBuf,
-    read: fn(Settings) -> (Compression, Vec<NodeEntry>),
+    read: fn(Settings) -> (Compression, BTreeMap<Peer, String>),
 ) -> impl Fn(Peer) -> Option<Destination> + Send + Sync {
     move |peer| {
         let settings =
             twinsite_settings::load(&file).inspect_err(|error| tracing::warn!("{error}"));
-        let (compression, nodes) = read(settings.ok()?);
-        let address = node_addresses(&nodes).remove(&peer)?;
+        let (compression, mut addresses) = read(settings.ok()?);
+        let address = addresses.remove(&peer)?;
         Some(Destination { address, compress: compression.applies_to(peer) })
     }
 }

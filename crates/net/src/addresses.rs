@@ -1,4 +1,4 @@
-//! Finds the peers that were added after this process started.
+//! Finds the peers that were added after this process started, and a witness that has moved.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,7 +43,7 @@ impl AddressBook {
         }
     }
 
-    async fn look_up(&self, peer: Peer) -> Option<Destination> {
+    pub(crate) async fn look_up(&self, peer: Peer) -> Option<Destination> {
         let book = self.clone();
         tokio::task::spawn_blocking(move || book.0(peer)).await.ok()?
     }

@@ -131,7 +131,8 @@ impl<P: Payload> Network<P> {
         })
     }
 
-    /// Has `look_up` asked for the peers that [`Options::addresses`] lacks. It may block.
+    /// Has `look_up` asked for the peers that [`Options::addresses`] lacks, and for a witness that
+    /// does not answer. It may block.
     pub fn with_address_book(
         self,
         look_up: impl Fn(Peer) -> Option<Destination> + Send + Sync + 'static,
@@ -148,11 +149,11 @@ impl<P: Payload> Network<P> {
         let known = self.undialled.remove(&peer).map(|address| Destination { address, compress });
         let (endpoint, book) = (self.endpoint.clone(), self.address_book.clone());
         self.openers.spawn(async move {
-            let Destination { address, compress } = match known {
+            let destination = match known {
                 Some(known) => known,
-                None => book.find(peer).await,
+                None => book.clone().find(peer).await,
             };
-            dial_forever(endpoint, peer, address, compress).await;
+            dial_forever(endpoint, peer, destination, book).await;
         });
     }
 

@@ -43,6 +43,8 @@ pub struct GroupView {
     pub reason: Option<String>,
     /// Who an unavailable group waits for: names of nodes, `witness` or `operator`.
     pub waiting_for: Vec<String>,
+    /// Whether a witness is heard that could arbitrate now. A new one first needs every member.
+    pub witness_ready: bool,
     /// Sites whose hosts are kept out until `group resume`.
     pub held_sites: Vec<Site>,
     /// What needs attention even if the group is in sync, in words.

@@ -48,7 +48,9 @@ async fn serve(settings: GatewaySettings, file: PathBuf) -> anyhow::Result<Infal
         compression: compression(&settings),
         cuts_file: settings.cuts_file,
     })?
-    .with_address_book(process::address_book(file, |now| (compression(&now), now.nodes)));
+    .with_address_book(process::address_book(file, |now| {
+        (compression(&now), process::node_addresses(&now.nodes))
+    }));
     tracing::info!(volumes = volumes.current().volumes.len(), "the gateway is up");
 
     let desk = Rc::new(Desk::new(volumes, admission));

@@ -4,6 +4,7 @@ mod departure;
 mod given_up;
 mod space;
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::mem::ManuallyDrop;
 use std::path::PathBuf;
@@ -61,7 +62,7 @@ async fn serve(
     let keeper =
         Keeper::start(&settings, &manager, move |id| for_saves.order(NodeInput::GivenUpSaved(id)))?;
 
-    let address_book = process::address_book(file, |now| (compression(&now), now.nodes));
+    let address_book = process::address_book(file, |now| (compression(&now), addresses(&now)));
     let network = start_network(&settings, credential).await?.with_address_book(address_book);
     tracing::info!(last_record = last.0, "the node is up");
     let _manager = follow_manager(&manager, settings.id, courier, keeper.clone(), space);
@@ -93,17 +94,21 @@ async fn start_network(
     settings: &NodeSettings,
     credential: Credential,
 ) -> anyhow::Result<Network<Message>> {
+    Ok(Network::start(Options {
+        credential,
+        listener: Some(process::listen(&settings.listen).await?),
+        addresses: addresses(settings),
+        cuts_file: settings.cuts_file.clone(),
+        compression: compression(settings),
+    })?)
+}
+
+fn addresses(settings: &NodeSettings) -> BTreeMap<Peer, String> {
     let mut addresses = process::node_addresses(&settings.nodes);
     for witness in &settings.witnesses {
         addresses.insert(Peer::Witness(witness.id), witness.address.clone());
     }
-    Ok(Network::start(Options {
-        credential,
-        listener: Some(process::listen(&settings.listen).await?),
-        addresses,
-        cuts_file: settings.cuts_file.clone(),
-        compression: compression(settings),
-    })?)
+    addresses
 }
 
 fn compression(settings: &NodeSettings) -> Compression {

@@ -13,13 +13,24 @@ use super::{
     send,
 };
 use crate::Error;
+use crate::addresses::{AddressBook, Destination};
 use crate::wire::{ConnectionId, Hello};
 
 /// The least time from the start of one attempt to the start of the next.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
+/// The least time between two looks at whether a silent witness has a new address.
+const LOOK_UP_PAUSE: Duration = Duration::from_secs(1);
+
 /// Opens a connection to `peer` whenever there is none, one attempt at a time.
-pub(crate) async fn dial_forever(endpoint: Endpoint, peer: Peer, address: String, compress: bool) {
+pub(crate) async fn dial_forever(
+    endpoint: Endpoint,
+    peer: Peer,
+    destination: Destination,
+    book: AddressBook,
+) {
+    let Destination { mut address, compress } = destination;
+    let mut looked_up = Instant::now();
     let mut last_failure = LastFailure::default();
     loop {
         endpoint.mutes.lifted(peer).await;
@@ -40,6 +51,11 @@ pub(crate) async fn dial_forever(endpoint: Endpoint, peer: Peer, address: String
             Err(error) => tracing::warn!(?peer, address, %error, "cannot dial"),
         }
         sleep_until(retry_at).await;
+        // A node that restarted to learn the address could not serve until all the others had too.
+        if matches!(peer, Peer::Witness(_)) && looked_up.elapsed() >= LOOK_UP_PAUSE {
+            address = book.look_up(peer).await.map_or(address, |found| found.address);
+            looked_up = Instant::now();
+        }
     }
 }
 

@@ -17,3 +17,4 @@ mod splits;
 mod try_script;
 mod uninvited;
 mod volumes;
+mod witness;

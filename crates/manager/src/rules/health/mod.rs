@@ -84,6 +84,7 @@ impl<'a> Evidence<'a> {
             resync: self.resync(),
             reason: (state != GroupState::InSync || !self.is_arranged()).then(|| self.reason()),
             waiting_for: if self.serves() { Vec::new() } else { self.waiting_for() },
+            witness_ready: self.docket.is_some_and(|docket| docket.waiting_for.is_empty()),
             held_sites,
             warnings: self.warnings(),
             given_up_bytes: self.given_up_bytes(),
