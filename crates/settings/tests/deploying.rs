@@ -29,7 +29,7 @@ fn assert_says<T: std::fmt::Debug>(result: Result<T, String>, words: &str) {
 
 #[test]
 fn the_files_are_valid_as_shown() {
-    edited::<NodeSettings>("node", "", "").unwrap();
+    edited::<NodeSettings>("node-1", "", "").unwrap();
     edited::<WitnessSettings>("witness", "", "").unwrap();
     edited::<ManagerSettings>("manager", "", "").unwrap();
     let gateway = edited::<GatewaySettings>("gateway", "", "").unwrap();
@@ -38,7 +38,7 @@ fn the_files_are_valid_as_shown() {
 
 #[test]
 fn mistakes_are_named() {
-    let node = |from, to| edited::<NodeSettings>("node", from, to);
+    let node = |from, to| edited::<NodeSettings>("node-1", from, to);
     assert_says(node("listen", "lisen"), "unknown field `lisen`");
     assert_says(node("id = 2", "id = 1"), "two of its `nodes` have the id 1");
     assert_says(node("\"b-node-2\"", "\"a-node-1\""), "have the name a-node-1");

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::process::{Child, Stdio};
 
 use serde_json::json;
@@ -30,9 +31,22 @@ impl Guest {
         guest
     }
 
+    /// One that systemd runs, with a root that it can write to, and a file as /dev/vdb.
+    pub(super) fn boot_with_systemd(file: &Path) -> Guest {
+        let disk = format!("file={},format=raw,if=none,id=file,readonly=on", file.display());
+        let more = ["-drive", &disk, "-device", "virtio-blk-pci,drive=file"];
+        let mut guest = Guest::new(Qemu::start(SYSTEMD, more), Vec::new());
+        guest.answer("booting");
+        guest
+    }
+
     fn start(lab: &Lab, site: &str, volumes: Vec<String>, more: &str) -> Guest {
         let disks = volumes.iter().map(|volume| disk_options(&lab.gateway(site), volume));
-        let mut qemu = Qemu::start(&format!("{} {more}", disks.collect::<String>()));
+        let options = format!("{} {more}", disks.collect::<String>());
+        Guest::new(Qemu::start(BARE, options.split_whitespace()), volumes)
+    }
+
+    fn new(mut qemu: Qemu, volumes: Vec<String>) -> Guest {
         let shell = BufReader::new(qemu.connect("shell"));
         Guest { monitor: Monitor::new(qemu.connect("monitor")), shell, volumes, qemu }
     }
@@ -97,6 +111,19 @@ fn disk_options(gateway: &str, volume: &str) -> String {
     )
 }
 
+/// How the guest's own system is run.
+struct System {
+    kernel_options: &'static str,
+    root_options: &'static str,
+}
+
+/// Its root is read-only, so that two QEMUs can share it in a migration.
+const BARE: System = System { kernel_options: "next=/bin/obey", root_options: "readonly=on" };
+const SYSTEMD: System = System {
+    kernel_options: "next=/lib/systemd/systemd mode=rw systemd.unit=obey.service",
+    root_options: "snapshot=on",
+};
+
 struct Qemu {
     process: Child,
     /// Not in the lab's folder, whose path can be too long for a socket's.
@@ -104,7 +131,7 @@ struct Qemu {
 }
 
 impl Qemu {
-    fn start(more: &str) -> Qemu {
+    fn start<'a>(system: System, more: impl IntoIterator<Item = &'a str>) -> Qemu {
         let folder = TempDir::new().unwrap();
         let mut qemu = image::program("usr/bin/qemu-system-x86_64");
         for firmware in ["root/usr/share/qemu", "root/usr/share/seabios"] {
@@ -112,16 +139,22 @@ impl Qemu {
         }
         qemu.args(["-kernel", &image::path("vmlinuz"), "-initrd", &image::path("initrd")]);
         // On a busy machine the kernel's check of the emulated timer can fail.
-        qemu.args(["-append", "console=ttyS0 quiet panic=-1 no_timer_check next=/bin/obey"]);
-        let root =
-            format!("file={},format=raw,if=none,id=root,readonly=on", image::path("root.img"));
+        let kernel =
+            format!("console=ttyS0 quiet panic=-1 no_timer_check {}", system.kernel_options);
+        qemu.args(["-append", &kernel]);
+        let root = format!(
+            "file={},format=raw,if=none,id=root,{}",
+            image::path("root.img"),
+            system.root_options
+        );
         qemu.args(["-drive", &root, "-device", "virtio-blk-pci,drive=root"]);
         let machine = "-nodefaults -no-user-config -no-reboot -display none -accel tcg -m 512
             -netdev user,id=net,ipv6=off,hostfwd=tcp:127.0.0.1:0-:5432
             -device virtio-net-pci,netdev=net,romfile=
             -serial file:console -serial unix:shell,server=on -qmp unix:monitor,server=on,wait=off";
-        qemu.args(machine.split_whitespace()).args(more.split_whitespace());
+        qemu.args(machine.split_whitespace()).args(more);
         let errors = fs::File::create(folder.path().join("errors")).unwrap();
+        qemu.env("TMPDIR", image::path(""));
         qemu.current_dir(&folder).stdin(Stdio::null()).stderr(errors);
         Qemu { process: qemu.spawn().unwrap(), folder }
     }

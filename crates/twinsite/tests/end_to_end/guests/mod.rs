@@ -1,7 +1,8 @@
-//! Real programs on volumes: Debian's kernel, ext4 and PostgreSQL, in guests that QEMU emulates.
+//! Real programs on volumes: Debian's kernel, ext4, PostgreSQL and systemd, in guests that QEMU emulates.
 
 mod database;
 mod file_system;
 mod guest;
 mod image;
 mod monitor;
+mod package;

@@ -1,0 +1,104 @@
+//! The Debian package is installed in a guest, where docs/deploying.md is followed under systemd.
+
+use std::fs;
+
+use super::guest::Guest;
+use crate::harness::{Expect, Lab, TWINSITE, eventually};
+
+const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/package");
+const DEPLOYING: &str = include_str!("../../../../../docs/deploying.md");
+const ATTACHING: &str = include_str!("../../../../../docs/attaching.md");
+
+const UNITS: [&str; 5] = ["node@1", "node@2", "gateway", "witness", "manager"];
+
+/// Runs the first command on a page that has these words.
+#[track_caller]
+fn follow(guest: &mut Guest, page: &str, words: &str) {
+    let page = page.replace("\\\n", "");
+    let line = page.lines().find(|line| line.contains(words) && !line.contains('`')).unwrap();
+    guest.run(&format!("cd /root; export TWINSITE_CREDENTIAL=pki/alice.pem; {line}"));
+}
+
+#[test]
+fn the_package_deploys_as_documented_and_its_units_have_no_privileges() {
+    let scratch = Lab::unstarted();
+    let package = scratch.run(SCRIPT, "out").env("TWINSITE", TWINSITE).succeeds();
+    let listing = scratch.run("dpkg-deb", &format!("--contents {package}")).succeeds();
+    for line in listing.lines() {
+        let sound = ["drwxr-xr-x", "-rw-r--r--", "-rwxr-xr-x"].contains(&&line[..10]);
+        assert!(sound && line.contains(" root/root "), "{line}");
+    }
+
+    let package = scratch.path(package.trim());
+    let mut guest = Guest::boot_with_systemd(&package);
+    guest.run(&format!("head -c {} /dev/vdb >/tmp/deb", fs::metadata(&package).unwrap().len()));
+    // What it depends on is there, but was only unpacked.
+    guest.run("dpkg --force-depends --install /tmp/deb; test -z \"$(dpkg --verify twinsite)\"");
+    guest.run("test -s /usr/share/doc/twinsite/runbook.md");
+
+    deploy(&mut guest);
+    UNITS.iter().for_each(|unit| expect_confined(&mut guest, &format!("twinsite-{unit}.service")));
+    write_and_read_through_a_crash(&mut guest);
+
+    guest.run("dpkg --purge twinsite; test -n \"$(ls /var/lib/twinsite/node-1)\"");
+    assert_eq!(guest.run("pidof twinsite || true"), "");
+}
+
+/// All three sites are this one guest.
+fn deploy(guest: &mut Guest) {
+    guest.run(
+        "echo 127.0.0.1 w.example a1.example >/etc/hosts; echo 127.0.0.2 b2.example >>/etc/hosts",
+    );
+    follow(guest, DEPLOYING, "certificates --dir pki a-node-1");
+    guest.run("cd /root; install -o twinsite -m 600 pki/*-*.pem pki/witness.pem pki/manager.pem /etc/twinsite");
+    guest.run(
+        "cd /etc/twinsite; cp /usr/share/twinsite/examples/* .;
+        sed -i '1a journal_bytes = 16777216' node-1.toml;
+        sed '1,/^listen/ { s/^id = 1/id = 2/; s/a-node-1/b-node-2/; s/node-1/node-2/; s/0.0.0.0/127.0.0.2/ }'
+            node-1.toml >node-2.toml;
+        sed -i s/0.0.0.0/127.0.0.1/ node-1.toml",
+    );
+    follow(guest, DEPLOYING, "systemctl enable");
+    guest.run("systemctl enable --now twinsite-node@2");
+    eventually("the manager hears both nodes", || {
+        admin(guest, "node list --json").matches("\"up\"").count() == 2
+    });
+    for command in ["group create", "volume create", "volume attach"] {
+        follow(guest, DEPLOYING, command);
+    }
+}
+
+/// Its output, whether or not it succeeds.
+fn admin(guest: &mut Guest, args: &str) -> String {
+    guest.run(&format!(
+        "twinsite --api https://w.example:7400 --credential /root/pki/alice.pem {args} || true"
+    ))
+}
+
+fn expect_confined(guest: &mut Guest, unit: &str) {
+    assert_eq!(guest.run(&format!("systemd-analyze verify --man=no {unit}")), "");
+    // An exposure of at most 2.0, where a unit with no hardening has 9.6.
+    guest.run(&format!("systemd-analyze security --no-pager --threshold=20 {unit}"));
+    let process = format!("/proc/$(systemctl show --value -p MainPID {unit})");
+    assert_eq!(guest.run(&format!("stat -c %U {process}")), "twinsite");
+    let status = guest.run(&format!("cat {process}/status"));
+    for line in ["CapBnd:\t0000000000000000", "NoNewPrivs:\t1", "Seccomp:\t2"] {
+        assert!(status.contains(line), "{unit}: {status}");
+    }
+    assert_eq!(guest.run(&format!("systemctl show --value -p NRestarts {unit}")), "0");
+}
+
+fn write_and_read_through_a_crash(guest: &mut Guest) {
+    assert_eq!(guest.run("stat -c %G:%a /run/twinsite/nbd"), "twinsite:660");
+    follow(guest, ATTACHING, "nbd-client -name");
+    guest.run("head -c 256k /dev/urandom >/tmp/data");
+    guest.run("dd if=/tmp/data of=/dev/nbd0 bs=64k oflag=direct");
+    guest.run("systemctl kill --signal=KILL twinsite-node@1");
+    eventually("systemd has restarted the node", || {
+        guest.run("systemctl show --value -p NRestarts twinsite-node@1") == "1"
+    });
+    let waited = admin(guest, "wait in-sync --timeout 120s --json");
+    assert!(waited.contains("\"in_sync\""), "{waited}");
+    guest.run("dd if=/dev/nbd0 bs=64k count=4 iflag=direct | cmp - /tmp/data");
+    follow(guest, ATTACHING, "nbd-client -disconnect");
+}
