@@ -3,6 +3,7 @@
 mod bad_input;
 mod clients;
 mod compression;
+mod documents;
 mod guests;
 mod harness;
 mod lab_commands;
