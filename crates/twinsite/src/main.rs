@@ -1,10 +1,12 @@
 //! The one binary: every role, the lab, the benchmark and the administration commands.
 
+mod reference;
+
 use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 use twinsite_cli::Target;
@@ -50,6 +52,10 @@ enum Command {
     Link(twinsite_link::Args),
     /// Run a whole deployment on this machine, and try faults on it.
     Lab(twinsite_lab::Args),
+    /// Print the script that completes this command line in a shell.
+    Completions { shell: clap_complete::Shell },
+    /// Write a manual page for every command into a folder.
+    Man { dir: PathBuf },
 }
 
 #[derive(clap::Args)]
@@ -93,6 +99,8 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Certificates(args) => twinsite_identity::command::run(&args),
         Command::Link(args) => twinsite_link::run(args),
         Command::Lab(args) => twinsite_lab::run(args),
+        Command::Completions { shell } => reference::completions(Cli::command(), shell),
+        Command::Man { dir } => reference::manual(Cli::command(), &dir),
     }
 }
 
