@@ -40,10 +40,11 @@ pub(crate) fn events(client: &Client, group: Option<&Name>, format: Format) -> a
     let events = client.events(group)?;
     let row = |event: &Event| {
         let group = event.group.as_ref().map_or("-", Name::as_str);
-        [event.at.clone(), group.to_owned(), event.message.clone()]
+        let by = event.by.as_deref().unwrap_or("-");
+        [event.at.clone(), group.to_owned(), by.to_owned(), event.message.clone()]
     };
     format.print(&json!({"events": events}), |_| {
-        table(["TIME", "GROUP", "EVENT"], events.iter().map(row))
+        table(["TIME", "GROUP", "BY", "EVENT"], events.iter().map(row))
     })
 }
 

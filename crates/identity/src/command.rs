@@ -33,7 +33,7 @@ pub struct Args {
     /// Take one of the three steps that replace the authority. Each issues every credential anew.
     #[arg(long, value_name = "STEP", conflicts_with_all = ["holders", "renew", "addresses", "valid_for"])]
     pub rotate: Option<Step>,
-    /// A role is node/SITE/ID, gateway/SITE/ID, witness/ID, manager, admin or host.
+    /// A role is node/SITE/ID, gateway/SITE/ID, witness/ID, manager, admin, viewer or host.
     #[arg(required_unless_present = "rotate", value_name = "NAME=ROLE", value_parser = parse_holder)]
     pub holders: Vec<Identity>,
 }

@@ -31,7 +31,7 @@ pub enum Error {
     )]
     BadName(String),
     #[error(
-        "{0:?} is not a role: use node/SITE/ID, gateway/SITE/ID, witness/ID, manager, admin or \
+        "{0:?} is not a role: use node/SITE/ID, gateway/SITE/ID, witness/ID, manager, admin, viewer or \
          host, where SITE is a or b"
     )]
     BadRole(String),

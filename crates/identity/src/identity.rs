@@ -30,6 +30,8 @@ pub enum Role {
     Manager,
     /// An operator.
     Admin,
+    /// An operator or a tool that may look, but neither change anything nor read a volume's data.
+    Viewer,
     /// An NBD client.
     Host,
 }
@@ -81,7 +83,7 @@ impl Role {
             Role::Node(_, id) => Some(Peer::Node(id)),
             Role::Gateway(_, id) => Some(Peer::Gateway(id)),
             Role::Witness(id) => Some(Peer::Witness(id)),
-            Role::Manager | Role::Admin | Role::Host => None,
+            Role::Manager | Role::Admin | Role::Viewer | Role::Host => None,
         }
     }
 
@@ -94,7 +96,7 @@ impl Role {
 
     /// Whether it accepts connections.
     pub(crate) fn serves(self) -> bool {
-        !matches!(self, Role::Admin | Role::Host)
+        !matches!(self, Role::Admin | Role::Viewer | Role::Host)
     }
 
     pub(crate) fn uri(self) -> String {
@@ -116,6 +118,7 @@ impl fmt::Display for Role {
             Role::Witness(id) => write!(f, "witness/{}", id.0),
             Role::Manager => f.write_str("manager"),
             Role::Admin => f.write_str("admin"),
+            Role::Viewer => f.write_str("viewer"),
             Role::Host => f.write_str("host"),
         }
     }
@@ -134,6 +137,7 @@ impl FromStr for Role {
                 ["witness", id] => Role::Witness(WitnessId(id.parse().ok()?)),
                 ["manager"] => Role::Manager,
                 ["admin"] => Role::Admin,
+                ["viewer"] => Role::Viewer,
                 ["host"] => Role::Host,
                 _ => return None,
             })

@@ -15,14 +15,14 @@ pub(crate) fn issue(folder: &Folder, plan: &Plan) -> anyhow::Result<()> {
     let addresses = ["localhost", "127.0.0.1", "127.0.0.2"].map(String::from).into();
     let terms = Terms { addresses, ..Terms::default() };
     let members = plan.members().iter().filter_map(|it| Some((it.name.as_str(), role_of(it)?)));
-    for (name, role) in members.chain([(ADMIN, Role::Admin)]) {
+    for (name, role) in members.chain([(ADMIN, Role::Admin), ("viewer", Role::Viewer)]) {
         let path = folder.credential(name);
         if !path.exists() {
             authority.issue_to(&path, &Identity::new(name, role)?, &terms)?;
         }
     }
-    if !folder.token().exists() {
-        secret::write(&folder.token(), &format!("{:032x}\n", rand::random::<u128>()))?;
+    for path in [folder.token(), folder.viewer_token()].iter().filter(|path| !path.exists()) {
+        secret::write(path, &format!("{:032x}\n", rand::random::<u128>()))?;
     }
     Ok(())
 }

@@ -4,7 +4,7 @@
 //! lab.json      for everybody else to read
 //! state.json    the lab's own record
 //! config/       each process's settings, cuts and disk faults
-//! credentials/  the authority, each process's credential, an admin's, and the API's token
+//! credentials/  the authority, each process's credential, an admin's, a viewer's, and the API's tokens
 //! logs/         each process's output
 //! NAME/         each process's disk
 //! ```
@@ -68,6 +68,10 @@ impl Folder {
 
     pub(crate) fn credential(&self, name: &str) -> PathBuf {
         self.credentials().join(format!("{name}.pem"))
+    }
+
+    pub(crate) fn viewer_token(&self) -> PathBuf {
+        self.credentials().join("viewer-token")
     }
 
     pub(crate) fn token(&self) -> PathBuf {

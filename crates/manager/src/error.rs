@@ -16,6 +16,8 @@ pub(crate) enum Error {
     NotAttached { volume: Name, host: Name },
     #[error("{caller} may not {act}")]
     Forbidden { caller: twinsite_identity::Identity, act: &'static str },
+    #[error("this credential may only look; repeat the command with an admin's")]
+    OnlyAViewer,
     #[error("{0}")]
     Malformed(String),
     #[error(

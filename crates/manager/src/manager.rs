@@ -18,7 +18,11 @@ const REST_FACTOR: u32 = 3;
 const CATALOG_RETRY: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
-pub(crate) struct Manager(Arc<Shared>);
+pub(crate) struct Manager {
+    shared: Arc<Shared>,
+    /// On whose word this handle acts, if not on the manager's own.
+    operator: Option<Arc<str>>,
+}
 
 struct Shared {
     started: Instant,
@@ -43,27 +47,37 @@ impl Manager {
         patience: Duration,
     ) -> Result<Manager, CatalogError> {
         let state = State::new(nodes, catalog.load()?);
-        Ok(Manager(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             started: Instant::now(),
             patience,
             catalog: Mutex::new(catalog),
             state: Mutex::new(state),
             hurries: watch::Sender::new(0),
             unreconciled: Notify::new(),
-        })))
+        });
+        Ok(Manager { shared, operator: None })
+    }
+
+    /// A handle whose acts go into the history under the operator's name.
+    pub(crate) fn acting_for(&self, operator: Arc<str>) -> Manager {
+        Manager { shared: self.shared.clone(), operator: Some(operator) }
+    }
+
+    pub(crate) fn operator(&self) -> Option<&str> {
+        self.operator.as_deref()
     }
 
     pub(crate) fn now(&self) -> Moment {
-        self.0.started.elapsed()
+        self.shared.started.elapsed()
     }
 
     /// How long a command waits for work that makes no progress.
     pub(crate) fn patience(&self) -> Duration {
-        self.0.patience
+        self.shared.patience
     }
 
     pub(crate) fn state(&self) -> MutexGuard<'_, State> {
-        let mut state = self.0.state.lock().expect("nothing panics while it holds the state");
+        let mut state = self.shared.state.lock().expect("nothing panics while it holds the state");
         state.now = self.now();
         state
     }
@@ -71,7 +85,7 @@ impl Manager {
     /// Changes what is only in memory, and tells those who may care.
     pub(crate) fn update(&self, change: impl FnOnce(&mut State)) {
         change(&mut self.state());
-        self.0.hurries.send_modify(|_| ());
+        self.shared.hurries.send_modify(|_| ());
         self.reconcile_soon();
     }
 
@@ -83,7 +97,7 @@ impl Manager {
     ) -> Result<T, Error> {
         let manager = self.clone();
         let work = tokio::task::spawn_blocking(move || {
-            let mut catalog = manager.0.catalog.lock().expect("nothing panics during an edit");
+            let mut catalog = manager.shared.catalog.lock().expect("nothing panics during an edit");
             let (edits, outcome) = plan(&manager.state())?;
             if !edits.is_empty() {
                 catalog.commit(&edits)?;
@@ -125,21 +139,21 @@ impl Manager {
     }
 
     pub(crate) fn hurry(&self) -> Hurry {
-        self.0.hurries.send_modify(|hurries| *hurries += 1);
+        self.shared.hurries.send_modify(|hurries| *hurries += 1);
         Hurry(self.clone())
     }
 
     pub(crate) fn watch_hurries(&self) -> watch::Receiver<usize> {
-        self.0.hurries.subscribe()
+        self.shared.hurries.subscribe()
     }
 
     pub(crate) fn reconcile_soon(&self) {
-        self.0.unreconciled.notify_one();
+        self.shared.unreconciled.notify_one();
     }
 
     pub(crate) async fn keep_reconciling(self) {
         loop {
-            self.0.unreconciled.notified().await;
+            self.shared.unreconciled.notified().await;
             let planned = self.edit(|state| {
                 let began = Instant::now();
                 Ok((reconcile::edits(state), began.elapsed()))
@@ -156,7 +170,7 @@ impl Manager {
 
 impl Drop for Hurry {
     fn drop(&mut self) {
-        self.0.0.hurries.send_modify(|hurries| *hurries -= 1);
+        self.0.shared.hurries.send_modify(|hurries| *hurries -= 1);
     }
 }
 

@@ -1,6 +1,8 @@
 //! Starts and stops a manager.
 
 use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -12,7 +14,7 @@ use twinsite_identity::{Credential, Role, secret};
 use twinsite_settings::{LocalApi, ManagerSettings};
 
 use crate::catalog::Embedded;
-use crate::http::{self, Caller, TlsListener};
+use crate::http::{self, Caller, TlsListener, Tokens};
 use crate::manager::Manager;
 use crate::ops::upkeep;
 
@@ -70,15 +72,27 @@ async fn listen(address: &str) -> anyhow::Result<TcpListener> {
 }
 
 async fn serve_locally(local: &LocalApi, manager: Manager) -> anyhow::Result<()> {
-    let token = secret::read(&local.token_file)?;
+    let tokens = Tokens {
+        admin: read_token(&local.token_file)?,
+        viewer: local.viewer_token_file.as_deref().map(read_token).transpose()?,
+    };
     ensure!(
-        token.trim().len() >= TOKEN_LEN_MIN,
-        "the token in {} is too short: it takes {TOKEN_LEN_MIN} random characters",
-        local.token_file.display()
+        tokens.viewer.as_ref() != Some(&tokens.admin),
+        "the viewer's token is the same as the admin's; draw another"
     );
     let listener = listen(&local.listen.to_string()).await?;
     // Only a connection that has already failed refuses the option.
     let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-    tokio::spawn(axum::serve(listener, http::local_router(manager, token.trim())).into_future());
+    tokio::spawn(axum::serve(listener, http::local_router(manager, tokens)).into_future());
     Ok(())
+}
+
+fn read_token(file: &Path) -> anyhow::Result<Arc<str>> {
+    let token = secret::read(file)?;
+    ensure!(
+        token.trim().len() >= TOKEN_LEN_MIN,
+        "the token in {} is too short: it takes {TOKEN_LEN_MIN} random characters",
+        file.display()
+    );
+    Ok(token.trim().into())
 }

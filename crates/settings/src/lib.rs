@@ -113,8 +113,10 @@ pub struct ManagerSettings {
 #[serde(deny_unknown_fields)]
 pub struct LocalApi {
     pub listen: SocketAddr,
-    /// Holds what every request must show.
+    /// Holds what an admin's requests must show.
     pub token_file: PathBuf,
+    /// Holds a second token, with which one may only look.
+    pub viewer_token_file: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -25,7 +25,7 @@ struct Cli {
     /// Administer the deployment whose manager is at this address.
     #[arg(long, global = true, value_name = "URL")]
     api: Option<String>,
-    /// For --api: an admin's credential, or for a plain URL on loopback the file with its token.
+    /// For --api: an admin's or a viewer's credential, or for a plain URL on loopback the file with its token.
     #[arg(long, global = true, value_name = "FILE", env = "TWINSITE_CREDENTIAL")]
     credential: Option<PathBuf>,
     #[command(subcommand)]

@@ -8,7 +8,7 @@ use ureq::http::Uri;
 
 #[derive(Clone)]
 pub enum Access {
-    /// For `https://`. It must be an admin's.
+    /// For `https://`. It must be an admin's or a viewer's.
     Credential(Credential),
     /// For the manager's plain listener, which is on loopback.
     Token(String),

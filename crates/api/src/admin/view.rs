@@ -169,6 +169,8 @@ pub struct Event {
     pub rule: Option<Rule>,
     /// For an arbitration: the site that carries on alone, if one does.
     pub winner: Option<Site>,
+    /// For an administrative act: the name in the operator's certificate, or `(token)`.
+    pub by: Option<String>,
     pub message: String,
 }
 

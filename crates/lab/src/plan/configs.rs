@@ -36,8 +36,11 @@ impl Configs<'_> {
                 manager: self.manager(member),
             }),
             None if member.role == Role::Manager => {
-                let local =
-                    Some(LocalApi { listen: member.local_api(), token_file: self.folder.token() });
+                let local = Some(LocalApi {
+                    listen: member.local_api(),
+                    token_file: self.folder.token(),
+                    viewer_token_file: Some(self.folder.viewer_token()),
+                });
                 toml::to_string(&ManagerSettings {
                     dir,
                     credential,

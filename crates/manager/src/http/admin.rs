@@ -10,6 +10,7 @@ use axum::{Json, Router};
 use twinsite_api::Name;
 use twinsite_api::admin::*;
 
+use super::operator::Acting;
 use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::{
@@ -84,14 +85,11 @@ async fn group(State(manager): State<Manager>, name: Named) -> Answer<GroupView>
     inspect::group(&manager.state(), &name?.0).map(Json)
 }
 
-async fn create_group(
-    State(manager): State<Manager>,
-    body: Body<CreateGroup>,
-) -> Answer<GroupView> {
+async fn create_group(Acting(manager): Acting, body: Body<CreateGroup>) -> Answer<GroupView> {
     to_the_end(groups::create(manager, body?.0)).await
 }
 
-async fn delete_group(State(manager): State<Manager>, name: Named) -> Answer<()> {
+async fn delete_group(Acting(manager): Acting, name: Named) -> Answer<()> {
     to_the_end(groups::delete(manager, name?.0)).await
 }
 
@@ -99,31 +97,19 @@ async fn loss(State(manager): State<Manager>, name: Named) -> Answer<Loss> {
     inspect::loss(&manager.state(), &name?.0).map(Json)
 }
 
-async fn promote(
-    State(manager): State<Manager>,
-    name: Named,
-    body: Body<Promote>,
-) -> Answer<GroupView> {
+async fn promote(Acting(manager): Acting, name: Named, body: Body<Promote>) -> Answer<GroupView> {
     to_the_end(recovery::promote(manager, name?.0, body?.0)).await
 }
 
-async fn resume(
-    State(manager): State<Manager>,
-    name: Named,
-    body: Body<ResumeSite>,
-) -> Answer<GroupView> {
+async fn resume(Acting(manager): Acting, name: Named, body: Body<ResumeSite>) -> Answer<GroupView> {
     to_the_end(recovery::resume(manager, name?.0, body?.site)).await
 }
 
-async fn verify(State(manager): State<Manager>, name: Named) -> Answer<Verification> {
+async fn verify(Acting(manager): Acting, name: Named) -> Answer<Verification> {
     to_the_end(verify::verify(manager, name?.0)).await
 }
 
-async fn set_group(
-    State(manager): State<Manager>,
-    name: Named,
-    body: Body<SetGroup>,
-) -> Answer<Ordered> {
+async fn set_group(Acting(manager): Acting, name: Named, body: Body<SetGroup>) -> Answer<Ordered> {
     to_the_end(resync::set_group(manager, name?.0, body?.0)).await
 }
 
@@ -131,23 +117,23 @@ async fn list_nodes(State(manager): State<Manager>) -> Json<Nodes> {
     Json(nodes::list(&manager.state()))
 }
 
-async fn add_node(State(manager): State<Manager>, body: Body<AddNode>) -> Answer<Nodes> {
+async fn add_node(Acting(manager): Acting, body: Body<AddNode>) -> Answer<Nodes> {
     to_the_end(nodes::add(manager, body?.0)).await
 }
 
-async fn drain_node(State(manager): State<Manager>, name: Named) -> Answer<Nodes> {
+async fn drain_node(Acting(manager): Acting, name: Named) -> Answer<Nodes> {
     to_the_end(nodes::drain(manager, name?.0)).await
 }
 
-async fn undrain_node(State(manager): State<Manager>, name: Named) -> Answer<Nodes> {
+async fn undrain_node(Acting(manager): Acting, name: Named) -> Answer<Nodes> {
     to_the_end(nodes::undrain(manager, name?.0)).await
 }
 
-async fn remove_node(State(manager): State<Manager>, name: Named) -> Answer<Nodes> {
+async fn remove_node(Acting(manager): Acting, name: Named) -> Answer<Nodes> {
     to_the_end(nodes::remove(manager, name?.0)).await
 }
 
-async fn rebalance(State(manager): State<Manager>) -> Json<Nodes> {
+async fn rebalance(Acting(manager): Acting) -> Json<Nodes> {
     Json(nodes::rebalance(&manager))
 }
 
@@ -155,10 +141,7 @@ async fn resyncs(State(manager): State<Manager>) -> Json<Resyncs> {
     Json(resync::overview(&manager.state()))
 }
 
-async fn control_resync(
-    State(manager): State<Manager>,
-    body: Body<ControlResync>,
-) -> Answer<Ordered> {
+async fn control_resync(Acting(manager): Acting, body: Body<ControlResync>) -> Answer<Ordered> {
     to_the_end(resync::control(manager, body?.0)).await
 }
 
@@ -166,15 +149,12 @@ async fn list_given_up(State(manager): State<Manager>, name: Named) -> Answer<Gi
     given_up::list(&manager.state(), &name?.0).map(Json)
 }
 
-async fn read_given_up(
-    State(manager): State<Manager>,
-    body: Body<ReadGivenUp>,
-) -> Result<Vec<u8>, Error> {
+async fn read_given_up(Acting(manager): Acting, body: Body<ReadGivenUp>) -> Result<Vec<u8>, Error> {
     let Json(excerpt) = to_the_end(given_up::read(manager, body?.0)).await?;
     Ok(postcard::to_stdvec(&excerpt).expect("replies are plain data"))
 }
 
-async fn discard_given_up(State(manager): State<Manager>, name: Named) -> Answer<GivenUp> {
+async fn discard_given_up(Acting(manager): Acting, name: Named) -> Answer<GivenUp> {
     to_the_end(given_up::discard(manager, name?.0)).await
 }
 
@@ -182,36 +162,33 @@ async fn volumes(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<V
     inspect::volumes(&manager.state(), filter?.group.as_ref()).map(Json)
 }
 
-async fn create_volume(
-    State(manager): State<Manager>,
-    body: Body<CreateVolume>,
-) -> Answer<VolumeView> {
+async fn create_volume(Acting(manager): Acting, body: Body<CreateVolume>) -> Answer<VolumeView> {
     to_the_end(volumes::create(manager, body?.0)).await
 }
 
 async fn grow_volume(
-    State(manager): State<Manager>,
+    Acting(manager): Acting,
     name: Named,
     body: Body<GrowVolume>,
 ) -> Answer<VolumeView> {
     to_the_end(volumes::grow(manager, name?.0, body?.size_bytes)).await
 }
 
-async fn attach(State(manager): State<Manager>, names: TwiceNamed) -> Answer<VolumeView> {
+async fn attach(Acting(manager): Acting, names: TwiceNamed) -> Answer<VolumeView> {
     let (volume, host) = names?.0;
     to_the_end(hosts::attach(manager, volume, host)).await
 }
 
-async fn detach(State(manager): State<Manager>, names: TwiceNamed) -> Answer<VolumeView> {
+async fn detach(Acting(manager): Acting, names: TwiceNamed) -> Answer<VolumeView> {
     let (volume, host) = names?.0;
     to_the_end(hosts::detach(manager, volume, host)).await
 }
 
-async fn delete_volume(State(manager): State<Manager>, name: Named) -> Answer<()> {
+async fn delete_volume(Acting(manager): Acting, name: Named) -> Answer<()> {
     to_the_end(volumes::delete(manager, name?.0)).await
 }
 
-async fn import(State(manager): State<Manager>, body: Body<Import>) -> Answer<Imported> {
+async fn import(Acting(manager): Acting, body: Body<Import>) -> Answer<Imported> {
     to_the_end(import::import(manager, body?.0)).await
 }
 

@@ -17,12 +17,16 @@ use tokio_rustls::server::TlsStream;
 use twinsite_identity::{Anonymous, Credential, Identity, Role};
 use twinsite_protocol::ids::Peer;
 
+use super::operator::Operator;
 use crate::error::Error;
 
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Streams beyond this many wait in the kernel's backlog.
 const HANDSHAKES_MAX: usize = 512;
+
+/// No certificate can bear this name.
+const TOKEN_HOLDER: &str = "(token)";
 
 /// What the certificate of a connection says.
 #[derive(Clone, Debug)]
@@ -46,11 +50,13 @@ impl Caller {
     }
 }
 
-pub(super) async fn admins_only(
+pub(super) async fn operators_only(
     ConnectInfo(caller): ConnectInfo<Caller>,
     request: Request,
 ) -> Result<Request, Error> {
-    caller.require(caller.role() == Role::Admin, "administer the cluster").map(|()| request)
+    let is_admin = caller.role() == Role::Admin;
+    caller.require(is_admin || caller.role() == Role::Viewer, "administer the cluster")?;
+    Operator { name: caller.0.name().into(), is_admin }.admit(request)
 }
 
 /// Runs before a body is read.
@@ -61,14 +67,25 @@ pub(super) async fn peers_only(
     caller.require(caller.role().peer().is_some(), "report as another").map(|()| request)
 }
 
+/// What the plain listener takes in place of certificates.
+#[derive(Clone)]
+pub(crate) struct Tokens {
+    pub admin: Arc<str>,
+    pub viewer: Option<Arc<str>>,
+}
+
 pub(super) async fn token_holders_only(
-    State(token): State<Arc<str>>,
+    State(tokens): State<Tokens>,
     request: Request,
 ) -> Result<Request, Error> {
     let header = request.headers().get(AUTHORIZATION);
     let shown = header.and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    let matches = shown.is_some_and(|shown| shown.ct_eq(token.as_bytes()).into());
-    if matches { Ok(request) } else { Err(Error::NoToken) }
+    let shows = |token: &str| shown.is_some_and(|shown| shown.ct_eq(token.as_bytes()).into());
+    let is_admin = shows(&tokens.admin);
+    if !is_admin && !tokens.viewer.as_deref().is_some_and(shows) {
+        return Err(Error::NoToken);
+    }
+    Operator { name: TOKEN_HOLDER.into(), is_admin }.admit(request)
 }
 
 /// Yields only connections that have shown a certificate of this cluster.

@@ -2,6 +2,7 @@
 
 mod admin;
 mod door;
+mod operator;
 mod sync;
 
 use axum::extract::DefaultBodyLimit;
@@ -9,7 +10,7 @@ use axum::http::StatusCode;
 use axum::middleware::{map_request, map_request_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
-pub(crate) use door::{Caller, TlsListener};
+pub(crate) use door::{Caller, TlsListener, Tokens};
 use twinsite_api::admin::ErrorBody;
 
 use crate::error::Error;
@@ -19,17 +20,17 @@ use crate::manager::Manager;
 pub(crate) fn router(manager: Manager) -> Router {
     Router::new()
         .nest("/v1", admin::routes(&manager))
-        .layer(map_request(door::admins_only))
+        .layer(map_request(door::operators_only))
         .merge(sync::routes().route_layer(map_request(door::peers_only)))
         .layer(DefaultBodyLimit::max(twinsite_api::BODY_BYTES_MAX))
         .with_state(manager)
 }
 
 /// For the plain listener on loopback, which serves operators only.
-pub(crate) fn local_router(manager: Manager, token: &str) -> Router {
+pub(crate) fn local_router(manager: Manager, tokens: Tokens) -> Router {
     Router::new()
         .nest("/v1", admin::routes(&manager))
-        .layer(map_request_with_state(token.into(), door::token_holders_only))
+        .layer(map_request_with_state(tokens, door::token_holders_only))
         .layer(DefaultBodyLimit::max(twinsite_api::BODY_BYTES_MAX))
         .with_state(manager)
 }
@@ -44,7 +45,7 @@ fn status_of(error: &Error) -> StatusCode {
     use Error::*;
     match error {
         NoToken => StatusCode::UNAUTHORIZED,
-        Forbidden { .. } => StatusCode::FORBIDDEN,
+        Forbidden { .. } | OnlyAViewer => StatusCode::FORBIDDEN,
         Malformed(_)
         | BadSize { .. }
         | BadShape

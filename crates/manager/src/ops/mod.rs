@@ -40,5 +40,5 @@ fn reason(manager: &Manager, name: &Name) -> String {
 }
 
 fn record(manager: &Manager, group: Option<&Name>, message: String) {
-    manager.update(|state| state.record(group, message));
+    manager.update(|state| state.record(manager.operator(), group, message));
 }

@@ -173,6 +173,7 @@ impl State {
             group: self.wanted.get(*group).map(|group| group.name.clone()),
             rule: Some(*rule),
             winner: config.sole_site(),
+            by: None,
             message: format!("{outcome}, on {}: {}", members.join(", "), explain(*rule)),
         });
     }

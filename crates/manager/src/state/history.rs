@@ -74,7 +74,7 @@ mod tests {
         let mut catalog = BTreeSet::new();
         let mut total = 0;
         for burst in [3, EVENTS_MAX - 1, 2 * EVENTS_MAX, 1] {
-            (0..burst).for_each(|_| state.record(None, String::new()));
+            (0..burst).for_each(|_| state.record(None, None, String::new()));
             total += burst;
             for edit in state.history.edits().collect::<Vec<_>>() {
                 match &edit {

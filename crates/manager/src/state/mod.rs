@@ -114,18 +114,29 @@ impl State {
     }
 
     /// Adds an operator's act to the history.
-    pub(crate) fn record(&mut self, group: Option<&Name>, message: String) {
-        self.record_as(EventKind::Administration, group, message);
+    pub(crate) fn record(&mut self, by: Option<&str>, group: Option<&Name>, message: String) {
+        self.push_event(EventKind::Administration, by, group, message);
     }
 
     pub(crate) fn record_as(&mut self, kind: EventKind, group: Option<&Name>, message: String) {
-        tracing::info!(group = group.map(Name::as_str), "{message}");
+        self.push_event(kind, None, group, message);
+    }
+
+    fn push_event(
+        &mut self,
+        kind: EventKind,
+        by: Option<&str>,
+        group: Option<&Name>,
+        message: String,
+    ) {
+        tracing::info!(by, group = group.map(Name::as_str), "{message}");
         self.history.push(Event {
             at: clock::rfc3339(clock::wall_time()),
             kind,
             group: group.cloned(),
             rule: None,
             winner: None,
+            by: by.map(str::to_owned),
             message,
         });
     }

@@ -7,6 +7,7 @@ mod documents;
 mod guests;
 mod harness;
 mod lab_commands;
+mod operators;
 mod overload;
 mod placement;
 mod promotion;
