@@ -5,8 +5,8 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use twinsite_protocol::node::{Node, NodeInput};
 
-/// After this the others find out by silence instead.
-const GRACE: Duration = Duration::from_secs(2);
+/// After this the others find out by silence instead. It is enough for 12,000 groups.
+const GRACE: Duration = Duration::from_secs(4);
 
 /// The machine's end.
 pub(super) struct Departure {

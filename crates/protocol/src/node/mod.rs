@@ -5,6 +5,7 @@
 //! windows. Events only take note; [`Machine::poll`] then advances each replica that they touched,
 //! so that a batch of events costs one round of acknowledgements.
 
+mod departure;
 mod host;
 mod ledger;
 mod mates;
@@ -15,6 +16,7 @@ mod view;
 
 use std::time::Duration;
 
+use self::departure::Departure;
 use self::host::{Cx, Host};
 pub use self::ledger::{Ledger, Record, Step};
 use self::replica::Replica;
@@ -84,6 +86,8 @@ pub struct Node {
     scrub: Scrub,
     /// The groups whose status may have changed.
     changed: Set<GroupId>,
+    /// Once the node is shutting down.
+    departure: Option<Departure>,
 }
 
 /// Where the background scrub has got to. It visits one group at a time.
@@ -101,8 +105,14 @@ impl Node {
         // Anywhere, so that a node that restarts often still gets round.
         let group = ledger.groups().min_by_key(|_| host.dice.wide()).unwrap_or_default();
         let scrub = Scrub { group, next_step: now + pause, pause };
-        let mut node =
-            Node { ledger, replicas: Map::default(), host, scrub, changed: Set::default() };
+        let mut node = Node {
+            ledger,
+            replicas: Map::default(),
+            host,
+            scrub,
+            changed: Set::default(),
+            departure: None,
+        };
         for group in node.ledger.groups().collect::<Vec<_>>() {
             node.wake(now, group);
         }
@@ -136,15 +146,20 @@ impl Node {
     /// After [`NodeInput::Depart`]: whether every group that can go on without this node does.
     /// The driver waits for that only briefly, since the others may be departing too.
     pub fn has_departed(&self) -> bool {
-        let awaits =
-            |group| Some(self.replicas.get(&group)?.awaits_handover(self.ledger.copy(group)?));
-        self.host.departing && !self.ledger.groups().any(|group| awaits(group) == Some(true))
+        self.departure.as_ref().is_some_and(Departure::has_begun_all)
+            && !self.ledger.groups().any(|group| self.awaits_handover(group))
+    }
+
+    fn awaits_handover(&self, group: GroupId) -> bool {
+        let both = self.replicas.get(&group).zip(self.ledger.copy(group));
+        both.is_some_and(|(replica, copy)| replica.awaits_handover(copy))
     }
 
     /// Gives a copy its replica if it has none, and has the replica look at everything afresh.
     fn wake(&mut self, now: Instant, group: GroupId) {
         if self.ledger.copy(group).is_some() && !self.replicas.contains_key(&group) {
-            self.replicas.insert(group, Box::new(Replica::new(&mut self.host)));
+            self.replicas
+                .insert(group, Box::new(Replica::new(&mut self.host, self.departure.is_some())));
             self.with(now, group, Replica::meet_mates);
         }
         self.touch(now, group, |replica, _| replica.stir());
@@ -221,6 +236,9 @@ impl Node {
         for group in self.host.freezer.call() {
             self.wake(now, group);
         }
+        if let Some(departure) = &mut self.departure {
+            departure.pass_over_stragglers(now);
+        }
         if now >= self.scrub.next_step {
             self.scrub.next_step = now + self.scrub.pause;
             if self.with(now, self.scrub.group, Replica::scrub) != Some(true) {
@@ -253,12 +271,7 @@ impl Node {
             // Silence is the one failure that the others already know how to deal with.
             NodeInput::DiskStalled(stalled) => self.host.sessions.withdraw(now, stalled),
             NodeInput::ResyncLimit(limit) => self.limit_resync(limit),
-            NodeInput::Depart => {
-                self.host.departing = true;
-                for group in self.ledger.groups().collect::<Vec<_>>() {
-                    self.wake(now, group);
-                }
-            }
+            NodeInput::Depart => self.departure = Some(Departure::of(self.ledger.groups())),
             NodeInput::FreeSpace(bytes) => self.host.room.free = bytes,
             NodeInput::GivenUpSaved(saved) => {
                 while let Some((_, group, attempt)) =
@@ -290,6 +303,10 @@ impl Node {
             self.record(Record::DropCopy(group));
             // It may have been given another seat in the same group.
             self.follow(now, layout);
+        }
+        let handed_over = self.departure.is_some() && !self.awaits_handover(group);
+        if let Some(departure) = self.departure.as_mut().filter(|_| handed_over) {
+            departure.finish(group);
         }
     }
 
@@ -330,6 +347,9 @@ impl Machine for Node {
     }
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<NodeOutput>>) {
+        while let Some(group) = self.departure.as_mut().and_then(|it| it.begin_next(now)) {
+            self.touch(now, group, |replica, _| replica.depart());
+        }
         for _ in 0..GROUPS_PER_POLL {
             let Some(group) = self.host.touched.pop() else { break };
             self.advance(now, group);

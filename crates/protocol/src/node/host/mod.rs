@@ -27,8 +27,6 @@ pub(super) struct Host {
     pub(super) id: NodeId,
     pub(super) boot: Boot,
     pub(super) witnesses: Vec<WitnessId>,
-    /// Whether the node is shutting down.
-    pub(super) departing: bool,
     pub(super) dice: Dice,
     pub(super) sessions: Sessions,
     pub(super) journal: Journal,
@@ -67,7 +65,6 @@ impl Host {
             id: options.id,
             boot: Boot(dice.narrow()),
             witnesses,
-            departing: false,
             dice,
             sessions,
             journal: Journal::new(last),

@@ -50,6 +50,8 @@ pub(super) struct Replica {
     adopted: Option<ConfigId>,
     /// Since when it has had neither its mates nor a witness.
     isolated_since: Option<Instant>,
+    /// Whether the node is shutting down, and it is this copy's turn to say so.
+    departing: bool,
     /// For the gateways of each site.
     routes: [Route; 2],
     sources: Sources,
@@ -59,7 +61,7 @@ pub(super) struct Replica {
 }
 
 impl Replica {
-    pub(super) fn new(host: &mut Host) -> Replica {
+    pub(super) fn new(host: &mut Host, departing: bool) -> Replica {
         Replica {
             stirred: true,
             report_due: None,
@@ -74,6 +76,7 @@ impl Replica {
             promotion: None,
             adopted: None,
             isolated_since: None,
+            departing,
             routes: [Route::Soon; 2],
             sources: Sources::default(),
             joiner: Joiner::default(),
@@ -84,6 +87,11 @@ impl Replica {
 
     pub(super) fn stir(&mut self) {
         self.stirred = true;
+    }
+
+    pub(super) fn depart(&mut self) {
+        self.departing = true;
+        self.stir();
     }
 
     pub(super) fn advance(&mut self, cx: &mut Cx) {

@@ -205,7 +205,7 @@ impl Replica {
             suspects,
             met,
             joiners: self.sources.offers(),
-            departing: cx.host.departing,
+            departing: self.departing,
             wish: cx.membership().and_then(|config| Wish::unmet(&cx.copy.layout, config)),
         };
         self.petition.report(cx, &report);

@@ -1,0 +1,64 @@
+//! Hands a node's groups over a few at a time.
+//!
+//! A group stalls from its grant until that is in force. If thousands went together, each would
+//! wait for all the others' work.
+
+use std::time::Duration;
+
+use crate::ids::GroupId;
+use crate::tables::Map;
+use crate::time::Instant;
+
+const UNDER_WAY_MAX: usize = 256;
+
+/// A handover that takes longer may never end, and makes way for the next.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+pub(super) struct Departure {
+    waiting: Vec<GroupId>,
+    under_way: Map<GroupId, Instant>,
+}
+
+impl Departure {
+    pub(super) fn of(groups: impl Iterator<Item = GroupId>) -> Departure {
+        // Nodes that stop together then offer a group at the same time, and neither takes it.
+        let mut waiting: Vec<_> = groups.collect();
+        waiting.sort();
+        Departure { waiting, under_way: Map::default() }
+    }
+
+    pub(super) fn begin_next(&mut self, now: Instant) -> Option<GroupId> {
+        let group = self.waiting.pop_if(|_| self.under_way.len() < UNDER_WAY_MAX)?;
+        self.under_way.insert(group, now);
+        Some(group)
+    }
+
+    pub(super) fn finish(&mut self, group: GroupId) {
+        self.under_way.swap_remove(&group);
+    }
+
+    pub(super) fn pass_over_stragglers(&mut self, now: Instant) {
+        self.under_way.retain(|_, began| now.since(*began) < PATIENCE);
+    }
+
+    pub(super) fn has_begun_all(&self) -> bool {
+        self.waiting.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_group_goes_when_another_is_done_or_overdue() {
+        let mut departure = Departure::of((0..1000).map(GroupId));
+        let begin = |it: &mut Departure, now| std::iter::from_fn(|| it.begin_next(now)).count();
+        assert_eq!(begin(&mut departure, Instant(0)), UNDER_WAY_MAX);
+        departure.finish(GroupId(999));
+        assert_eq!(begin(&mut departure, Instant(1)), 1);
+        departure.pass_over_stragglers(Instant(0) + PATIENCE);
+        assert_eq!(begin(&mut departure, Instant(0) + PATIENCE), UNDER_WAY_MAX - 1);
+        assert!(!departure.has_begun_all());
+    }
+}
