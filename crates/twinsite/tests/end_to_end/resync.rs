@@ -87,11 +87,16 @@ fn groups_finish_one_after_another_by_priority_and_then_by_gain() {
     lab.admin("resync cap 4MiB/s").succeeds();
     lab.wait_in_sync();
 
-    let events = lab.report("events");
-    let admissions =
-        events["events"].as_array().unwrap().iter().filter(|it| it["rule"] == "admission");
-    let order: Vec<_> = admissions.map(|event| event["group"].as_str().unwrap()).collect();
-    assert!(order.ends_with(&groups.map(|(name, _)| name)), "{order:?}");
+    let admitted = || -> Vec<Value> {
+        let events = lab.report("events");
+        let admissions =
+            events["events"].as_array().unwrap().iter().filter(|it| it["rule"] == "admission");
+        admissions.map(|event| event["group"].clone()).collect()
+    };
+    // The nodes may have told the manager before the witness has.
+    eventually("every admission is an event", || admitted().len() >= groups.len());
+    let order = admitted();
+    assert!(order.ends_with(&groups.map(|(name, _)| name.into())), "{order:?}");
     groups.iter().zip(&data).for_each(|((name, _), data)| lab.expect_mirrored(name, name, data));
 }
 
