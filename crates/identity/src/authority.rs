@@ -83,12 +83,18 @@ impl Authority {
         secret::write(path, &self.sign(identity, terms)?.joined())
     }
 
-    /// Writes a folder as QEMU and libnbd expect one.
-    pub fn issue_to_host(&self, dir: &Path, host: &Identity, terms: &Terms) -> Result<(), Error> {
-        let Pem { key, certificate, authority } = self.sign(host, terms)?;
+    /// Writes a folder as QEMU and libnbd expect one. It suits etcd too.
+    pub fn issue_to_folder(
+        &self,
+        dir: &Path,
+        holder: &Identity,
+        terms: &Terms,
+    ) -> Result<(), Error> {
+        let Pem { key, certificate, authority } = self.sign(holder, terms)?;
+        let end = if holder.role().serves() { "server" } else { "client" };
         std::fs::create_dir_all(dir).map_err(|error| Error::from(error).in_file(dir))?;
-        secret::write(&dir.join("client-key.pem"), &key)?;
-        secret::write(&dir.join("client-cert.pem"), &certificate)?;
+        secret::write(&dir.join(format!("{end}-key.pem")), &key)?;
+        secret::write(&dir.join(format!("{end}-cert.pem")), &certificate)?;
         secret::write(&dir.join("ca-cert.pem"), &authority)
     }
 

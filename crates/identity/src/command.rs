@@ -21,7 +21,7 @@ pub struct Args {
     /// Where the authority and what it issues are kept. The first use makes the authority.
     #[arg(long)]
     pub dir: PathBuf,
-    /// A host name or IP address by which NBD clients or curl reach the holders. May be repeated.
+    /// A host name or IP address by which NBD clients, etcd or curl reach the holders. May be repeated.
     #[arg(long = "address", value_name = "ADDRESS")]
     pub addresses: Vec<String>,
     #[arg(long, default_value = "10years", value_parser = humantime::parse_duration)]
@@ -33,7 +33,7 @@ pub struct Args {
     /// Take one of the three steps that replace the authority. Each issues every credential anew.
     #[arg(long, value_name = "STEP", conflicts_with_all = ["holders", "renew", "addresses", "valid_for"])]
     pub rotate: Option<Step>,
-    /// A role is node/SITE/ID, gateway/SITE/ID, witness/ID, manager, admin, viewer or host.
+    /// A role is node/SITE/ID, gateway/SITE/ID, witness/ID, manager, catalog, admin, viewer or host.
     #[arg(required_unless_present = "rotate", value_name = "NAME=ROLE", value_parser = parse_holder)]
     pub holders: Vec<Identity>,
 }
@@ -51,6 +51,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let expires = SystemTime::now().checked_add(args.valid_for).context("that is too long")?;
     let issued = issued_in(&args.dir);
     check(args, &issued)?;
+    keep_etcd_apart(issued.iter().map(|(holder, _)| holder).chain(&args.holders))?;
 
     let file = args.dir.join(Authority::FILE);
     let is_new = !file.exists();
@@ -94,8 +95,8 @@ fn issue(
     terms: &Terms,
 ) -> anyhow::Result<()> {
     let mut path = dir.join(holder.name());
-    if holder.role() == Role::Host {
-        authority.issue_to_host(&path, holder, terms)?;
+    if matches!(holder.role(), Role::Host | Role::Catalog) {
+        authority.issue_to_folder(&path, holder, terms)?;
     } else {
         path.add_extension("pem");
         authority.issue_to(&path, holder, terms)?;
@@ -121,10 +122,21 @@ fn check(args: &Args, issued: &[(Identity, Terms)]) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// etcd knows nothing of roles: it lets in whoever its authority has vouched for.
+fn keep_etcd_apart<'a>(mut all: impl Iterator<Item = &'a Identity> + Clone) -> anyhow::Result<()> {
+    let serves_etcd = all.clone().any(|holder| holder.role() == Role::Catalog);
+    match all.find(|holder| !matches!(holder.role(), Role::Catalog | Role::Manager)) {
+        Some(other) if serves_etcd => bail!(
+            "{other} could change the catalog; give etcd's members and the managers a --dir of their own"
+        ),
+        _ => Ok(()),
+    }
+}
+
 fn issued_in(dir: &Path) -> Vec<(Identity, Terms)> {
     let holder = |path: PathBuf| {
-        let file = if path.is_dir() { path.join("client-cert.pem") } else { path };
-        let certificate = CertificateDer::from_pem_file(file).ok()?;
+        let files = [path.join("client-cert.pem"), path.join("server-cert.pem"), path];
+        let certificate = files.iter().find_map(|file| CertificateDer::from_pem_file(file).ok())?;
         let (identity, expires) = terms_of(&certificate).ok()?;
         Some((identity, Terms { expires, addresses: addresses_in(&certificate)? }))
     };

@@ -31,8 +31,8 @@ pub enum Error {
     )]
     BadName(String),
     #[error(
-        "{0:?} is not a role: use node/SITE/ID, gateway/SITE/ID, witness/ID, manager, admin, viewer or \
-         host, where SITE is a or b"
+        "{0:?} is not a role: use node/SITE/ID, gateway/SITE/ID, witness/ID, manager, catalog, \
+         admin, viewer or host, where SITE is a or b"
     )]
     BadRole(String),
     #[error("cannot make a certificate: {0}")]

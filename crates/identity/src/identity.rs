@@ -28,6 +28,8 @@ pub enum Role {
     Gateway(Site, GatewayId),
     Witness(WitnessId),
     Manager,
+    /// A member of etcd.
+    Catalog,
     /// An operator.
     Admin,
     /// An operator or a tool that may look, but neither change anything nor read a volume's data.
@@ -83,7 +85,7 @@ impl Role {
             Role::Node(_, id) => Some(Peer::Node(id)),
             Role::Gateway(_, id) => Some(Peer::Gateway(id)),
             Role::Witness(id) => Some(Peer::Witness(id)),
-            Role::Manager | Role::Admin | Role::Viewer | Role::Host => None,
+            Role::Manager | Role::Catalog | Role::Admin | Role::Viewer | Role::Host => None,
         }
     }
 
@@ -117,6 +119,7 @@ impl fmt::Display for Role {
             Role::Gateway(site, id) => write!(f, "gateway/{site}/{}", id.0),
             Role::Witness(id) => write!(f, "witness/{}", id.0),
             Role::Manager => f.write_str("manager"),
+            Role::Catalog => f.write_str("catalog"),
             Role::Admin => f.write_str("admin"),
             Role::Viewer => f.write_str("viewer"),
             Role::Host => f.write_str("host"),
@@ -136,6 +139,7 @@ impl FromStr for Role {
                 }
                 ["witness", id] => Role::Witness(WitnessId(id.parse().ok()?)),
                 ["manager"] => Role::Manager,
+                ["catalog"] => Role::Catalog,
                 ["admin"] => Role::Admin,
                 ["viewer"] => Role::Viewer,
                 ["host"] => Role::Host,
