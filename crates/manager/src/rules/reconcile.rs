@@ -21,8 +21,11 @@ pub(crate) fn edits(state: &State) -> Vec<Edit> {
 fn advance(state: &State, group: &Group) -> Option<Group> {
     let copies: Vec<_> = state.reports.copies(group).map(|copy| copy.status).collect();
     if group.founded {
-        outrank(state, group)
-            .or_else(|| seating::follow(group, state.config(group.id)?))
+        // In one step, so that old seats are never given a new revision.
+        let outranking = outrank(state, group);
+        let follow = |config| seating::follow(outranking.as_ref().unwrap_or(group), config);
+        (state.config(group.id).and_then(follow))
+            .or(outranking)
             .or_else(|| settle_volumes(group, &copies))
     } else {
         let configured = copies.iter().filter(|copy| copy.config.is_some()).count();

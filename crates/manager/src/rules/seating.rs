@@ -45,6 +45,7 @@ pub(crate) fn follow(group: &Group, config: &Config) -> Option<Group> {
     let unlisted = config.seats().filter(|seat| seat.shard.0 >= group.shards_seated());
     let mut seats = group.seats.clone();
     seats.extend(unlisted.filter(|seat| !group.wants(seat.node)));
+    adopt_strangers(&mut seats, group, config);
     let vacating = vacating(&seats, config);
     let in_force = config.members.iter().map(|seat| seat.shard.0 + 1).max();
     let mut options = group.options;
@@ -53,9 +54,27 @@ pub(crate) fn follow(group: &Group, config: &Config) -> Option<Group> {
         .then(|| Group { seats, vacating, options, ..group.revised() })
 }
 
+/// A copy that the group counts on and that the catalog has never heard of shows the catalog to be
+/// old. It keeps its place, and the seat that it once replaced is forgotten.
+fn adopt_strangers(seats: &mut [Seat], group: &Group, config: &Config) {
+    for stranger in vacating(seats, config).into_iter().filter(|it| !group.vacating.contains(it)) {
+        let is_outdated = |seat: &&mut Seat| {
+            (seat.shard, seat.site) == (stranger.shard, stranger.site) && !is_needed(config, seat)
+        };
+        if let Some(seat) = seats.iter_mut().find(is_outdated) {
+            *seat = stranger;
+            seats.sort();
+        }
+    }
+}
+
+fn is_needed(config: &Config, seat: &Seat) -> bool {
+    config.has(seat.node) || config.fallback.contains(&seat.node)
+}
+
 /// The copies that the group still has a use for, though they are not among `seats`.
 fn vacating(seats: &[Seat], config: &Config) -> Vec<Seat> {
-    let needed = |seat: &Seat| config.has(seat.node) || config.fallback.contains(&seat.node);
+    let needed = |seat: &Seat| is_needed(config, seat);
     let unwanted = |seat: &Seat| seats.iter().all(|wanted| wanted.node != seat.node);
     let mut vacating: Vec<_> = config.seats().filter(needed).filter(unwanted).collect();
     vacating.sort();
