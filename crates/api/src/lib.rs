@@ -6,10 +6,12 @@
 
 pub mod admin;
 mod name;
+mod standing;
 pub mod sync;
-mod transport;
+pub mod transport;
 
 pub use name::{BadName, Name};
+pub use standing::Standing;
 
 /// The largest body of any request or reply.
 pub const BODY_BYTES_MAX: usize = 256 << 20;

@@ -1,4 +1,4 @@
-//! How clients reach the manager: by TLS under their own identity, or plainly on loopback.
+//! How HTTP clients reach the manager or etcd: by TLS under their own identity, or plainly on loopback.
 
 use std::io::{Read, Write};
 use std::sync::Arc;
@@ -14,8 +14,9 @@ use ureq::unversioned::transport::{
     TransportAdapter,
 };
 
-pub(crate) fn tls_agent(credential: &Credential, connect_timeout: Duration) -> Agent {
-    let connector = ().chain(TcpConnector::default()).chain(ToManager(credential.client()));
+/// It talks only to servers that have the role `server`.
+pub fn tls_agent(credential: &Credential, server: Role, connect_timeout: Duration) -> Agent {
+    let connector = ().chain(TcpConnector::default()).chain(ToRole(server, credential.client()));
     Agent::with_parts(config(connect_timeout), connector, DefaultResolver::default())
 }
 
@@ -23,17 +24,17 @@ pub(crate) fn plain_agent(connect_timeout: Duration) -> Agent {
     config(connect_timeout).into()
 }
 
-/// Goes straight to the manager, and leaves error statuses to the caller.
+/// Goes straight to the server, and leaves error statuses to the caller.
 fn config(connect_timeout: Duration) -> Config {
     let builder = Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false);
     builder.timeout_connect(Some(connect_timeout)).build()
 }
 
-/// Knows the manager by the role in its certificate, where ureq's own TLS would go by the address.
+/// Knows a server by the role in its certificate, where ureq's own TLS would go by the address.
 #[derive(Debug)]
-struct ToManager(Arc<ClientConfig>);
+struct ToRole(Role, Arc<ClientConfig>);
 
-impl<Plain: Transport> Connector<Plain> for ToManager {
+impl<Plain: Transport> Connector<Plain> for ToRole {
     type Out = Secured;
 
     fn connect(
@@ -44,10 +45,10 @@ impl<Plain: Transport> Connector<Plain> for ToManager {
         let Some(plain) = plain else { return Ok(None) };
         let mut socket = TransportAdapter::new(plain.boxed(), details.current_time.clone());
         socket.set_timeout(details.timeout);
-        let mut tls = ClientConnection::new(self.0.clone(), server_name()).map_err(refusal)?;
+        let mut tls = ClientConnection::new(self.1.clone(), server_name()).map_err(refusal)?;
         tls.complete_io(&mut socket)?;
         let server = Identity::of_peer(&tls).map_err(refusal)?;
-        if server.role() != Role::Manager {
+        if server.role() != self.0 {
             return Err(refusal(format!("{server} is at that address")));
         }
         let config = details.config;

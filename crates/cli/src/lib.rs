@@ -1,5 +1,6 @@
 //! The administration commands. Each is a call or two to the manager, and a way to show the answer.
 
+mod catalog;
 mod given_up;
 mod group;
 mod import;
@@ -39,6 +40,9 @@ pub enum Command {
         #[command(flatten)]
         format: Format,
     },
+    /// Back up and restore the catalog: the list of groups and volumes.
+    #[command(subcommand)]
+    Catalog(catalog::Command),
     /// Wait for something to come about.
     #[command(subcommand)]
     Wait(Wait),
@@ -84,6 +88,7 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
         Command::Group(args) => group::run(&client, args),
         Command::Volume(args) => volume::run(&client, args),
         Command::Resync(args) => resync::run(&client, args),
+        Command::Catalog(command) => catalog::run(&client, command),
         Command::Wait(Wait::InSync { timeout, format }) => {
             resync::progress::during(&client, format, || client.wait_in_sync(timeout))?;
             format

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde_json::json;
 use twinsite_api::Name;
-use twinsite_api::admin::{Client, Event, GroupState, GroupView, Roles, Status};
+use twinsite_api::admin::{CatalogState, Client, Event, GroupState, GroupView, Roles, Status};
 use twinsite_protocol::ids::Site;
 
 use crate::group::NO_GROUPS;
@@ -15,6 +15,8 @@ use crate::size;
 
 /// `status` shows this many groups, the worst first, so that it fits a screen.
 const ROWS_MAX: usize = 30;
+const CATALOG_DOWN: &str = "The catalog is down: no majority of etcd's members is in reach. I/O, \
+    failover and resync carry on, and `group promote` works, but nothing can be created or changed.";
 
 pub(crate) fn status(client: &Client, group: Option<&Name>, format: Format) -> anyhow::Result<()> {
     let status = match group {
@@ -32,6 +34,7 @@ pub(crate) fn status(client: &Client, group: Option<&Name>, format: Format) -> a
         lines.extend(directions.map(|direction| format!("Resync of {direction}.")));
         lines.extend(words::control(status.resync));
         lines.extend(out_of_reach(&status.roles));
+        lines.extend((status.roles.catalog == CatalogState::Down).then(|| CATALOG_DOWN.into()));
         lines.join("\n")
     })
 }

@@ -30,7 +30,7 @@ impl Target {
 fn lab_client(dir: &Path) -> anyhow::Result<Client> {
     #[derive(serde::Deserialize)]
     struct Lab {
-        api: String,
+        apis: Vec<String>,
         token_file: PathBuf,
     }
 
@@ -41,5 +41,5 @@ fn lab_client(dir: &Path) -> anyhow::Result<Client> {
     })?;
     let lab: Lab = serde_json::from_slice(&text)
         .with_context(|| format!("{} is not valid", path.display()))?;
-    Ok(Client::open(&lab.api, &lab.token_file)?)
+    Ok(Client::open(&lab.apis.join(","), &lab.token_file)?)
 }

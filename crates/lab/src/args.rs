@@ -8,6 +8,8 @@ use clap::{Subcommand, value_parser};
 use twinsite_link::Bandwidth;
 use twinsite_protocol::ids::Site;
 
+use crate::plan::Catalog;
+
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -78,6 +80,9 @@ pub(crate) enum Command {
     /// Run one process and note when it ends. The lab does this itself.
     #[command(hide = true)]
     Keep(Target),
+    /// Be a member of etcd. The lab does this itself.
+    #[command(hide = true)]
+    Catalog(Target),
 }
 
 #[derive(Debug, clap::Args)]
@@ -126,6 +131,9 @@ pub(crate) struct Up {
     /// Witnesses; all but the first are standbys [default: 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..=8))]
     pub(crate) witnesses: Option<u8>,
+    /// Where the catalog is kept [default: embedded]
+    #[arg(long, value_name = "KIND", env = "TWINSITE_LAB_CATALOG")]
+    pub(crate) catalog: Option<Catalog>,
     /// The size of each node's journal, such as 64MiB
     #[arg(long, value_name = "SIZE")]
     pub(crate) journal_size: Option<ByteSize>,

@@ -24,6 +24,26 @@ pub(crate) fn issue(folder: &Folder, plan: &Plan) -> anyhow::Result<()> {
     for path in [folder.token(), folder.viewer_token()].iter().filter(|path| !path.exists()) {
         secret::write(path, &format!("{:032x}\n", rand::random::<u128>()))?;
     }
+    if plan.catalog().next().is_some() {
+        issue_for_etcd(folder, plan, terms)?;
+    }
+    Ok(())
+}
+
+fn issue_for_etcd(folder: &Folder, plan: &Plan, mut terms: Terms) -> anyhow::Result<()> {
+    std::fs::create_dir_all(folder.etcd_credentials())?;
+    let authority = Authority::open_or_create(&folder.etcd_credentials().join(Authority::FILE))?;
+    terms.addresses.push(plan::PEER_HOST.into());
+    for member in plan.catalog().chain(plan.managers()) {
+        let (path, name) = (folder.etcd_credential(member), &member.name);
+        match member.role {
+            _ if path.exists() => {}
+            plan::Role::Catalog => {
+                authority.issue_to_folder(&path, &Identity::new(name, Role::Catalog)?, &terms)?;
+            }
+            _ => authority.issue_to(&path, &Identity::new(name, Role::Manager)?, &terms)?,
+        }
+    }
     Ok(())
 }
 

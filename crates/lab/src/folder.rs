@@ -5,6 +5,7 @@
 //! state.json    the lab's own record
 //! config/       each process's settings, cuts and disk faults
 //! credentials/  the authority, each process's credential, an admin's, a viewer's, and the API's tokens
+//!   etcd/       etcd's own authority, and what it has given its members and the managers
 //! logs/         each process's output
 //! NAME/         each process's disk
 //! ```
@@ -16,7 +17,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use serde::Serialize;
 
-use crate::plan::Member;
+use crate::plan::{Member, Role};
 
 #[derive(Clone)]
 pub(crate) struct Folder(PathBuf);
@@ -72,6 +73,16 @@ impl Folder {
 
     pub(crate) fn viewer_token(&self) -> PathBuf {
         self.credentials().join("viewer-token")
+    }
+
+    pub(crate) fn etcd_credentials(&self) -> PathBuf {
+        self.credentials().join("etcd")
+    }
+
+    /// A file for a manager, and a folder for a member of etcd.
+    pub(crate) fn etcd_credential(&self, member: &Member) -> PathBuf {
+        let extension = if member.role == Role::Manager { "pem" } else { "" };
+        self.etcd_credentials().join(&member.name).with_extension(extension)
     }
 
     pub(crate) fn token(&self) -> PathBuf {

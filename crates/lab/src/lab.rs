@@ -116,7 +116,8 @@ impl Lab {
         folder.make_subfolders()?;
         credentials::issue(folder, plan)?;
         let write = |member| replace(&folder.config(member), configs.toml(member)?.as_bytes());
-        plan.members().iter().try_for_each(write)
+        // etcd takes its settings as flags.
+        plan.members().iter().filter(|member| member.role != Role::Catalog).try_for_each(write)
     }
 
     pub(crate) fn write_cuts(&self) -> anyhow::Result<()> {
@@ -146,6 +147,7 @@ impl Lab {
         };
         Manifest {
             api: format!("http://{}", plan.manager().local_api()),
+            apis: plan.managers().map(|it| format!("http://{}", it.local_api())).collect(),
             token_file: self.folder.token(),
             tls_api: format!("https://{}", plan.manager().address),
             credential: self.folder.credential(credentials::ADMIN),

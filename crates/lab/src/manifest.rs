@@ -14,6 +14,8 @@ use crate::Role;
 pub struct Manifest {
     /// The manager's URL. It does not pass through the link, so no cut affects it.
     pub api: String,
+    /// Every manager's, `api` first. With etcd there are three, and one at a time is active.
+    pub apis: Vec<String>,
     /// Holds the bearer token that `api` demands.
     pub token_file: PathBuf,
     /// The manager's URL as a real deployment has it, for `credential`.

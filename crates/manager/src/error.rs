@@ -136,6 +136,17 @@ pub(crate) enum Error {
     #[error("{node} cannot read the extents that it gave up: {reason}")]
     GivenUpUnreadable { node: String, reason: String },
 
+    #[error("nothing was restored: another {kind} is now called {name}; delete it and try again")]
+    NameTaken { kind: &'static str, name: Name },
+    #[error("this manager is not the active one; give the addresses of all, with commas between")]
+    Standby,
+    #[error(
+        "the catalog is down, and no manager in reach has it in memory. I/O, failover and resync \
+         carry on; start a majority of etcd's members"
+    )]
+    Stranded,
+    #[error("the catalog is down, so nothing can be changed; start a majority of etcd's members")]
+    CatalogDown,
     #[error(transparent)]
     Catalog(#[from] CatalogError),
 }

@@ -4,9 +4,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use tokio::sync::{Notify, watch};
+use twinsite_api::admin::CatalogState;
 use twinsite_settings::NodeEntry;
 
-use crate::catalog::{Catalog, CatalogError, Edit};
+use crate::catalog::{Catalog, CatalogError, Edit, Record};
 use crate::error::Error;
 use crate::rules::reconcile;
 use crate::state::{Moment, State};
@@ -100,12 +101,23 @@ impl Manager {
             let mut catalog = manager.shared.catalog.lock().expect("nothing panics during an edit");
             let (edits, outcome) = plan(&manager.state())?;
             if !edits.is_empty() {
+                if manager.state().catalog == CatalogState::Down {
+                    return Err(Error::CatalogDown);
+                }
                 catalog.commit(&edits)?;
                 manager.update(|state| edits.into_iter().for_each(|edit| state.apply(edit)));
             }
             Ok(outcome)
         });
         joined(work).await
+    }
+
+    /// The whole catalog, between two edits.
+    pub(crate) async fn records(&self) -> Result<Vec<Record>, CatalogError> {
+        let manager = self.clone();
+        let load =
+            move || manager.shared.catalog.lock().expect("nothing panics during an edit").load();
+        joined(tokio::task::spawn_blocking(load)).await
     }
 
     /// Waits for `check` to give something, for at most `timeout`. It is tried at least once.
@@ -159,7 +171,9 @@ impl Manager {
                 Ok((reconcile::edits(state), began.elapsed()))
             });
             let rest = planned.await.map(|worked| worked * REST_FACTOR).unwrap_or_else(|error| {
-                tracing::error!("{error}");
+                if !matches!(error, Error::CatalogDown) {
+                    tracing::error!("{error}");
+                }
                 self.reconcile_soon();
                 CATALOG_RETRY
             });

@@ -8,14 +8,18 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use axum::serve::ListenerExt;
 use tokio::net::TcpListener;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
 use twinsite_identity::{Credential, Role, secret};
 use twinsite_settings::{LocalApi, ManagerSettings};
+use twinsite_storage::{Folder, Owner};
 
-use crate::catalog::Embedded;
+use crate::catalog::{Catalog, CatalogError, Embedded};
 use crate::http::{self, Caller, TlsListener, Tokens};
 use crate::manager::Manager;
+use crate::office::election::{self, Candidacy};
+use crate::office::{Incumbent, Office};
 use crate::ops::upkeep;
 
 /// Long enough for a machine to reboot, after which it copies only what it missed.
@@ -26,6 +30,7 @@ const TOKEN_LEN_MIN: usize = 24;
 
 /// A running manager. Dropping it stops it as abruptly as a crash would.
 pub struct Server {
+    _candidacy: Option<(Candidacy, Folder)>,
     runtime: Runtime,
     address: SocketAddr,
 }
@@ -34,21 +39,29 @@ impl Server {
     /// `patience` is how long a command waits for work that makes no progress.
     pub fn start(settings: ManagerSettings, patience: Duration) -> anyhow::Result<Server> {
         let credential = Credential::load_as(&settings.credential, Role::Manager)?;
-        let catalog = Embedded::open(&settings.dir)?;
-        let manager = Manager::load(Box::new(catalog), settings.nodes, patience)?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+        let office = Office::vacant();
+        let (handle, own) = (runtime.handle().clone(), settings.clone());
+        let appoint = move |catalog| appoint(&handle, catalog, &own, patience);
+        let candidacy = match &settings.etcd {
+            Some(etcd) => {
+                let folder = Folder::claim(&settings.dir, Owner::Manager)?;
+                Some((election::stand(etcd, office.clone(), Box::new(appoint))?, folder))
+            }
+            None => {
+                office.install(appoint(Box::new(Embedded::open(&settings.dir)?))?, 0);
+                None
+            }
+        };
         let listener = runtime.block_on(listen(&settings.listen))?;
         let address = listener.local_addr()?;
         if let Some(local) = &settings.local {
-            runtime.block_on(serve_locally(local, manager.clone()))?;
+            runtime.block_on(serve_locally(local, office.clone()))?;
         }
-        runtime.spawn(manager.clone().keep_reconciling());
-        let repair_after = settings.repair_after_seconds.map_or(REPAIR_AFTER, Duration::from_secs);
-        runtime.spawn(upkeep::keep_up(manager.clone(), repair_after));
-        let service = http::router(manager).into_make_service_with_connect_info::<Caller>();
+        let service = http::entrance(office).into_make_service_with_connect_info::<Caller>();
         runtime.spawn(axum::serve(TlsListener::new(listener, &credential), service).into_future());
-        Ok(Server { runtime, address })
+        Ok(Server { _candidacy: candidacy, runtime, address })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -67,11 +80,28 @@ impl Server {
     }
 }
 
+/// Sets a manager to work on a catalog.
+fn appoint(
+    runtime: &Handle,
+    catalog: Box<dyn Catalog>,
+    settings: &ManagerSettings,
+    patience: Duration,
+) -> Result<Incumbent, CatalogError> {
+    let manager = Manager::load(catalog, settings.nodes.clone(), patience)?;
+    let mut tasks = JoinSet::new();
+    tasks.spawn_on(manager.clone().keep_reconciling(), runtime);
+    let repair_after = settings.repair_after_seconds.map_or(REPAIR_AFTER, Duration::from_secs);
+    tasks.spawn_on(upkeep::keep_up(manager.clone(), repair_after), runtime);
+    let (routes, local_routes) =
+        (http::router(manager.clone()), http::local_router(manager.clone()));
+    Ok(Incumbent { manager, routes, local_routes, _tasks: tasks })
+}
+
 async fn listen(address: &str) -> anyhow::Result<TcpListener> {
     TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
 }
 
-async fn serve_locally(local: &LocalApi, manager: Manager) -> anyhow::Result<()> {
+async fn serve_locally(local: &LocalApi, office: Office) -> anyhow::Result<()> {
     let tokens = Tokens {
         admin: read_token(&local.token_file)?,
         viewer: local.viewer_token_file.as_deref().map(read_token).transpose()?,
@@ -83,7 +113,7 @@ async fn serve_locally(local: &LocalApi, manager: Manager) -> anyhow::Result<()>
     let listener = listen(&local.listen.to_string()).await?;
     // Only a connection that has already failed refuses the option.
     let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-    tokio::spawn(axum::serve(listener, http::local_router(manager, tokens)).into_future());
+    tokio::spawn(axum::serve(listener, http::local_entrance(office, tokens)).into_future());
     Ok(())
 }
 

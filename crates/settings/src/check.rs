@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 
 use crate::{
-    GatewaySettings, ManagerSettings, NbdAddress, NodeEntry, NodeSettings, WitnessSettings,
+    EtcdSettings, GatewaySettings, ManagerSettings, NbdAddress, NodeEntry, NodeSettings,
+    WitnessSettings,
 };
 
 pub trait Check {
@@ -28,12 +29,14 @@ pub enum Problem {
     NbdExposed(String),
     #[error("[local] carries its token in the clear, so it cannot listen on {0}, beyond loopback")]
     LocalExposed(SocketAddr),
+    #[error("its `etcd` lists no `members`")]
+    NoEtcdMember,
 }
 
 impl Check for NodeSettings {
     fn check(&self) -> Result<(), Problem> {
         split("listen", &self.listen)?;
-        dialled("manager", &self.manager)?;
+        managers(&self.manager)?;
         nodes(&self.nodes)?;
         self.site().ok_or(Problem::Unlisted(self.id.0))?;
         self.witnesses.first().ok_or(Problem::NoWitness)?;
@@ -51,7 +54,7 @@ impl Check for GatewaySettings {
                 return Err(Problem::NbdExposed(address.into()));
             }
         }
-        dialled("manager", &self.manager)?;
+        managers(&self.manager)?;
         nodes(&self.nodes)
     }
 }
@@ -59,7 +62,7 @@ impl Check for GatewaySettings {
 impl Check for WitnessSettings {
     fn check(&self) -> Result<(), Problem> {
         split("listen", &self.listen)?;
-        dialled("manager", &self.manager)
+        managers(&self.manager)
     }
 }
 
@@ -69,8 +72,18 @@ impl Check for ManagerSettings {
         if let Some(local) = self.local.as_ref().filter(|it| !it.listen.ip().is_loopback()) {
             return Err(Problem::LocalExposed(local.listen));
         }
+        self.etcd.iter().try_for_each(etcd)?;
         nodes(&self.nodes)
     }
+}
+
+fn etcd(etcd: &EtcdSettings) -> Result<(), Problem> {
+    etcd.members.first().ok_or(Problem::NoEtcdMember)?;
+    etcd.members.iter().try_for_each(|member| dialled("members", member))
+}
+
+fn managers(list: &str) -> Result<(), Problem> {
+    list.split(',').try_for_each(|address| dialled("manager", address.trim()))
 }
 
 fn nodes(nodes: &[NodeEntry]) -> Result<(), Problem> {

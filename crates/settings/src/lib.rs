@@ -2,6 +2,7 @@
 //!
 //! An address is `HOST:PORT` as seen from the process that reads the file, which is how the lab
 //! routes traffic through its link. A `credential` is a file from `twinsite certificates`.
+//! A `manager` may be several addresses, with commas between them.
 
 mod check;
 
@@ -105,7 +106,22 @@ pub struct ManagerSettings {
     /// A node that stays away this long is rebuilt elsewhere. Ten minutes if not given.
     pub repair_after_seconds: Option<u64>,
     pub local: Option<LocalApi>,
+    /// Without it the catalog is in `dir`, and this is the only manager.
+    pub etcd: Option<EtcdSettings>,
     pub nodes: Vec<NodeEntry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EtcdSettings {
+    /// Where each member serves its clients, the nearest first.
+    pub members: Vec<String>,
+    /// A manager's, from etcd's own authority.
+    pub credential: PathBuf,
+    /// The other managers make way for this one. Meant for the one in the witness's site, which
+    /// hears both sides of a split.
+    #[serde(default)]
+    pub preferred: bool,
 }
 
 /// A second listener for operators, with plain HTTP on loopback.

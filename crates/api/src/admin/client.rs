@@ -1,14 +1,16 @@
 //! A blocking client for operators and their tools.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use twinsite_identity::Role;
 use twinsite_protocol::ids::Site;
 use ureq::http::Method;
 
 use super::*;
+use crate::standing::{Standing, canvass, listed};
 use crate::sync::Excerpt;
 use crate::{Name, transport};
 
@@ -16,6 +18,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
 /// Longer than the manager works on any change that makes no progress.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Long enough for etcd to elect a leader, and for a lost manager's lease to run out after that.
+const SUCCESSION_PATIENCE: Duration = Duration::from_secs(20);
+const SUCCESSION_POLL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -31,24 +36,30 @@ pub enum Error {
 
 #[derive(Clone)]
 pub struct Client {
-    url: String,
+    /// Of each manager.
+    urls: Vec<String>,
     agent: ureq::Agent,
     token: Option<String>,
 }
 
 impl Client {
-    /// For the manager at `HOST:PORT`.
+    /// For the manager at `HOST:PORT`, or for the active one of several with commas between them.
     pub fn new(address: &str, access: Access) -> Client {
         let (scheme, agent, token) = match access {
-            Access::Credential(it) => ("https", transport::tls_agent(&it, CONNECT_TIMEOUT), None),
+            Access::Credential(it) => {
+                ("https", transport::tls_agent(&it, Role::Manager, CONNECT_TIMEOUT), None)
+            }
             Access::Token(token) => ("http", transport::plain_agent(CONNECT_TIMEOUT), Some(token)),
         };
-        Client { url: format!("{scheme}://{address}"), agent, token }
+        let urls = listed(address).map(|address| format!("{scheme}://{address}")).collect();
+        Client { urls, agent, token }
     }
 
     /// `file` holds an admin's credential for an `https://` URL, and the token for an `http://` one.
-    pub fn open(url: &str, file: &Path) -> Result<Client, AccessError> {
-        Access::load(url, file).map(|(address, access)| Client::new(&address, access))
+    pub fn open(urls: &str, file: &Path) -> Result<Client, AccessError> {
+        let loaded = listed(urls).map(|url| Access::load(url, file));
+        let (addresses, mut accesses): (Vec<_>, Vec<_>) = loaded.collect::<Result<_, _>>()?;
+        Ok(Client::new(&addresses.join(","), accesses.swap_remove(0)))
     }
 
     pub fn status(&self) -> Result<Status, Error> {
@@ -187,6 +198,31 @@ impl Client {
         self.get(&filtered("events", group))
     }
 
+    /// The contents of a file for [`Client::restore_catalog`].
+    pub fn back_up_catalog(&self) -> Result<Vec<u8>, Error> {
+        self.exchange(Method::GET, "catalog", (), Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn restore_catalog(&self, backup: Vec<u8>) -> Result<Restored, Error> {
+        self.call(Method::POST, "catalog", backup, Some(CHANGE_TIMEOUT))
+    }
+
+    /// The manager to ask. It waits out a succession, and failing that picks one to explain.
+    fn locate(&self) -> &str {
+        let began = Instant::now();
+        while self.urls.len() > 1 {
+            let found = canvass(&self.agent, &self.urls, self.token.as_deref());
+            let Some(&(best, index)) = found.last() else { break };
+            let successor_due = found.iter().any(|(it, _)| *it == Standing::Standby);
+            let will_do = best.is_active() || best > Standing::Standby && !successor_due;
+            if will_do || began.elapsed() >= SUCCESSION_PATIENCE {
+                return &self.urls[index];
+            }
+            std::thread::sleep(SUCCESSION_POLL);
+        }
+        &self.urls[0]
+    }
+
     fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         self.call(Method::GET, path, (), Some(READ_TIMEOUT))
     }
@@ -217,7 +253,7 @@ impl Client {
     }
 
     fn garbled(&self, reason: impl ToString) -> Error {
-        Error::Garbled { url: self.url.clone(), reason: reason.to_string() }
+        Error::Garbled { url: self.urls.join(","), reason: reason.to_string() }
     }
 
     fn exchange(
@@ -227,14 +263,15 @@ impl Client {
         body: impl ureq::AsSendBody,
         timeout: Option<Duration>,
     ) -> Result<Vec<u8>, Error> {
-        let unreachable = |reason| Error::Unreachable { url: self.url.clone(), reason };
+        let url = self.locate();
+        let unreachable = |reason| Error::Unreachable { url: url.to_owned(), reason };
         let mut request = ureq::http::Request::builder();
         if let Some(token) = &self.token {
             request = request.header("authorization", format!("Bearer {token}"));
         }
         let request = request
             .method(method)
-            .uri(format!("{}/v1/{path}", self.url))
+            .uri(format!("{url}/v1/{path}"))
             .header("content-type", "application/json")
             .body(body)
             .map_err(|reason| unreachable(reason.into()))?;
@@ -245,7 +282,7 @@ impl Client {
         if !status.is_success() {
             let message = match serde_json::from_slice::<ErrorBody>(&body) {
                 Ok(body) => body.error,
-                Err(_) => format!("{} answered {status}", self.url),
+                Err(_) => format!("{url} answered {status}"),
             };
             return Err(Error::Refused { status: status.as_u16(), message });
         }

@@ -21,6 +21,22 @@ pub struct Roles {
     pub nodes: Vec<RoleView>,
     pub gateways: Vec<RoleView>,
     pub witnesses: Vec<RoleView>,
+    pub catalog: CatalogState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CatalogState {
+    Up,
+    /// Out of this manager's reach. It answers from memory, and can change nothing.
+    Down,
+}
+
+/// What a backup had that the catalog lacked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restored {
+    pub groups: usize,
+    pub volumes: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_identity::Credential;
 
+use super::compass::Compass;
 use super::wire::{Call, Cursor, HOLD, Reply, Report, Run, Stamp};
+use crate::Standing;
 
 /// A cut link says nothing, so this is also how soon the manager hears of a heal.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -21,18 +23,18 @@ const REST_FACTOR: u32 = 20;
 /// Where the manager is, and who is calling it.
 #[derive(Clone, Debug)]
 pub struct Contact {
-    /// `HOST:PORT`
+    /// `HOST:PORT`, or several with commas between them.
     pub address: String,
     pub credential: Credential,
 }
 
 impl Contact {
     pub(super) fn agent(&self) -> ureq::Agent {
-        crate::transport::tls_agent(&self.credential, CONNECT_TIMEOUT)
-    }
-
-    pub(super) fn url(&self, path: &str) -> String {
-        format!("https://{}{path}", self.address)
+        crate::transport::tls_agent(
+            &self.credential,
+            twinsite_identity::Role::Manager,
+            CONNECT_TIMEOUT,
+        )
     }
 }
 
@@ -70,7 +72,7 @@ struct Exchange<R: Role> {
     id: R::Id,
     run: Run,
     agent: ureq::Agent,
-    url: String,
+    compass: Compass,
     /// Each stamp dates one report. Without one, the next call is a greeting.
     stamp: Option<Stamp>,
     obeyed: Option<Cursor>,
@@ -83,7 +85,7 @@ pub(super) fn spawn<R: Role>(manager: &Contact, id: R::Id, role: R) -> SyncThrea
         id,
         run: Run(rand::random()),
         agent: manager.agent(),
-        url: manager.url(R::PATH),
+        compass: Compass::new(manager),
         stamp: None,
         obeyed: None,
         wants_whole: true,
@@ -101,21 +103,25 @@ impl<R: Role> Exchange<R> {
         let mut pause = Duration::ZERO;
         let mut in_reach = None;
         while dropped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
-            let result = self.once();
+            let url = self.compass.url(R::PATH);
+            let result = self.once(&url);
             if in_reach.replace(result.is_ok()) != Some(result.is_ok()) {
                 match &result {
-                    Ok(_) => tracing::info!(url = self.url, "the manager is in reach"),
+                    Ok(_) => tracing::info!(url, "the manager is in reach"),
                     Err(error) => {
-                        tracing::warn!(url = self.url, %error, "no word from the manager")
+                        tracing::warn!(url, %error, "no word from the manager")
                     }
                 }
+            }
+            if result.is_err() {
+                self.compass.look_soon();
             }
             pause = result.unwrap_or(RETRY_PAUSE);
         }
     }
 
     /// Returns how long to rest before the next exchange.
-    fn once(&mut self) -> Result<Duration, CallError> {
+    fn once(&mut self, url: &str) -> Result<Duration, CallError> {
         let began = Instant::now();
         let greeting = self.stamp.is_none();
         let report = self.stamp.take().and_then(|gathered_after| {
@@ -126,7 +132,10 @@ impl<R: Role> Exchange<R> {
         let period = if reported || greeting { began.elapsed() * REST_FACTOR } else { HOLD };
 
         let call = Call { id: self.id, run: self.run, obeyed: self.obeyed, report };
-        let reply: Reply<R::Order> = post(&self.agent, &self.url, &call)?;
+        let (reply, from_caretaker) = post::<Reply<R::Order>>(&self.agent, url, &call)?;
+        if from_caretaker {
+            self.compass.look_soon();
+        }
         if reported && !reply.wants_whole {
             self.role.confirm();
         }
@@ -140,11 +149,12 @@ impl<R: Role> Exchange<R> {
     }
 }
 
+/// Also returns whether the answer is a caretaker's.
 pub(super) fn post<Answer: DeserializeOwned>(
     agent: &ureq::Agent,
     url: &str,
     body: &impl Serialize,
-) -> Result<Answer, CallError> {
+) -> Result<(Answer, bool), CallError> {
     let mut response = agent
         .post(url)
         .config()
@@ -157,5 +167,5 @@ pub(super) fn post<Answer: DeserializeOwned>(
         let reason = String::from_utf8_lossy(&body).into_owned();
         return Err(CallError::Refused(response.status(), reason));
     }
-    Ok(postcard::from_bytes(&body)?)
+    Ok((postcard::from_bytes(&body)?, response.headers().contains_key(Standing::CARETAKER_HEADER)))
 }

@@ -5,6 +5,7 @@ use twinsite_protocol::config::Era;
 use twinsite_protocol::extent::Piece;
 use twinsite_protocol::ids::{GroupId, VolumeId};
 
+use super::compass::Compass;
 use super::exchange::{self, Contact};
 use super::wire::EXCERPT_PATH;
 use crate::Name;
@@ -60,18 +61,20 @@ pub type Delivery = (Errand, Result<Excerpt, String>);
 /// Takes excerpts to the manager, apart from the node's reports so that they do not delay those.
 pub struct Porter {
     agent: ureq::Agent,
-    url: String,
+    compass: Compass,
 }
 
 impl Porter {
     pub fn new(manager: &Contact) -> Porter {
-        Porter { agent: manager.agent(), url: manager.url(EXCERPT_PATH) }
+        Porter { agent: manager.agent(), compass: Compass::new(manager) }
     }
 
     /// Blocks. If it fails, the command that wanted the excerpt times out.
     pub fn deliver(&self, delivery: &Delivery) {
-        if let Err(error) = exchange::post::<()>(&self.agent, &self.url, delivery) {
-            tracing::warn!(url = self.url, %error, "cannot deliver given-up extents");
+        self.compass.look();
+        let url = self.compass.url(EXCERPT_PATH);
+        if let Err(error) = exchange::post::<()>(&self.agent, &url, delivery) {
+            tracing::warn!(url, %error, "cannot deliver given-up extents");
         }
     }
 }

@@ -5,6 +5,7 @@
 //! call at a time. The callbacks may block, for example on a channel to the role's own thread.
 //! A role that blocks for long looks silent, as it should.
 
+mod compass;
 mod directory;
 mod exchange;
 mod given_up;

@@ -19,7 +19,7 @@ pub(super) fn add_node(dir: &Path, site: Site) -> anyhow::Result<()> {
     let mut lab = Lab::open(dir)?;
     lab.require_up()?;
     let manifest = lab.manifest();
-    let manager = Client::open(&manifest.api, &manifest.token_file)?;
+    let manager = Client::open(&manifest.apis.join(","), &manifest.token_file)?;
     manager.nodes().context("a node can be added only while the manager runs")?;
     let added = &mut lab.state.topology.added_nodes[site.index()];
     ensure!(*added < ADDED_NODES_MAX, "a lab takes {ADDED_NODES_MAX} more nodes in each site");

@@ -7,7 +7,7 @@ mod processes;
 mod up;
 
 use crate::args::{Args, Command};
-use crate::process::keeper;
+use crate::process::{catalog, keeper};
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     match args.command {
@@ -24,6 +24,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Command::AddNode { at, site } => add_node::add_node(&at.dir, site),
         Command::Wipe(target) => disks::wipe(&target),
         Command::DiskFault { target, fault } => disks::disk_fault(&target, fault),
+        Command::Catalog(target) => catalog::run(&target.at.dir, &target.name),
         Command::Keep(target) => keeper::keep(&target.at.dir, &target.name),
     }
 }

@@ -9,8 +9,8 @@ use rustix::process::Signal;
 use crate::args::Target;
 use crate::folder::Folder;
 use crate::lab::Lab;
-use crate::plan::{Member, names};
-use crate::process::{Process, Run, keeper};
+use crate::plan::{Member, Role, names};
+use crate::process::{Process, Run, catalog, keeper};
 use crate::wait;
 
 /// How long `start` watches for an early failure of a process that is not listening yet.
@@ -110,6 +110,9 @@ pub(super) struct Launch {
 impl Launch {
     /// Starts those of `members` that are not running.
     pub(super) fn begin(lab: &mut Lab, members: &[&Member]) -> anyhow::Result<Launch> {
+        if members.iter().any(|member| member.role == Role::Catalog) {
+            catalog::require_installed()?;
+        }
         let mut started = Vec::new();
         for &member in members {
             if lab.process(member).is_none() {

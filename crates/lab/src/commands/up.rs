@@ -16,7 +16,8 @@ use super::processes::{self, Launch, Manner};
 use crate::args::Up;
 use crate::folder::Folder;
 use crate::lab::{Lab, State};
-use crate::plan::{Member, Role, Topology, names};
+use crate::plan::{Catalog, Member, Role, Topology, names};
+use crate::process::catalog;
 use crate::{Manifest, wait};
 
 /// Long enough for every node to write out its journal on a slow, busy disk.
@@ -24,6 +25,9 @@ const READY_PATIENCE: Duration = Duration::from_secs(300);
 
 pub(super) fn up(flags: &Up) -> anyhow::Result<()> {
     let interrupt = Interrupt::catch()?;
+    if flags.catalog == Some(Catalog::Etcd) {
+        catalog::require_installed()?;
+    }
     let mut lab = Lab::open_or_create(&flags.at.dir, topology(flags, Topology::default()))?;
     prepare(&mut lab, flags)?;
     let (folder, session) = (lab.folder.clone(), lab.state.session);
@@ -52,6 +56,8 @@ fn take_down(mut lab: Lab) -> anyhow::Result<()> {
     // With a witness to turn to, the first node to stop would hand its groups to the last.
     let witnesses = plan.members().iter().filter(|member| member.role == Role::Witness);
     processes::end(&mut lab, &Vec::from_iter(witnesses), Manner::Gentle)?;
+    // A leader that is asked to stop waits for a successor, and etcd has nothing unsaved.
+    processes::end(&mut lab, &Vec::from_iter(plan.catalog()), Manner::Abrupt)?;
     processes::stop(lab, &Vec::from_iter(plan.members()), Manner::Gentle)
 }
 
@@ -66,6 +72,7 @@ fn topology(flags: &Up, former: Topology) -> Topology {
         nodes_per_site: flags.nodes_per_site.unwrap_or(former.nodes_per_site),
         gateways_per_site: flags.gateways_per_site.unwrap_or(former.gateways_per_site),
         witnesses: flags.witnesses.unwrap_or(former.witnesses),
+        catalog: flags.catalog.unwrap_or(former.catalog),
         journal_bytes: flags.journal_size.map(|size| size.as_u64()).or(former.journal_bytes),
         added_nodes: former.added_nodes,
     }
@@ -109,13 +116,14 @@ fn require_same_topology(lab: &mut Lab, flags: &Up) -> anyhow::Result<()> {
     if asked != former && nodes.any(|node| lab.folder.disk_is_used(node)) {
         let journal = former.journal_bytes.map(|bytes| format!(" --journal-size {bytes}"));
         bail!(
-            "the lab in {} was made with --nodes-per-site {} --gateways-per-site {} --witnesses {}{}; \
-             for anything else use a new folder",
+            "the lab in {} was made with --nodes-per-site {} --gateways-per-site {} --witnesses {}{} \
+             --catalog {}; for anything else use a new folder",
             lab.folder,
             former.nodes_per_site,
             former.gateways_per_site,
             former.witnesses,
             journal.unwrap_or_default(),
+            former.catalog.name(),
         );
     }
     lab.state.topology = asked;
@@ -128,7 +136,7 @@ fn bring_up(mut lab: Lab, interrupt: &Interrupt) -> anyhow::Result<()> {
     let (folder, manifest) = (lab.folder.clone(), lab.manifest());
     // Other commands may run while this one waits.
     drop(lab);
-    let manager = Client::open(&manifest.api, &manifest.token_file)?;
+    let manager = Client::open(&manifest.apis.join(","), &manifest.token_file)?;
     let mut awaited = Ok(None);
     wait::until(READY_PATIENCE, || {
         awaited = interrupt.check().and_then(|()| awaited_by(&launch, &manager, plan.members()));

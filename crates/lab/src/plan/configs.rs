@@ -5,8 +5,8 @@ use std::time::Duration;
 use twinsite_link::{LinkSettings, Place, Shape};
 use twinsite_protocol::ids::{GatewayId, NodeId, Peer};
 use twinsite_settings::{
-    GatewaySettings, LocalApi, ManagerSettings, NbdTls, NodeEntry, NodeSettings, WitnessEntry,
-    WitnessSettings,
+    EtcdSettings, GatewaySettings, LocalApi, ManagerSettings, NbdTls, NodeEntry, NodeSettings,
+    WitnessEntry, WitnessSettings,
 };
 
 use super::{Member, Plan, Role};
@@ -47,6 +47,7 @@ impl Configs<'_> {
                     listen,
                     local,
                     repair_after_seconds: self.repair_after.map(|span| span.as_secs()),
+                    etcd: self.etcd(member),
                     nodes: self.nodes(member),
                 })
             }
@@ -92,8 +93,19 @@ impl Configs<'_> {
         }
     }
 
+    fn etcd(&self, manager: &Member) -> Option<EtcdSettings> {
+        let mut members = Vec::from_iter(self.plan.catalog());
+        members.sort_by_key(|member| member.place != manager.place);
+        (!members.is_empty()).then(|| EtcdSettings {
+            members: members.iter().map(|it| self.plan.address(manager, it).to_string()).collect(),
+            credential: self.folder.etcd_credential(manager),
+            preferred: manager.place == Some(Place::Witness),
+        })
+    }
+
     fn manager(&self, viewer: &Member) -> String {
-        self.plan.address(viewer, self.plan.manager()).to_string()
+        let addresses = self.plan.managers().map(|it| self.plan.address(viewer, it).to_string());
+        Vec::from_iter(addresses).join(",")
     }
 
     fn nodes(&self, viewer: &Member) -> Vec<NodeEntry> {

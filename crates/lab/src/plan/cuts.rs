@@ -8,7 +8,7 @@ use twinsite_link::{Cut, Place};
 use twinsite_protocol::ids::Site;
 use twinsite_settings::Cuts;
 
-use super::{Member, Plan};
+use super::{Member, Plan, answers_to};
 
 /// One side of a cut: the name of a site or the full name of a process.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ impl Party {
     }
 
     fn includes(&self, name: &str, place: Option<Place>) -> bool {
-        self.0 == name || place.is_some_and(|place| self.0 == place.name())
+        answers_to(&self.0, name, place)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Which processes a lab has, where they listen and how they reach each other.
 
+mod catalog;
 mod configs;
 mod cuts;
 
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_link::{End, Place, Route};
 use twinsite_protocol::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
 
+pub(crate) use catalog::{Catalog, PEER_HOST};
 pub(crate) use configs::Configs;
 pub(crate) use cuts::{CutList, Party};
 
@@ -22,6 +24,8 @@ pub(crate) struct Topology {
     pub(crate) nodes_per_site: u16,
     pub(crate) gateways_per_site: u16,
     pub(crate) witnesses: u8,
+    #[serde(default)]
+    pub(crate) catalog: Catalog,
     pub(crate) journal_bytes: Option<u64>,
     #[serde(default)]
     pub(crate) added_nodes: [u16; 2],
@@ -33,6 +37,7 @@ impl Default for Topology {
             nodes_per_site: 1,
             gateways_per_site: 1,
             witnesses: 1,
+            catalog: Catalog::Embedded,
             journal_bytes: None,
             added_nodes: [0; 2],
         }
@@ -50,6 +55,7 @@ impl Topology {
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     Link,
+    Catalog,
     Manager,
     Witness,
     Node,
@@ -61,6 +67,7 @@ impl Role {
     pub fn name(self) -> &'static str {
         match self {
             Role::Link => "link",
+            Role::Catalog => "catalog",
             Role::Manager => "manager",
             Role::Witness => "witness",
             Role::Node => "node",
@@ -96,15 +103,17 @@ impl Member {
             Node => matches!(other.role, Node | Witness | Manager) && self != other,
             Gateway => matches!(other.role, Node | Manager),
             Witness => other.role == Manager,
-            Manager => other.role == Node,
+            Manager => matches!(other.role, Node | Catalog),
+            Catalog => other.role == Catalog && self != other,
             Link => false,
         }
     }
 
     /// Inside a data site traffic is direct. Inside the witness's site speed is of no account, so
-    /// it passes through the link, with no delay, where it can be cut.
+    /// it passes through the link, with no delay, where it can be cut. So does a manager's and etcd's.
     fn is_direct_to(&self, other: &Member) -> bool {
-        self.place == other.place && self.place != Some(Place::Witness)
+        let carries_data = |member: &Member| matches!(member.role, Role::Node | Role::Gateway);
+        self.place == other.place && carries_data(self) && carries_data(other)
     }
 
     fn end(&self) -> End {
@@ -129,6 +138,9 @@ impl Plan {
         for index in 0..topology.witnesses {
             let peer = Peer::Witness(WitnessId(index));
             plan.add(Role::Witness, index.into(), Some(Place::Witness), Some(peer));
+        }
+        if topology.catalog == Catalog::Etcd {
+            plan.add_etcd();
         }
         for site in Site::BOTH {
             let id = |index| id(site, index);
@@ -197,8 +209,7 @@ impl Plan {
         let those = |test: &dyn Fn(&Member) -> bool| -> Vec<&Member> {
             self.members.iter().filter(|member| test(member)).collect()
         };
-        let named =
-            those(&|member| member.name == name || member.place.map(Place::name) == Some(name));
+        let named = those(&|member| answers_to(name, &member.name, member.place));
         if !named.is_empty() {
             return Ok(named);
         }
@@ -228,7 +239,7 @@ impl Plan {
         let linked = self.pairs().filter(|(from, to)| from.dials(to) && !from.is_direct_to(to));
         let routes = linked.map(|(from, to)| Route {
             listen: self.address(from, to),
-            target: to.address,
+            target: to.listener_for(from),
             from: from.end(),
             to: to.end(),
         });
@@ -253,6 +264,14 @@ fn id(site: Site, index: u16) -> u32 {
     1000 * (site.index() as u32 + 1) + u32::from(index)
 }
 
+/// Whether `name` is that of the process, of its site, or of a role whose processes
+/// stand in for one another: `catalog` and `manager` mean all of them.
+fn answers_to(name: &str, process: &str, place: Option<Place>) -> bool {
+    process == name
+        || place.map(Place::name) == Some(name)
+        || [Role::Catalog.name(), Role::Manager.name()].contains(&name) && process.contains(name)
+}
+
 pub(crate) fn names<'a>(members: impl IntoIterator<Item = &'a Member>) -> String {
     members.into_iter().map(|member| member.name.as_str()).collect::<Vec<_>>().join(", ")
 }
@@ -269,6 +288,7 @@ mod tests {
             nodes_per_site: 64,
             gateways_per_site: 64,
             witnesses: 8,
+            catalog: Catalog::Etcd,
             journal_bytes: None,
             added_nodes: [ADDED_NODES_MAX; 2],
         };

@@ -12,10 +12,10 @@ use std::time::SystemTime;
 
 use anyhow::Context;
 
-use super::{Process, Run};
+use super::{Process, Run, detour};
 use crate::folder::Folder;
 use crate::lab::{Lab, State};
-use crate::plan::{Member, Plan};
+use crate::plan::{Member, Plan, Role};
 
 /// Marks where each run begins in a log.
 pub(crate) const STARTING: &str = "the lab is starting";
@@ -51,11 +51,7 @@ pub(crate) fn keep(dir: &Path, name: &str) -> anyhow::Result<()> {
     let plan = Plan::new(state.topology, state.first_port);
     let member = plan.select(name)?[0];
     note(format_args!("{STARTING} {name}"));
-    let mut child = Command::new(current_exe()?)
-        .args([member.role.name(), "--config"])
-        .arg(folder.config(member))
-        .stdout(std::io::stderr())
-        .spawn()?;
+    let mut child = command(&folder, &plan, member)?.stdout(std::io::stderr()).spawn()?;
     let report = serde_json::to_string(&Process::identify(child.id())?)?;
     if writeln!(std::io::stdout(), "{report}").is_err() {
         // The spawner is gone, so nobody would ever know of this process or stop it.
@@ -63,6 +59,19 @@ pub(crate) fn keep(dir: &Path, name: &str) -> anyhow::Result<()> {
     }
     note(format_args!("{name} ended with {}", child.wait()?));
     Lab::open(dir)?.save()
+}
+
+fn command(folder: &Folder, plan: &Plan, member: &Member) -> anyhow::Result<Command> {
+    let mut command = Command::new(current_exe()?);
+    if member.role == Role::Catalog {
+        // Left to itself, etcd would take settings and a proxy from the user's environment.
+        command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+        command.env("HTTPS_PROXY", detour::serve(folder, plan, member)?);
+        command.args(["lab", "catalog", &member.name, "--dir"]).arg(folder.path());
+    } else {
+        command.args([member.role.name(), "--config"]).arg(folder.config(member));
+    }
+    Ok(command)
 }
 
 /// A log on a full disk is no reason to abandon the process.

@@ -1,5 +1,7 @@
 //! Recognising and signalling processes that are not our children.
 
+pub(crate) mod catalog;
+mod detour;
 pub(crate) mod keeper;
 
 use std::fs;

@@ -37,12 +37,16 @@ impl Embedded {
         let database = match self.database.take() {
             Some(database) => database,
             None => Database::create(self.folder.path().join(FILE))
-                .map_err(|error| CatalogError(error.into()))?,
+                .map_err(|error| of_disk(error.into()))?,
         };
-        let result = work(&database).map_err(CatalogError)?;
+        let result = work(&database).map_err(of_disk)?;
         self.database = Some(database);
         Ok(result)
     }
+}
+
+fn of_disk(failure: Failure) -> CatalogError {
+    CatalogError(format!("{failure}; check its disk").into())
 }
 
 impl Catalog for Embedded {

@@ -1,11 +1,15 @@
 //! What the manager keeps on disk: a small set of records that is read whole at start.
 
 mod embedded;
+mod etcd;
 mod group;
 mod memory;
 mod node;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use embedded::Embedded;
+pub(crate) use etcd::{Bookmark, Etcd, OFFICE};
 pub(crate) use group::{Group, Tombstone, Volume};
 pub(crate) use memory::{Finding, Memory};
 pub(crate) use node::Node;
@@ -16,12 +20,13 @@ use twinsite_protocol::ids::{GroupId, NodeId};
 pub(crate) trait Catalog: Send {
     fn load(&mut self) -> Result<Vec<Record>, CatalogError>;
 
-    /// Makes all the edits durable, in order, or none of them.
+    /// Makes all the edits durable, in order, or none of them. After an error that leaves it in
+    /// doubt which, no later commit builds on the wrong answer.
     fn commit(&mut self, edits: &[Edit]) -> Result<(), CatalogError>;
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("the manager cannot use its catalog: {0}; check its disk")]
+#[error("the manager cannot use its catalog: {0}")]
 pub(crate) struct CatalogError(Box<dyn std::error::Error + Send + Sync>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,7 +57,7 @@ pub(crate) enum Edit {
 }
 
 impl Record {
-    fn key(&self) -> Key {
+    pub(crate) fn key(&self) -> Key {
         match self {
             Record::Group(group) => Key::Group(group.id),
             Record::Tombstone(tombstone) => Key::Group(tombstone.id),

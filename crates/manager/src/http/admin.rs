@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use axum::body::Bytes;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{Path, Query, Request, State};
 use axum::middleware::map_request_with_state;
@@ -13,6 +14,7 @@ use twinsite_api::admin::*;
 use super::operator::Acting;
 use crate::error::Error;
 use crate::manager::{Manager, joined};
+use crate::ops::backup::{self, Backup};
 use crate::ops::{
     given_up, groups, hosts, import, inspect, nodes, recovery, resync, verify, volumes,
 };
@@ -48,6 +50,7 @@ pub(super) fn routes(manager: &Manager) -> Router<Manager> {
         .route("/volumes/{volume}", delete(delete_volume))
         .route("/volumes/{volume}/grow", post(grow_volume))
         .route("/volumes/{volume}/hosts/{host}", post(attach).delete(detach))
+        .route("/catalog", get(back_up).post(restore))
         .route("/import", post(import))
         .route_layer(map_request_with_state(manager.clone(), once_introduced))
         .route("/roles", get(roles))
@@ -190,6 +193,14 @@ async fn delete_volume(Acting(manager): Acting, name: Named) -> Answer<()> {
 
 async fn import(Acting(manager): Acting, body: Body<Import>) -> Answer<Imported> {
     to_the_end(import::import(manager, body?.0)).await
+}
+
+async fn back_up(State(manager): State<Manager>) -> Answer<Backup> {
+    backup::back_up(manager).await.map(Json)
+}
+
+async fn restore(Acting(manager): Acting, file: Bytes) -> Answer<Restored> {
+    to_the_end(backup::restore(manager, file.into())).await
 }
 
 impl From<JsonRejection> for Error {

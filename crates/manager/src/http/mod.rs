@@ -2,6 +2,7 @@
 
 mod admin;
 mod door;
+mod lobby;
 mod operator;
 mod sync;
 
@@ -15,8 +16,19 @@ use twinsite_api::admin::ErrorBody;
 
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::office::Office;
 
 /// For a [`TlsListener`], which says who the [`Caller`] is.
+pub(crate) fn entrance(office: Office) -> Router {
+    lobby::routes(office, |incumbent| &incumbent.routes)
+}
+
+/// For the plain listener on loopback, which serves operators only.
+pub(crate) fn local_entrance(office: Office, tokens: Tokens) -> Router {
+    lobby::routes(office, |incumbent| &incumbent.local_routes)
+        .layer(map_request_with_state(tokens, door::token_holders_only))
+}
+
 pub(crate) fn router(manager: Manager) -> Router {
     Router::new()
         .nest("/v1", admin::routes(&manager))
@@ -26,11 +38,9 @@ pub(crate) fn router(manager: Manager) -> Router {
         .with_state(manager)
 }
 
-/// For the plain listener on loopback, which serves operators only.
-pub(crate) fn local_router(manager: Manager, tokens: Tokens) -> Router {
+pub(crate) fn local_router(manager: Manager) -> Router {
     Router::new()
         .nest("/v1", admin::routes(&manager))
-        .layer(map_request_with_state(tokens, door::token_holders_only))
         .layer(DefaultBodyLimit::max(twinsite_api::BODY_BYTES_MAX))
         .with_state(manager)
 }
@@ -58,6 +68,7 @@ fn status_of(error: &Error) -> StatusCode {
         }
         GroupExists(_)
         | VolumeExists { .. }
+        | NameTaken { .. }
         | StillFounding(_)
         | BeingDeleted(_)
         | GroupNotEmpty { .. }
@@ -75,6 +86,9 @@ fn status_of(error: &Error) -> StatusCode {
         CannotFound { .. }
         | Unavailable { .. }
         | Uncommitted { .. }
+        | Standby
+        | Stranded
+        | CatalogDown
         | NoWitness(_)
         | KeeperSilent(_)
         | PromotionUnfinished { .. }

@@ -40,6 +40,7 @@ pub(crate) fn roles(state: &State) -> Roles {
         nodes: nodes.map(|node| role(node.name.clone(), reports.hears(node.id, now))).collect(),
         gateways: gateways.map(|(id, heard)| role(format!("gateway {}", id.0), heard)).collect(),
         witnesses: witnesses.map(|(id, heard)| role(format!("witness {}", id.0), heard)).collect(),
+        catalog: state.catalog,
     }
 }
 

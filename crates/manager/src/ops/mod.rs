@@ -1,5 +1,6 @@
 //! The operator's commands.
 
+pub(crate) mod backup;
 pub(crate) mod founding;
 pub(crate) mod given_up;
 pub(crate) mod groups;

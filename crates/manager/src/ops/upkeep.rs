@@ -6,6 +6,7 @@ use twinsite_api::Name;
 use twinsite_api::admin::EventKind;
 
 use crate::catalog::{Edit, Group};
+use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::placement::moves::{Motive, Move};
 use crate::rules::seating;
@@ -24,6 +25,7 @@ pub(crate) async fn keep_up(manager: Manager, repair_after: Duration) {
         match manager.edit(|state| Ok(plan(state))).await {
             Ok(round) if round.moves.is_empty() && !round.is_balanced => {}
             Ok(round) => manager.update(|state| conclude(state, round)),
+            Err(Error::CatalogDown) => {}
             Err(error) => tracing::error!("{error}"),
         }
         let rest = ((manager.now() - began) * REST_FACTOR).clamp(PERIOD, PERIOD * REST_FACTOR);

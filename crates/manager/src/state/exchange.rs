@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinsite_api::admin::{Event, EventKind};
+use twinsite_api::admin::{CatalogState, Event, EventKind};
 use twinsite_api::sync::wire::{
     Call, Cursor, GatewayOrder, NodeNews, NodeOrder, Notice, Run, WitnessNews, WitnessOrder,
 };
@@ -100,6 +100,10 @@ impl Role for Gateways {
     fn hear(state: &mut State, call: Call<GatewayId, ()>) -> Result<Heard, Error> {
         let visit = Visit { at: state.now, directory_version: state.version_of(call.obeyed) };
         state.reports.gateways.insert(call.id, visit);
+        // It may have heard from a successor, and listings carry no revision to tell it which is newer.
+        if state.catalog == CatalogState::Down && state.version_of(call.obeyed) == 0 {
+            return Err(Error::CatalogDown);
+        }
         Ok(Heard::nothing(false))
     }
 

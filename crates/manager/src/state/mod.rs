@@ -22,7 +22,7 @@ pub(crate) use meter::Meter;
 pub(crate) use reports::{Moment, Reports, SILENCE};
 pub(crate) use resync::{is_moving, reading};
 use twinsite_api::Name;
-use twinsite_api::admin::{Event, EventKind, ResyncControl};
+use twinsite_api::admin::{CatalogState, Event, EventKind, ResyncControl};
 use twinsite_api::sync::wire::Run;
 use twinsite_protocol::ids::GroupId;
 use twinsite_protocol::status::Exposure;
@@ -35,6 +35,7 @@ pub(crate) struct State {
     pub run: Run,
     /// Set each time the state is locked.
     pub now: Moment,
+    pub catalog: CatalogState,
     pub fleet: Fleet,
     pub wanted: wanted::Wanted,
     pub reports: Reports,
@@ -55,6 +56,7 @@ impl State {
         let mut state = State {
             run: Run(rand::random()),
             now: Duration::ZERO,
+            catalog: CatalogState::Up,
             fleet: Fleet::new(nodes),
             wanted: Default::default(),
             reports: Default::default(),
@@ -139,6 +141,12 @@ impl State {
             by: by.map(str::to_owned),
             message,
         });
+    }
+
+    /// Takes up a restored group, whose reports may have come while it was unknown.
+    pub(crate) fn recall(&mut self, id: GroupId, memory: Option<Memory>) {
+        self.memories.extend(memory.map(|memory| (id, memory)));
+        self.remember(id);
     }
 
     /// Brings a group's memory up to date with the reports.

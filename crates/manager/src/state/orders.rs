@@ -67,7 +67,7 @@ impl Orders {
         }
     }
 
-    pub(super) fn is_buried(&self, group: GroupId) -> bool {
+    pub(crate) fn is_buried(&self, group: GroupId) -> bool {
         matches!(self.witnesses.get(&group), Some((_, WitnessOrder::DeleteGroup(_))))
     }
 

@@ -56,6 +56,7 @@ impl Deployment {
             repair_after_seconds: None,
             credential,
             local: None,
+            etcd: None,
             nodes: (0..2 * nodes_per_site).map(node).collect(),
         };
         let manager = Server::start(settings.clone(), PATIENCE).unwrap();
@@ -160,7 +161,7 @@ impl Deployment {
         let running =
             [self.nodes.len(), self.gateway.is_some().into(), self.witness.is_some().into()];
         eventually(running, || {
-            let Roles { nodes, gateways, witnesses } = self.client.roles().unwrap();
+            let Roles { nodes, gateways, witnesses, .. } = self.client.roles().unwrap();
             [nodes, gateways, witnesses].map(|all| all.iter().filter(|it| it.reachable).count())
         });
     }

@@ -1,0 +1,42 @@
+//! Leases, which take their keys with them unless they are renewed.
+
+use std::time::Duration;
+
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::json;
+
+use crate::{Client, Error, wire};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LeaseId(pub(crate) u64);
+
+impl LeaseId {
+    /// etcd takes only positive 64-bit numbers.
+    pub fn from_random(bits: u64) -> LeaseId {
+        LeaseId((bits >> 1).max(1))
+    }
+}
+
+#[derive(Deserialize)]
+struct Renewal {
+    result: Remaining,
+}
+
+#[derive(Deserialize)]
+struct Remaining {
+    #[serde(default, rename = "TTL", deserialize_with = "wire::number")]
+    seconds: u64,
+}
+
+impl Client {
+    /// Renews the lease. One that has run out, or never was, is granted anew, with no keys.
+    pub fn hold(&self, lease: LeaseId, life: Duration) -> Result<(), Error> {
+        let id = lease.0.to_string();
+        let renewal: Renewal = self.call("lease/keepalive", &json!({"ID": id}))?;
+        if renewal.result.seconds == 0 {
+            self.call::<IgnoredAny>("lease/grant", &json!({"ID": id, "TTL": life.as_secs()}))?;
+        }
+        Ok(())
+    }
+}

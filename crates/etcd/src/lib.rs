@@ -1,0 +1,79 @@
+//! The few calls to etcd that the catalog and the lab need. They go through its JSON gateway, so
+//! that the build needs no protobuf compiler.
+//!
+//! A call asks one member, once. If it fails it may still take effect, and the next call goes to
+//! the next member.
+
+mod kv;
+mod lease;
+mod members;
+mod wire;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+pub use kv::{Entry, Op};
+pub use lease::LeaseId;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+const REPLY_BYTES_MAX: u64 = 1 << 30;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("no answer from etcd at {url}: {reason}")]
+    Unreachable { url: String, reason: ureq::Error },
+    #[error("etcd at {url} says: {message}")]
+    Refused { url: String, message: String },
+    #[error("{url} did not answer as etcd does: {reason}")]
+    Garbled { url: String, reason: serde_json::Error },
+}
+
+/// Its clones share what it has learned of which member answers.
+#[derive(Clone)]
+pub struct Client {
+    agent: ureq::Agent,
+    urls: Arc<[String]>,
+    failures: Arc<AtomicUsize>,
+    timeout: Duration,
+}
+
+impl Client {
+    /// There must be at least one URL, and `agent` must leave error statuses to its caller.
+    pub fn new(agent: ureq::Agent, urls: Vec<String>, timeout: Duration) -> Client {
+        Client { agent, urls: urls.into(), failures: Arc::default(), timeout }
+    }
+
+    pub fn with_timeout(&self, timeout: Duration) -> Client {
+        Client { timeout, ..self.clone() }
+    }
+
+    fn call<Reply: DeserializeOwned>(&self, path: &str, request: &Value) -> Result<Reply, Error> {
+        let failures = self.failures.load(Ordering::Relaxed);
+        let url = &self.urls[failures % self.urls.len()];
+        // Several calls that fail at one member move on by one.
+        let move_on = |_: &Error| _ = self.failures.fetch_max(failures + 1, Ordering::Relaxed);
+        self.call_at(url, path, request).inspect_err(move_on)
+    }
+
+    fn call_at<Reply: DeserializeOwned>(
+        &self,
+        url: &str,
+        path: &str,
+        request: &Value,
+    ) -> Result<Reply, Error> {
+        let unreachable = |reason| Error::Unreachable { url: url.into(), reason };
+        let post = self.agent.post(format!("{url}/v3/{path}"));
+        let post = post.config().timeout_global(Some(self.timeout)).build();
+        let mut response = post.send(request.to_string()).map_err(unreachable)?;
+        let body = response.body_mut().with_config().limit(REPLY_BYTES_MAX).read_to_vec();
+        let body = body.map_err(unreachable)?;
+        if !response.status().is_success() {
+            let message = serde_json::from_slice::<wire::Refusal>(&body)
+                .map_or_else(|_| response.status().to_string(), |refusal| refusal.message);
+            return Err(Error::Refused { url: url.into(), message });
+        }
+        serde_json::from_slice(&body).map_err(|reason| Error::Garbled { url: url.into(), reason })
+    }
+}

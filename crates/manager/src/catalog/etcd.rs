@@ -1,0 +1,241 @@
+//! A catalog in etcd, as a log of edits that is rewritten now and then.
+//!
+//! etcd takes 128 operations and 1.5 MiB in a transaction. An import has thousands of edits, and
+//! one group alone can be larger than that. So edits are lines of text, the text is cut into
+//! numbered chunks, and only those that the [`Head`] covers count. Moving the head is the commit.
+//!
+//! Every write demands that this manager holds the office and that the head is as it left it, and
+//! gives the head a new nonce. So no write is made by a deposed manager, twice, or out of turn.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use twinsite_etcd::{Client, Op};
+
+use super::{Catalog, CatalogError, Edit, Record};
+
+/// Names the active manager, and goes with its lease.
+pub(crate) const OFFICE: &str = "twinsite/office";
+const HEAD: &str = "twinsite/head";
+const FORMAT: u32 = 1;
+const CHUNK_BYTES: usize = 512 << 10;
+const CHUNKS_PER_READ: u32 = 64;
+/// The log is rewritten once it is twice as long as the records, and this much more.
+const SLACK_BYTES: usize = 1 << 20;
+const CALL_TIMEOUT: Duration = Duration::from_secs(4);
+/// Outlasts the election that follows the loss of a site.
+const RETRY_PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error("{0}; a change that was under way may or may not have been made")]
+    Etcd(#[from] twinsite_etcd::Error),
+    #[error("this manager is no longer the active one; try again")]
+    Deposed,
+    #[error("etcd holds a catalog of format {0}, and this version knows only {FORMAT}")]
+    Format(u32),
+    #[error("the catalog in etcd is damaged; empty etcd and restore a backup")]
+    Damaged,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Head {
+    format: u32,
+    /// The log is the chunks `first..end`.
+    first: u64,
+    end: u64,
+    nonce: u64,
+}
+
+/// Where this manager left the head. The election watches it from another thread.
+#[derive(Clone)]
+pub(crate) struct Bookmark(Arc<Mutex<Place>>);
+
+#[derive(Clone, PartialEq, Eq)]
+struct Place {
+    head: Option<Vec<u8>>,
+    is_moving: bool,
+}
+
+/// Each record's JSON, by key.
+type Records = BTreeMap<String, String>;
+
+pub(crate) struct Etcd {
+    etcd: Client,
+    /// What [`OFFICE`] says while this manager holds it.
+    holder: Vec<u8>,
+    head: Head,
+    bookmark: Bookmark,
+    records: Records,
+    record_bytes: usize,
+    log_bytes: usize,
+}
+
+impl Etcd {
+    /// Reads the catalog, after shutting out whoever had it open.
+    pub(crate) fn open(etcd: &Client, holder: &[u8]) -> Result<Etcd, CatalogError> {
+        let etcd = etcd.with_timeout(CALL_TIMEOUT);
+        let found = persist(|| etcd.get(HEAD))?.map(|entry| entry.value);
+        let head = found.as_deref().map_or(Ok(Head::EMPTY), Head::parse)?;
+        let mut catalog = Etcd {
+            etcd,
+            holder: holder.to_vec(),
+            head,
+            bookmark: Bookmark(Arc::new(Mutex::new(Place { head: found, is_moving: false }))),
+            records: Records::new(),
+            record_bytes: 0,
+            log_bytes: 0,
+        };
+        catalog.write(head, &[])?;
+        let log = catalog.read_log()?;
+        catalog.replay(&log)?;
+        Ok(catalog)
+    }
+
+    pub(crate) fn bookmark(&self) -> Bookmark {
+        self.bookmark.clone()
+    }
+
+    fn read_log(&self) -> Result<String, Failure> {
+        let (mut log, mut next, end) = (Vec::new(), self.head.first, chunk_key(self.head.end));
+        while next < self.head.end {
+            let chunks = persist(|| self.etcd.range(&chunk_key(next), &end, CHUNKS_PER_READ))?;
+            if chunks.is_empty() {
+                return Err(Failure::Damaged);
+            }
+            next += chunks.len() as u64;
+            chunks.iter().for_each(|chunk| log.extend_from_slice(&chunk.value));
+        }
+        String::from_utf8(log).map_err(|_| Failure::Damaged)
+    }
+
+    fn replay(&mut self, log: &str) -> Result<(), Failure> {
+        for line in log.lines() {
+            let (key, json) = line.split_once(' ').ok_or(Failure::Damaged)?;
+            self.record_bytes -= self.records.remove(key).map_or(0, |old| key.len() + old.len());
+            if !json.is_empty() {
+                self.record_bytes += key.len() + json.len();
+                self.records.insert(key.to_owned(), json.to_owned());
+            }
+        }
+        self.log_bytes += log.len();
+        Ok(())
+    }
+
+    /// Adds `text` to the log, and drops the chunks before `first`: both or neither.
+    fn append(&mut self, text: &str, first: u64) -> Result<(), Failure> {
+        let (before, chunks) = (self.head, text.as_bytes().chunks(CHUNK_BYTES));
+        let after = Head { first, end: before.end + chunks.len() as u64, ..before };
+        let (oldest, kept) = (chunk_key(0), chunk_key(first));
+        for (number, chunk) in (before.end..).zip(chunks) {
+            let key = chunk_key(number);
+            let (head, mut ops) =
+                (if number + 1 == after.end { after } else { before }, Vec::new());
+            ops.extend((head.first > before.first).then_some(Op::DeleteRange(&oldest, &kept)));
+            ops.push(Op::Put(&key, chunk));
+            self.write(head, &ops)?;
+        }
+        Ok(())
+    }
+
+    fn rewrite(&mut self) -> Result<(), Failure> {
+        let text: String = self.records.iter().map(|(key, json)| line(key, json)).collect();
+        self.append(&text, self.head.end)?;
+        self.log_bytes = text.len();
+        Ok(())
+    }
+
+    fn write(&mut self, head: Head, ops: &[Op]) -> Result<(), Failure> {
+        let head = Head { nonce: rand::random(), ..head };
+        let new = serde_json::to_vec(&head).expect("a head is plain data");
+        let old = self.bookmark.lock().head.clone();
+        self.bookmark.lock().is_moving = true;
+        let swapped = self.swap_head(old.as_deref(), &new, ops);
+        let found = if swapped.is_ok() { Some(new) } else { old };
+        *self.bookmark.lock() = Place { head: found, is_moving: false };
+        swapped.map(|()| self.head = head)
+    }
+
+    fn swap_head(&self, old: Option<&[u8]>, new: &[u8], ops: &[Op]) -> Result<(), Failure> {
+        let fence = [(OFFICE, Some(&self.holder[..])), (HEAD, old)];
+        let ops = [ops, &[Op::Put(HEAD, new)]].concat();
+        let swapped = persist(|| self.etcd.transact(&fence, &ops))?
+            // An attempt that got no answer may have gone through.
+            || persist(|| self.etcd.get(HEAD))?.is_some_and(|head| head.value == new);
+        if swapped { Ok(()) } else { Err(Failure::Deposed) }
+    }
+}
+
+impl Catalog for Etcd {
+    /// From memory, so that a backup can be taken even while etcd is down.
+    fn load(&mut self) -> Result<Vec<Record>, CatalogError> {
+        let parse = |json: &String| serde_json::from_str(json).map_err(|_| Failure::Damaged.into());
+        self.records.values().map(parse).collect()
+    }
+
+    fn commit(&mut self, edits: &[Edit]) -> Result<(), CatalogError> {
+        if self.log_bytes > 2 * self.record_bytes + SLACK_BYTES {
+            self.rewrite()?;
+        }
+        let text = String::from_iter(edits.iter().map(|edit| match edit {
+            Edit::Put(record) => {
+                line(record.key(), &serde_json::to_string(record).expect("records are plain data"))
+            }
+            Edit::Remove(key) => line(key, ""),
+        }));
+        self.append(&text, self.head.first)?;
+        Ok(self.replay(&text)?)
+    }
+}
+
+impl Head {
+    const EMPTY: Head = Head { format: FORMAT, first: 0, end: 0, nonce: 0 };
+
+    fn parse(bytes: &[u8]) -> Result<Head, Failure> {
+        let head: Head = serde_json::from_slice(bytes).map_err(|_| Failure::Damaged)?;
+        if head.format == FORMAT { Ok(head) } else { Err(Failure::Format(head.format)) }
+    }
+}
+
+impl Bookmark {
+    /// Whether etcd holds just what this manager believes. It does not if another has opened the
+    /// catalog, if etcd has lost its disks, or if a write that seemed to fail went through.
+    pub(crate) fn is_current(&self, etcd: &Client) -> Result<bool, twinsite_etcd::Error> {
+        let before = self.lock().clone();
+        let found = etcd.get(HEAD)?.map(|entry| entry.value);
+        // A write that overlaps the reading leaves the question for next time.
+        Ok(found == before.head || before.is_moving || *self.lock() != before)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Place> {
+        self.0.lock().expect("nothing panics while it holds the bookmark")
+    }
+}
+
+impl From<Failure> for CatalogError {
+    fn from(failure: Failure) -> CatalogError {
+        CatalogError(failure.into())
+    }
+}
+
+fn chunk_key(number: u64) -> String {
+    format!("twinsite/log/{number:016x}")
+}
+
+/// An edit. One with no JSON is a removal.
+fn line(key: impl std::fmt::Display, json: &str) -> String {
+    format!("{key} {json}\n")
+}
+
+fn persist<T>(call: impl Fn() -> Result<T, twinsite_etcd::Error>) -> Result<T, Failure> {
+    let began = Instant::now();
+    loop {
+        match call() {
+            Err(_) if began.elapsed() < RETRY_PATIENCE => std::thread::sleep(RETRY_PAUSE),
+            outcome => return Ok(outcome?),
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! What a listener serves whether or not this manager is the active one.
+
+use axum::extract::{Request, State};
+use axum::http::HeaderValue;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use tower_service::Service;
+use twinsite_api::Standing;
+
+use crate::error::Error;
+use crate::office::{Incumbent, Office};
+
+type Pick = fn(&Incumbent) -> &Router;
+
+/// Says how this manager stands, and passes all else to those routes of the incumbent.
+pub(super) fn routes(office: Office, pick: Pick) -> Router {
+    Router::new()
+        .route(Standing::PATH, get(async |State(office): State<Office>| Json(office.standing())))
+        .fallback(async move |State(office), request| pass_on(office, pick, request).await)
+        .with_state(office)
+}
+
+async fn pass_on(office: Office, pick: Pick, request: Request) -> Response {
+    let standing = office.standing();
+    let Some(mut routes) = office.incumbent().map(|incumbent| pick(&incumbent).clone()) else {
+        let stranded = standing == Standing::Stranded;
+        return if stranded { Error::Stranded } else { Error::Standby }.into_response();
+    };
+    let Ok(mut response) = routes.call(request).await;
+    if !standing.is_active() {
+        response.headers_mut().insert(Standing::CARETAKER_HEADER, HeaderValue::from(1));
+    }
+    response
+}
