@@ -6,7 +6,7 @@ use std::path::Path;
 use serde_json::Value;
 
 use crate::harness::nbd::TRIM;
-use crate::harness::{CRAWL, Expect, KIB, Lab, MIB, copied, eventually};
+use crate::harness::{CRAWL, Expect, KIB, Lab, MIB, PATIENCE, copied, eventually};
 
 const SIZE: usize = 48 << 20;
 
@@ -127,4 +127,27 @@ fn what_is_given_up_outlives_power_losses_on_the_way() {
     lab.admin("resync cap none").succeeds();
     lab.expect_mirrored("g", "v", &scene.promoted);
     scene.expect_given_up(&lab.report("group given-up g --export out")["volumes"][0]);
+}
+
+#[test]
+fn what_is_given_up_stays_listed_after_the_copy_has_moved() {
+    let scene = Scene::start();
+    let lab = &scene.lab;
+    lab.control("start a-node-0").succeeds();
+    lab.control("add-node --site a").succeeds();
+    lab.admin("node drain a-node-0").succeeds();
+    lab.admin("resync cap none").succeeds();
+    lab.admin(&format!("wait settled --timeout {}s", PATIENCE.as_secs())).succeeds();
+    assert_eq!(lab.group("g")["copies"][0]["node"], "a-node-1");
+
+    // Neither then remembers that the node ever had a copy.
+    for step in ["kill manager", "kill a-node-0", "start a-node-0", "start manager"] {
+        lab.control(step).succeeds();
+    }
+    eventually("it is listed", || lab.group("g")["given_up_bytes"].as_u64() > Some(0));
+    lab.admin("node remove a-node-0").fails_saying("given-up");
+    scene.expect_given_up(&lab.report("group given-up g --export out")["volumes"][0]);
+    lab.admin("group given-up g --discard").succeeds();
+    lab.admin("node remove a-node-0").succeeds();
+    lab.expect_mirrored("g", "v", &scene.promoted);
 }
