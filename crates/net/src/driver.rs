@@ -95,6 +95,7 @@ impl<M: Machine, H: Host<M>> Driver<M, H> {
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Dial(peer) => self.network.dial(peer),
+                Effect::StopDialling(peer) => self.network.stop_dialling(peer),
                 Effect::Close(peer) => self.network.close(peer),
                 Effect::Send(peer, message) => self.network.send(peer, &message),
                 Effect::Local(output) => self.host.output(output),

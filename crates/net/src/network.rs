@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use twinsite_identity::Credential;
 use twinsite_protocol::ids::{Peer, Site};
 use twinsite_protocol::message::Lane;
@@ -69,8 +69,8 @@ pub enum Arrival<P> {
 /// connection is closed or replaced, nothing more of it arrives.
 pub struct Network<P> {
     endpoint: Endpoint,
-    undialled: BTreeMap<Peer, String>,
-    dialled: BTreeSet<Peer>,
+    addresses: BTreeMap<Peer, String>,
+    diallers: BTreeMap<Peer, AbortHandle>,
     compression: Compression,
     address_book: AddressBook,
     openers: JoinSet<()>,
@@ -117,8 +117,8 @@ impl<P: Payload> Network<P> {
         }
         Ok(Network {
             endpoint,
-            undialled: options.addresses,
-            dialled: BTreeSet::new(),
+            addresses: options.addresses,
+            diallers: BTreeMap::new(),
             compression: options.compression,
             address_book: AddressBook::default(),
             openers,
@@ -142,19 +142,28 @@ impl<P: Payload> Network<P> {
 
     /// From now on keeps a connection open to `peer`. Repeats are harmless.
     pub fn dial(&mut self, peer: Peer) {
-        if !self.dialled.insert(peer) {
+        if self.diallers.contains_key(&peer) {
             return;
         }
         let compress = self.compression.applies_to(peer);
-        let known = self.undialled.remove(&peer).map(|address| Destination { address, compress });
+        let known =
+            self.addresses.get(&peer).cloned().map(|address| Destination { address, compress });
         let (endpoint, book) = (self.endpoint.clone(), self.address_book.clone());
-        self.openers.spawn(async move {
+        let dialler = self.openers.spawn(async move {
             let destination = match known {
                 Some(known) => known,
                 None => book.clone().find(peer).await,
             };
             dial_forever(endpoint, peer, destination, book).await;
         });
+        self.diallers.insert(peer, dialler);
+    }
+
+    /// Leaves alone a connection that is open.
+    pub fn stop_dialling(&mut self, peer: Peer) {
+        self.diallers.remove(&peer).inspect(|dialler| dialler.abort());
+        // Those that were stopped earlier have ended by now.
+        while self.openers.try_join_next().is_some() {}
     }
 
     /// Delivers a bounded batch of arrivals, beats first, and wakes `cx` when there may be more.
@@ -164,8 +173,11 @@ impl<P: Payload> Network<P> {
     pub fn receive(&mut self, cx: &mut Context<'_>, mut deliver: impl FnMut(Arrival<P>)) {
         self.ready.register(cx.waker());
         if let Poll::Ready(Some(opened)) = self.opened.poll_recv(cx) {
-            deliver(Arrival::Connected(opened.proven.peer));
-            self.adopt(opened);
+            // Its dialler may have been stopped since.
+            if opened.in_use.is_none() || self.diallers.contains_key(&opened.proven.peer) {
+                deliver(Arrival::Connected(opened.proven.peer));
+                self.adopt(opened);
+            }
             cx.waker().wake_by_ref();
         }
         self.receive_on(Lane::Beat, &mut deliver);

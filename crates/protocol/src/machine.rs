@@ -50,6 +50,8 @@ pub enum Effect<Output> {
     /// From now on keep a connection open to this peer, dialling again whenever there is none.
     /// Only one end of a pair ever asks for this.
     Dial(Peer),
+    /// Undoes [`Effect::Dial`]. No further connection comes of it.
+    StopDialling(Peer),
     /// Close the connection. The machine has forgotten it already and expects no more of its
     /// events.
     Close(Peer),

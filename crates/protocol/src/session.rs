@@ -24,6 +24,9 @@ const NAP: Duration = Duration::from_millis(400);
 /// How long the data lane may deliver nothing of what the peer has sent on it.
 const DATA_PATIENCE: Duration = Duration::from_secs(3);
 
+/// How long a connection outlives its last use, so that parting words arrive.
+const LINGER: Duration = Duration::from_secs(5);
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Beat {
     clock: Instant,
@@ -99,13 +102,23 @@ impl Session {
 #[derive(Default)]
 struct Contact {
     session: Option<Session>,
-    dialled: bool,
+    dialling: Dialling,
     heard: Instant,
     granted_until: Instant,
 }
 
+#[derive(Clone, Copy, Default)]
+enum Dialling {
+    #[default]
+    No,
+    /// For this many shards, at least one.
+    For(u32),
+    Until(Instant),
+}
+
 enum Outgoing {
     Dial(Peer),
+    StopDialling(Peer),
     Close(Peer),
     Send(Peer, Message),
 }
@@ -163,17 +176,33 @@ impl Sessions {
     pub(crate) fn flush<O>(&mut self, effects: &mut Vec<Effect<O>>) {
         effects.extend(self.outgoing.drain(..).map(|outgoing| match outgoing {
             Outgoing::Dial(peer) => Effect::Dial(peer),
+            Outgoing::StopDialling(peer) => Effect::StopDialling(peer),
             Outgoing::Close(peer) => Effect::Close(peer),
             Outgoing::Send(peer, message) => Effect::Send(peer, message),
         }));
     }
 
+    /// Keeps a connection to `peer` until each call has been matched by [`Sessions::release`].
     pub(crate) fn dial(&mut self, now: Instant, peer: Peer) {
         let contact = self.contacts.entry(peer).or_default();
-        if !std::mem::replace(&mut contact.dialled, true) {
-            contact.heard = now;
-            self.outgoing.push(Outgoing::Dial(peer));
-        }
+        contact.dialling = match contact.dialling {
+            Dialling::For(users) => Dialling::For(users + 1),
+            Dialling::Until(_) => Dialling::For(1),
+            Dialling::No => {
+                contact.heard = now;
+                self.outgoing.push(Outgoing::Dial(peer));
+                Dialling::For(1)
+            }
+        };
+    }
+
+    pub(crate) fn release(&mut self, now: Instant, peer: Peer) {
+        let dialling = &mut self.contacts.entry(peer).or_default().dialling;
+        *dialling = match *dialling {
+            Dialling::For(1) => Dialling::Until(now + LINGER),
+            Dialling::For(users) => Dialling::For(users - 1),
+            Dialling::No | Dialling::Until(_) => panic!("{peer:?} is released but not dialled"),
+        };
     }
 
     /// Falls silent towards everybody, or comes back.
@@ -287,11 +316,23 @@ impl Sessions {
 
     fn tick(&mut self, now: Instant) {
         self.last_tick = now;
+        self.hang_up_on_the_unused(now);
         self.close_where(|session| session.has_failed(now));
         for (peer, contact) in &mut self.contacts {
             if contact.session.as_ref().is_some_and(|session| session.next_beat <= now) {
                 self.outgoing.extend(contact.beat(now, *peer));
             }
+        }
+    }
+
+    /// The contact stays, since it knows of leases that may still run.
+    fn hang_up_on_the_unused(&mut self, now: Instant) {
+        let is_due =
+            |contact: &Contact| matches!(contact.dialling, Dialling::Until(at) if at <= now);
+        while let Some((&peer, contact)) = self.contacts.iter_mut().find(|(_, it)| is_due(it)) {
+            contact.dialling = Dialling::No;
+            self.forget(peer);
+            self.outgoing.extend([Outgoing::StopDialling(peer), Outgoing::Close(peer)]);
         }
     }
 

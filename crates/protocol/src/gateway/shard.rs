@@ -107,9 +107,14 @@ impl Shard {
         for (node, _) in self.routes.clone() {
             if seats.iter().all(|seat| seat.node != node) {
                 self.lose(now, links, node);
+                links.sessions.release(now, Peer::Node(node));
             }
         }
         let known: BTreeMap<_, _> = std::mem::take(&mut self.routes).into_iter().collect();
+        if seats.iter().all(|seat| !known.contains_key(&seat.node)) {
+            // None of them has had a chance to open.
+            self.routed_until = now;
+        }
         for Seat { node, .. } in seats {
             self.routes.push((node, known.get(&node).copied().flatten()));
             if !known.contains_key(&node) {

@@ -126,17 +126,25 @@ impl Mates {
         let others = wanted.filter(|seat| !config.is_some_and(|config| config.has(seat.node)));
         let seats: Vec<_> = members.chain(others).filter(|seat| seat.node != me.node).collect();
 
-        self.all.retain(|mate| seats.contains(&mate.seat));
+        self.part_with(cx, |mate| !seats.contains(&mate.seat));
         let known = self.all.len();
         for seat in seats {
             if self.get(seat.node).is_none() {
                 self.all.push(Mate::new(cx.now, seat));
-            }
-            if seat.node > me.node {
-                cx.host.sessions.dial(cx.now, Peer::Node(seat.node));
+                if seat.node > me.node {
+                    cx.host.sessions.dial(cx.now, Peer::Node(seat.node));
+                }
             }
         }
         self.all[known..].iter().map(|mate| mate.seat.node).collect()
+    }
+
+    pub(super) fn part_with(&mut self, cx: &mut Cx, leaves: impl Fn(&Mate) -> bool) {
+        for mate in self.all.extract_if(.., |mate| leaves(mate)) {
+            if mate.seat.node > cx.copy.seat.node {
+                cx.host.sessions.release(cx.now, mate.peer());
+            }
+        }
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &Mate> {

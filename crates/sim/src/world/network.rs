@@ -163,6 +163,10 @@ impl World {
         self.dial_after(route, handshake);
     }
 
+    pub(super) fn stop_dialling(&mut self, route: Route) {
+        self.network.path(route).wants_connection = false;
+    }
+
     pub(super) fn send(&mut self, route: Route, message: Message) {
         if let Some(connection) = self.network.path(route).connection {
             self.transmit(route, message.lane(), connection, Some(message));

@@ -223,6 +223,7 @@ impl World {
     fn carry_out(&mut self, from: Peer, effect: Effect<Output>, cause: Option<NodeId>) {
         match (effect, from) {
             (Effect::Dial(to), _) => self.dial(Route { from, to }),
+            (Effect::StopDialling(to), _) => self.stop_dialling(Route { from, to }),
             (Effect::Close(to), _) => {
                 self.process(from).inbox.retain(|event| !concerns(event, to));
                 self.hang_up(Route { from, to }, true);

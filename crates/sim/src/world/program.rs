@@ -70,6 +70,7 @@ fn poll<M: Machine>(
     machine.poll(now, &mut effects);
     let widen = |effect| match effect {
         Effect::Dial(peer) => Effect::Dial(peer),
+        Effect::StopDialling(peer) => Effect::StopDialling(peer),
         Effect::Close(peer) => Effect::Close(peer),
         Effect::Send(peer, message) => Effect::Send(peer, message),
         Effect::Local(output) => Effect::Local(wrap(output)),

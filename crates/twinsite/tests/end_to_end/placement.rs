@@ -169,6 +169,46 @@ fn a_node_is_drained_and_removed_with_no_copy_ever_missing() {
 }
 
 #[test]
+fn nobody_stays_connected_to_a_node_that_its_copies_have_left() {
+    let scene = Scene::start("--nodes-per-site 2", 1, 1);
+    let lab = &scene.lab;
+    // The gateways have used this group, but no host has it open.
+    lab.add_volume("idle", "idle", "a", "1MiB");
+    SITES.iter().for_each(|site| drop(lab.fill(site, "idle", 0, 4096)));
+    // Those that the node has now, as its log tells.
+    let partners = |node: &str| {
+        let log = std::fs::read_to_string(lab.path(&format!("lab/logs/{node}.log"))).unwrap();
+        let mut open = BTreeSet::new();
+        for (event, rest) in log.lines().filter_map(|line| line.split_once(" peer=")) {
+            let peer = rest.split(' ').next().unwrap().to_owned();
+            match event.ends_with(" connected") {
+                true => open.insert(peer),
+                false => open.remove(&peer),
+            };
+        }
+        open.iter().filter(|peer| !peer.starts_with("Witness")).count()
+    };
+    // One dials its partners, and the other is dialled.
+    let leaving = ["a-node-0", "b-node-1"];
+    for node in leaving {
+        eventually("a node and both gateways are connected", || partners(node) >= 3);
+    }
+    for node in leaving {
+        lab.admin(&format!("node drain {node}")).succeeds();
+    }
+    scene.wait_until_settled();
+    eventually("they are left alone", || leaving.map(partners) == [0, 0]);
+
+    for (back, away) in leaving.into_iter().zip(["a-node-1", "b-node-0"]) {
+        lab.admin(&format!("node undrain {back}")).succeeds();
+        lab.admin(&format!("node drain {away}")).succeeds();
+    }
+    scene.wait_until_settled();
+    scene.expect_no_errors();
+    scene.expect_identical_copies();
+}
+
+#[test]
 fn added_nodes_take_their_share_with_no_restart() {
     let scene = Scene::start("", 4, 1);
     for site in SITES {

@@ -1,12 +1,12 @@
 //! Where the NBD server's tasks and the machine's task meet. They share a thread.
 
 use std::cell::{Cell, RefCell};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::rc::{Rc, Weak};
 use std::task::{Context, Waker};
 
-use twinsite_api::sync::Listing;
+use twinsite_api::sync::{Directory, Listing};
 use twinsite_nbd::{self as nbd, Backend, ConnectionId, Export, Need, Reply};
 use twinsite_net::Host;
 use twinsite_protocol::gateway::{
@@ -61,8 +61,10 @@ impl Desk {
         let mut volumes = self.volumes.clone();
         while volumes.changed().await {
             let directory = volumes.current();
+            let mut idle = HashSet::from_iter(self.seats.borrow().keys().copied());
             self.attached.borrow_mut().retain(|(_, host), attachment| {
                 let Some(attachment) = attachment.upgrade() else { return false };
+                idle.remove(&attachment.address.group);
                 match directory.volumes.get(attachment.name.as_str()) {
                     Some(listing) if listing.address == attachment.address => {
                         attachment.detached.set(!self.admission.allows(listing, host.as_deref()));
@@ -72,6 +74,23 @@ impl Desk {
                 }
                 !attachment.deleted.get()
             });
+            self.reseat_idle(idle, &directory);
+        }
+    }
+
+    /// Else the machine would go on dialling the nodes that these groups have left.
+    fn reseat_idle(&self, mut idle: HashSet<GroupId>, directory: &Directory) {
+        let mut listings = directory.volumes.values();
+        while !idle.is_empty()
+            && let Some(listing) = listings.next()
+        {
+            if idle.remove(&listing.address.group) {
+                self.seat(listing);
+            }
+        }
+        for emptied in idle {
+            self.seats.borrow_mut().remove(&emptied);
+            self.tell(GatewayInput::Seats(emptied, Vec::new()));
         }
     }
 

@@ -211,6 +211,7 @@ impl Replica {
     pub(super) fn dissolve(&mut self, cx: &mut Cx) {
         self.leave_view(cx);
         self.sources.stop(cx);
+        self.mates.part_with(cx, |_| true);
         cx.host.announce_routes(cx.group, |_| Route::Closed);
     }
 
