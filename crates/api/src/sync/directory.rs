@@ -22,6 +22,8 @@ pub struct Listing {
     pub size: u64,
     /// Those of the whole group.
     pub seats: Vec<Seat>,
+    /// Of the layout that the seats are from. An old catalog's must not replace newer ones.
+    pub revision: u64,
     /// The gateways and NBD clients that it is attached to.
     pub hosts: BTreeSet<Name>,
 }
@@ -34,6 +36,10 @@ impl Directory {
                 if let Some(known) = self.volumes.get(&name) {
                     if known.address == listing.address {
                         listing.size = listing.size.max(known.size);
+                        if known.revision > listing.revision {
+                            (listing.seats, listing.revision) =
+                                (known.seats.clone(), known.revision);
+                        }
                     }
                     if *known == listing {
                         return false;

@@ -16,7 +16,7 @@ use crate::Name;
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
 pub const NODE_PATH: &str = "/sync/3/node";
 pub const EXCERPT_PATH: &str = "/sync/1/excerpt";
-pub const GATEWAY_PATH: &str = "/sync/2/gateway";
+pub const GATEWAY_PATH: &str = "/sync/3/gateway";
 pub const WITNESS_PATH: &str = "/sync/1/witness";
 
 /// The longest that the manager holds a reply.

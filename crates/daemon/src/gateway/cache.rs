@@ -8,7 +8,8 @@ use twinsite_api::sync::Directory;
 
 use crate::sealed::{seal, unseal};
 
-const FILE: &str = "directory";
+/// The number is the format's. A cache in another is not found, and so counts as empty.
+const FILE: &str = "directory-2";
 const DRAFT: &str = "directory.draft";
 
 /// A cache that is missing or damaged counts as empty. The manager fills it again.

@@ -83,7 +83,10 @@ pub(super) mod tests {
         let listed = |&(name, id, size): &(&str, u64, u64)| {
             let address =
                 VolumeAddress { group: GroupId(1), shard: ShardIndex(0), volume: VolumeId(id) };
-            (name.parse().unwrap(), Listing { address, size, seats: Vec::new(), hosts: [].into() })
+            (
+                name.parse().unwrap(),
+                Listing { address, size, seats: Vec::new(), revision: 1, hosts: [].into() },
+            )
         };
         Directory { volumes: volumes.iter().map(listed).collect() }
     }

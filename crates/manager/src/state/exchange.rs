@@ -100,7 +100,7 @@ impl Role for Gateways {
     fn hear(state: &mut State, call: Call<GatewayId, ()>) -> Result<Heard, Error> {
         let visit = Visit { at: state.now, directory_version: state.version_of(call.obeyed) };
         state.reports.gateways.insert(call.id, visit);
-        // It may have heard from a successor, and listings carry no revision to tell it which is newer.
+        // It may have heard from a successor, and nothing tells it whose attachments are newer.
         if state.catalog == CatalogState::Down && state.version_of(call.obeyed) == 0 {
             return Err(Error::CatalogDown);
         }

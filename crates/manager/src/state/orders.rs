@@ -43,8 +43,13 @@ impl Orders {
             let Some(size) = volume.committed else { continue };
             let (id, shard) = (volume.spec.id, volume.spec.shard);
             let address = VolumeAddress { group: group.id, shard, volume: id };
-            let listing =
-                Listing { address, size, seats: seats.clone(), hosts: volume.hosts.clone() };
+            let listing = Listing {
+                address,
+                size,
+                seats: seats.clone(),
+                revision: group.revision,
+                hosts: volume.hosts.clone(),
+            };
             self.gateways.set(id, GatewayOrder::Publish(volume.name.clone(), listing));
         }
         self.withdraw(&group.deleted_volumes);

@@ -25,13 +25,16 @@ pub(super) struct Desk {
     admission: Admission,
     attached: RefCell<HashMap<VolumeAndHost, Weak<Attachment>>>,
     /// What the machine has been told. It hears only of groups that hosts have used.
-    seats: RefCell<HashMap<GroupId, Vec<Seat>>>,
+    seats: RefCell<HashMap<GroupId, Seating>>,
     turnstile: Turnstile,
     last_tag: Cell<u64>,
     running: RefCell<HashMap<Tag, Running>>,
     inputs: RefCell<Vec<GatewayInput>>,
     driver: Cell<Option<Waker>>,
 }
+
+/// With the revision that the seats are from.
+type Seating = (u64, Vec<Seat>);
 
 type VolumeAndHost = (VolumeId, Option<String>);
 
@@ -105,8 +108,14 @@ impl Desk {
         })
     }
 
-    fn seat(&self, Listing { address, seats, .. }: &Listing) {
-        if self.seats.borrow_mut().insert(address.group, seats.clone()).as_ref() != Some(seats) {
+    /// A volume that the catalog has forgotten keeps an old listing, while its group moves on.
+    fn seat(&self, Listing { address, seats, revision, .. }: &Listing) {
+        let mut told = self.seats.borrow_mut();
+        if told.get(&address.group).is_some_and(|(newest, _)| newest > revision) {
+            return;
+        }
+        let before = told.insert(address.group, (*revision, seats.clone()));
+        if before.is_none_or(|(_, before)| before != *seats) {
             self.tell(GatewayInput::Seats(address.group, seats.clone()));
         }
     }
