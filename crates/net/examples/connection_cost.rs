@@ -1,4 +1,4 @@
-//! What a connection costs for each 4 KiB write: `cargo run --release -p twinsite-net --example measure`.
+//! What a connection costs for each 4 KiB write: `cargo run --release -p twinsite-net --example connection_cost`.
 //!
 //! Both ends share one thread, which never sleeps, so its CPU time is the work of both and says
 //! little of what else the machine is doing.
