@@ -45,6 +45,8 @@ scenarios! {
     total_power_loss,
     gateway_restart,
     manager_down,
+    catalog_down,
+    managers_succeed_one_another,
     two_copies_lose_each_node,
     two_copies_split,
     two_shards_move_together,

@@ -1,5 +1,6 @@
 //! The named scenarios. Each begins in sync and under load, and ends by comparing the copies.
 
+mod catalog;
 mod disks;
 mod network;
 mod processes;
@@ -92,6 +93,8 @@ pub const ALL: &[Scenario] = &[
     scenario!(processes::total_power_loss),
     scenario!(processes::gateway_restart).timed(),
     scenario!(processes::manager_down).timed(),
+    scenario!(catalog::catalog_down).on(catalog::ETCD).timed(),
+    scenario!(catalog::managers_succeed_one_another).on(catalog::ETCD).timed(),
     scenario!(processes::two_copies_lose_each_node).on(TWO_COPIES).timed(),
     scenario!(processes::two_copies_split).on(TWO_COPIES).timed(),
     scenario!(processes::two_shards_move_together).on(TWO_SHARDS).timed(),

@@ -1,0 +1,275 @@
+//! The catalog is down, old or empty, and managers come and go.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Expect, KIB, Lab, Load, MIB, PATIENCE, SITES, TWINSITE, eventually};
+
+const ETCD: &str = "--catalog etcd";
+
+/// A kind of catalog, and the role whose folders hold it.
+#[derive(Clone, Copy)]
+struct Kind {
+    flag: &'static str,
+    keeper: &'static str,
+}
+
+const IN_MANAGER: Kind = Kind { flag: "--catalog embedded", keeper: "manager" };
+const IN_ETCD: Kind = Kind { flag: ETCD, keeper: "catalog" };
+
+fn processes(lab: &Lab, role: &str) -> Vec<Value> {
+    let manifest = lab.manifest();
+    let all = manifest["processes"].as_array().unwrap();
+    all.iter().filter(|process| process["role"] == role).cloned().collect()
+}
+
+fn names(list: &Value, key: &str) -> Vec<String> {
+    list.as_array().unwrap().iter().map(|it| it[key].as_str().unwrap().to_owned()).collect()
+}
+
+fn volumes(lab: &Lab) -> Vec<String> {
+    let mut volumes = names(&lab.report("volume list")["volumes"], "name");
+    volumes.sort();
+    volumes
+}
+
+/// Does something to the folders that hold the catalog, while no manager has it in memory.
+fn while_stopped(lab: &Lab, kind: Kind, tamper: impl Fn(&str)) {
+    let roles = [kind.keeper, "manager"];
+    roles.iter().for_each(|role| drop(lab.control(&format!("kill {role}")).succeeds()));
+    processes(lab, kind.keeper).iter().for_each(|it| tamper(it["dir"].as_str().unwrap()));
+    roles.iter().for_each(|role| drop(lab.control(&format!("start {role}")).succeeds()));
+    wait_for_catalog(lab, "up");
+}
+
+/// And for the manager to hear every node that runs.
+fn wait_for_catalog(lab: &Lab, state: &str) {
+    eventually(&format!("the catalog is {state}"), || {
+        let answer = lab.admin("status --json").output().unwrap().stdout;
+        let Ok(status) = serde_json::from_slice::<Value>(&answer) else { return false };
+        let as_it_is =
+            |node: &Value| node["reachable"] == lab.pid(node["name"].as_str().unwrap()).is_some();
+        status["catalog"] == state && status["nodes"].as_array().unwrap().iter().all(as_it_is)
+    });
+}
+
+fn wait_until_settled(lab: &Lab) {
+    lab.admin(&format!("wait settled --timeout {}s", PATIENCE.as_secs())).succeeds();
+}
+
+/// What a node is told at its start must do no harm either.
+fn restart_everything(lab: &Lab) {
+    lab.control("down").succeeds();
+    lab.control("up --detach").succeeds();
+}
+
+fn an_empty_catalog_deletes_nothing_and_a_backup_restores_it(kind: Kind) {
+    let lab = Lab::up(kind.flag);
+    lab.add_volume("v", "g", "a", "8MiB");
+    lab.add_volume("gone", "h", "b", "1MiB");
+    lab.admin("catalog backup early").succeeds();
+    lab.admin("volume delete gone").succeeds();
+    lab.admin("group delete h").succeeds();
+    lab.add_volume("w", "k", "b", "1MiB");
+    let data = lab.fill("a", "w", 0, MIB);
+    lab.admin("catalog backup late").succeeds();
+    let hosts = SITES.map(|site| Load::start(&lab, site, "v"));
+
+    while_stopped(&lab, kind, |dir| fs::remove_dir_all(dir).unwrap());
+    assert_eq!(lab.report("status")["groups"], json!([]));
+    hosts.iter().for_each(Load::wait_for_writes);
+    assert_eq!(hosts.each_ref().map(Load::errors), [0, 0]);
+    restart_everything(&lab);
+    lab.expect_contents("b", "w", &data);
+
+    let whole = fs::read(lab.path("late")).unwrap();
+    fs::write(lab.path("torn"), &whole[..whole.len() / 2]).unwrap();
+    lab.admin("catalog restore torn").fails_saying("nothing was restored");
+    assert_eq!(lab.report("catalog restore late"), json!({"groups": 2, "volumes": 2}));
+    assert_eq!(lab.report("catalog restore early"), json!({"groups": 0, "volumes": 0}));
+    lab.admin("volume create new --group g --size 1MiB").succeeds();
+    assert_eq!(volumes(&lab), ["new", "v", "w"]);
+    lab.expect_mirrored("k", "w", &data);
+    hosts.into_iter().for_each(|host| host.finish(&lab));
+}
+
+fn an_old_catalog_deletes_nothing_and_moves_nothing_back(kind: Kind) {
+    let lab = Lab::up(&format!("{} --nodes-per-site 2", kind.flag));
+    lab.add_volume("v", "g", "a", "8MiB");
+    let hosts = SITES.map(|site| Load::start(&lab, site, "v"));
+    while_stopped(&lab, kind, |dir| {
+        drop(lab.run("cp", "-a").args([dir, &format!("{dir}.old")]).succeeds())
+    });
+
+    let holders = || names(&lab.group("g")["copies"], "node");
+    let first = holders();
+    first.iter().for_each(|node| drop(lab.admin(&format!("node drain {node}")).succeeds()));
+    wait_until_settled(&lab);
+    let moved = holders();
+    assert!(moved.iter().all(|node| !first.contains(node)), "{first:?} became {moved:?}");
+    lab.admin("volume create later --group g --size 1MiB").succeeds();
+    lab.add_volume("w", "h", "b", "1MiB");
+    let data = ["later", "w"].map(|volume| (volume, lab.fill("a", volume, 0, MIB)));
+    lab.admin("catalog backup new").succeeds();
+
+    while_stopped(&lab, kind, |dir| {
+        fs::remove_dir_all(dir).unwrap();
+        fs::rename(format!("{dir}.old"), dir).unwrap();
+    });
+    assert_eq!(volumes(&lab), ["v"]);
+    wait_until_settled(&lab);
+    assert_eq!(holders(), moved);
+    hosts.iter().for_each(Load::wait_for_writes);
+    assert_eq!(hosts.each_ref().map(Load::errors), [0, 0]);
+    restart_everything(&lab);
+    data.iter().for_each(|(volume, data)| lab.expect_contents("b", volume, data));
+
+    assert_eq!(lab.report("catalog restore new"), json!({"groups": 1, "volumes": 2}));
+    lab.expect_mirrored("g", "later", &data[0].1);
+    lab.expect_mirrored("h", "w", &data[1].1);
+    hosts.into_iter().for_each(|host| host.finish(&lab));
+}
+
+macro_rules! on_both {
+    ($($test:ident),*) => {$(
+        mod $test {
+            #[test]
+            fn embedded() {
+                super::$test(super::IN_MANAGER);
+            }
+
+            #[test]
+            fn etcd() {
+                super::$test(super::IN_ETCD);
+            }
+        }
+    )*};
+}
+
+on_both!(
+    an_empty_catalog_deletes_nothing_and_a_backup_restores_it,
+    an_old_catalog_deletes_nothing_and_moves_nothing_back
+);
+
+/// Leaves the group `g` on `site` alone, with a write at risk. Returns what the other site has.
+fn expose(lab: &Lab, site: &str) -> Vec<u8> {
+    lab.add_volume("v", "g", site, "1MiB");
+    let mirrored = lab.fill(site, "v", 0, MIB);
+    lab.split(&[("g", site)]);
+    lab.fill(site, "v", 0, 4 * KIB);
+    eventually("the exposure is known", || lab.group("g")["at_risk"]["writes"].as_u64() > Some(0));
+    mirrored
+}
+
+#[test]
+fn status_and_promote_outlive_either_site_with_the_active_manager_in_it() {
+    for (lost, left) in [("a", "b"), ("b", "a")] {
+        let lab = Lab::up(ETCD);
+        lab.control("kill manager-0").succeeds();
+        lab.control(&format!("kill {left}-manager-0")).succeeds();
+        wait_for_catalog(&lab, "up");
+        lab.control(&format!("start {left}-manager-0")).succeeds();
+        // Across the cut only the witness hears both sites.
+        let mirrored = expose(&lab, lost);
+
+        lab.control(&format!("power-loss {lost}")).succeeds();
+        eventually("the group is unavailable", || lab.group("g")["state"] == "unavailable");
+        assert!(lab.group("g")["at_risk"]["writes"].as_u64() > Some(0));
+        lab.admin(&format!("group promote g --site {left} --accept-data-loss")).succeeds();
+        lab.expect_contents(left, "v", &mirrored);
+        lab.admin("volume create w --group g --size 1MiB").succeeds();
+
+        lab.control("heal").succeeds();
+        lab.control(&format!("start {lost}")).succeeds();
+        lab.expect_mirrored("g", "v", &mirrored);
+    }
+}
+
+#[test]
+fn with_etcd_down_status_promote_and_backup_work_and_changes_are_refused() {
+    let lab = Lab::up(ETCD);
+    let mirrored = expose(&lab, "a");
+    lab.control("kill catalog").succeeds();
+    lab.control("power-loss a").succeeds();
+    lab.expect_status_says(&["The catalog is down", "unavailable"]);
+    lab.admin("group promote g --site b --accept-data-loss").succeeds();
+    lab.expect_contents("b", "v", &mirrored);
+    lab.admin("volume create w --group g --size 1MiB").fails_saying("catalog");
+    lab.admin("catalog backup saved").succeeds();
+    assert!(fs::read_to_string(lab.path("saved")).unwrap().contains("\"v\""));
+
+    lab.control("heal").succeeds();
+    lab.control("start a-node-0").succeeds();
+    lab.control("start a-gateway-0").succeeds();
+    lab.wait_in_sync();
+
+    lab.control("start catalog").succeeds();
+    wait_for_catalog(&lab, "up");
+    lab.admin("volume create w --group g --size 1MiB").succeeds();
+    assert!(lab.admin("events").succeeds().contains("promoted at site b"));
+    lab.expect_mirrored("g", "v", &mirrored);
+}
+
+#[test]
+fn a_manager_that_slept_through_its_succession_undoes_nothing() {
+    let lab = Lab::up(&format!("{ETCD} --nodes-per-site 2 --repair-after 3s"));
+    lab.add_volume("v", "g", "a", "8MiB");
+    let hosts = SITES.map(|site| Load::start(&lab, site, "v"));
+    let holders = || names(&lab.group("g")["copies"], "node");
+    let victim = holders().remove(0);
+    lab.control("pause manager-0").succeeds();
+    lab.control(&format!("kill {victim}")).succeeds();
+    eventually("its copy is elsewhere", || !holders().contains(&victim));
+    lab.admin("volume create w --group g --size 1MiB").succeeds();
+    wait_until_settled(&lab);
+    let repaired = holders();
+
+    lab.control("resume manager-0").succeeds();
+    let manifest = lab.manifest();
+    let [api, token] = ["api", "token_file"].map(|key| manifest[key].as_str().unwrap());
+    eventually("the preferred manager is back in office, and knows what it missed", || {
+        let list = format!("--api {api} --credential {token} volume list --json");
+        let listed = lab.run(TWINSITE, &list).output().unwrap().stdout;
+        String::from_utf8_lossy(&listed).contains("\"w\"")
+    });
+    wait_until_settled(&lab);
+    assert_eq!(holders(), repaired);
+    assert_eq!(hosts.each_ref().map(Load::errors), [0, 0]);
+    hosts.into_iter().for_each(|host| host.finish(&lab));
+}
+
+#[test]
+fn etcd_is_two_two_and_one_lets_in_only_managers_and_takes_back_a_wiped_site() {
+    let lab = Lab::up(ETCD);
+    let sites = |role| names(&processes(&lab, role).into(), "site");
+    assert_eq!(sites("catalog"), ["witness", "a", "a", "b", "b"]);
+    assert_eq!(sites("manager"), ["witness", "a", "b"]);
+
+    let settings = fs::read_to_string(lab.path("lab/config/manager-0.toml")).unwrap();
+    let members = settings.lines().find(|line| line.starts_with("members")).unwrap();
+    let member = members.split('"').nth(1).unwrap().rsplit_once(':').unwrap().1;
+    let lets_in = |certificate: &str| {
+        let trust = "--noproxy * --fail --cacert lab/credentials/etcd/catalog-0/ca-cert.pem";
+        let request = format!("{trust} {certificate} https://127.0.0.1:{member}/version");
+        lab.run("curl", &request).output().unwrap().status.success()
+    };
+    assert!(lets_in("--cert lab/credentials/etcd/manager-0.pem"));
+    assert!(!lets_in("") && !lets_in("--cert lab/credentials/a-gateway-0.pem"));
+    let mixed = "certificates --dir lab/credentials/etcd x=gateway/a/7";
+    lab.run(TWINSITE, mixed).fails_saying("could change the catalog");
+
+    lab.add_volume("v", "g", "a", "1MiB");
+    let data = lab.fill("a", "v", 0, MIB);
+    for verb in ["kill", "wipe", "start"] {
+        lab.control(&format!("{verb} a")).succeeds();
+    }
+    lab.expect_mirrored("g", "v", &data);
+    let has_joined = |name| lab.path(&format!("lab/{name}/etcd/member/wal")).exists();
+    eventually("both have joined", || ["a-catalog-0", "a-catalog-1"].into_iter().all(has_joined));
+    // A majority now takes both of the new members.
+    lab.control("kill b").succeeds();
+    lab.wait_alone_at("g", "a");
+    wait_for_catalog(&lab, "up");
+    lab.admin("volume create w --group g --size 1MiB").succeeds();
+}
