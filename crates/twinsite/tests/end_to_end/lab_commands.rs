@@ -66,7 +66,7 @@ fn down_and_up_keep_the_data_the_addresses_and_the_flags() {
 
 #[test]
 fn lab_json_follows_every_process() {
-    let lab = Lab::up("");
+    let lab = Lab::up("--catalog embedded");
     let node = lab.process("a-node-0");
     assert_eq!([&node["role"], &node["site"]], ["node", "a"]);
     assert_eq!(node["dir"], lab.path("lab/a-node-0").canonicalize().unwrap().to_str().unwrap());
@@ -103,8 +103,11 @@ fn lab_json_follows_every_process() {
 #[test]
 fn in_the_foreground_it_runs_until_interrupted() {
     let lab = Lab::unstarted();
-    let mut up =
-        lab.control(&format!("up {SMALL_JOURNAL}")).stdout(Stdio::piped()).spawn().unwrap();
+    let mut up = lab
+        .control(&format!("up {SMALL_JOURNAL} --catalog embedded"))
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
     let mut lines = BufReader::new(up.stdout.take().unwrap()).lines();
     assert!(lines.any(|line| line.unwrap().contains("Ctrl-C")));
     let running = pids(&lab);
