@@ -61,3 +61,14 @@ fn nothing_plain_is_opened_to_the_network_by_accident() {
     let local = "local = { listen = '0.0.0.0:1', token_file = 't' }\ndir";
     assert_says(edited::<ManagerSettings>("manager", "dir", local), "beyond loopback");
 }
+
+#[test]
+fn the_settings_for_etcd_are_valid_as_shown() {
+    let page = include_str!("../../../docs/catalog.md");
+    let (_, rest) = page.split_once("```toml\n").unwrap();
+    let etcd = format!("{}dir", rest.split_once("```").unwrap().0);
+    let manager = |etcd: &str| edited::<ManagerSettings>("manager", "dir", etcd);
+    assert_eq!(manager(&etcd).unwrap().etcd.unwrap().members.len(), 5);
+    assert_says(manager(&etcd.replace("a1.example:2379", "a1.example")), "is not an address");
+    edited::<NodeSettings>("node-1", "w.example:7400", "w.example:7400,a1.example:7400").unwrap();
+}
