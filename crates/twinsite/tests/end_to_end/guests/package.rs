@@ -34,7 +34,10 @@ fn the_package_deploys_as_documented_and_its_units_have_no_privileges() {
     guest.run(&format!("head -c {} /dev/vdb >/tmp/deb", fs::metadata(&package).unwrap().len()));
     // What it depends on is there, but was only unpacked.
     guest.run("dpkg --force-depends --install /tmp/deb; test -z \"$(dpkg --verify twinsite)\"");
-    guest.run("test -s /usr/share/doc/twinsite/runbook.md");
+    for file in ["doc/twinsite/runbook.md", "man/man1/twinsite.1.gz", "bash-completion/*/twinsite"]
+    {
+        guest.run(&format!("test -s /usr/share/{file}"));
+    }
 
     deploy(&mut guest);
     UNITS.iter().for_each(|unit| expect_confined(&mut guest, &format!("twinsite-{unit}.service")));
