@@ -1,5 +1,7 @@
 //! The shape that the node, the witness and the gateway share.
 
+use std::time::Duration;
+
 use crate::ids::Peer;
 use crate::message::Message;
 use crate::time::Instant;
@@ -31,6 +33,11 @@ pub trait Machine {
     /// number of groups, so that heartbeats keep flowing through a stampede.
     fn has_backlog(&self) -> bool {
         false
+    }
+
+    /// As the latest heartbeat measured it, if the peer is connected. It is only for show.
+    fn round_trip(&self, _peer: Peer) -> Option<Duration> {
+        None
     }
 }
 

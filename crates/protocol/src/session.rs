@@ -31,6 +31,8 @@ const LINGER: Duration = Duration::from_secs(5);
 pub struct Beat {
     clock: Instant,
     echo: Option<Instant>,
+    /// How long the sender had kept the echo. It serves only to measure the round trip.
+    echo_held: Duration,
     /// How many notes the sender has sent on this connection.
     sent: u64,
     /// How many of them must have arrived for the echo to count as a lease.
@@ -61,6 +63,7 @@ struct Session {
     lease_until: Instant,
     /// A lease that starts to count once this many notes have arrived.
     lease_deferred: Option<(u64, Instant)>,
+    round_trip: Option<Duration>,
     next_beat: Instant,
     sent: u64,
     barrier: u64,
@@ -77,6 +80,7 @@ impl Session {
         }
         let Some(echo) = beat.echo.filter(|echo| *echo <= now) else { return };
         self.echoed = self.echoed.max(echo);
+        self.round_trip = Some(now.since(echo).saturating_sub(beat.echo_held));
         if beat.barrier <= self.received {
             self.lease_until = self.lease_until.max(echo + LEASE);
         } else {
@@ -238,6 +242,10 @@ impl Sessions {
         self.session(peer).is_some_and(|session| session.up)
     }
 
+    pub(crate) fn round_trip(&self, peer: Peer) -> Option<Duration> {
+        self.session(peer)?.round_trip
+    }
+
     pub(crate) fn holds_lease(&self, now: Instant, peer: Peer) -> bool {
         self.session(peer).is_some_and(|session| now < session.lease_until)
     }
@@ -354,7 +362,9 @@ impl Contact {
             self.granted_until = self.granted_until.max(arrived + with_drift(LEASE));
         }
         let echo = session.peer_clock.map(|(clock, _)| clock);
-        let beat = Beat { clock: now, echo, sent: session.sent, barrier: session.barrier };
+        let echo_held = session.peer_clock.map_or(Duration::ZERO, |(_, at)| now.since(at));
+        let beat =
+            Beat { clock: now, echo, echo_held, sent: session.sent, barrier: session.barrier };
         Some(Outgoing::Send(peer, Message::Beat(beat)))
     }
 }

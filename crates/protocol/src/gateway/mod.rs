@@ -10,6 +10,7 @@ mod shard;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -240,5 +241,9 @@ impl Machine for Gateway {
         }
         self.links.sessions.flush(effects);
         effects.extend(self.jobs.take_answers().map(Effect::Local));
+    }
+
+    fn round_trip(&self, peer: Peer) -> Option<Duration> {
+        self.links.sessions.round_trip(peer)
     }
 }

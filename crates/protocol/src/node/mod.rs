@@ -370,4 +370,8 @@ impl Machine for Node {
     fn has_backlog(&self) -> bool {
         !self.host.touched.is_empty()
     }
+
+    fn round_trip(&self, peer: Peer) -> Option<Duration> {
+        self.host.sessions.round_trip(peer)
+    }
 }

@@ -386,4 +386,8 @@ impl Machine for Witness {
     fn has_backlog(&self) -> bool {
         !self.stirred.is_empty()
     }
+
+    fn round_trip(&self, peer: Peer) -> Option<Duration> {
+        self.sessions.round_trip(peer)
+    }
 }
