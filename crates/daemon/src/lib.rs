@@ -6,6 +6,7 @@
 
 pub mod gateway;
 mod mailbox;
+mod monitor;
 pub mod node;
 mod process;
 mod sealed;

@@ -140,6 +140,7 @@ impl Lab {
             dir: self.folder.disk(member),
             log: self.folder.log(member),
             nbd: (member.role == Role::Gateway).then_some(member.address),
+            metrics: member.metrics(),
         };
         let floor = |site| {
             let route = plan.floor_route(site);

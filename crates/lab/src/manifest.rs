@@ -39,6 +39,9 @@ pub struct ProcessEntry {
     pub log: PathBuf,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub nbd: Option<SocketAddr>,
+    /// Serves `/metrics`, `/healthz` and `/readyz`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metrics: Option<SocketAddr>,
 }
 
 /// A spare route between the data sites, for the benchmark's bare server.

@@ -8,6 +8,7 @@
 //! - `manager` shares the state, and is the only way to edit the catalog.
 //! - `ops` are the operator's commands. Each makes an edit and waits for reports to bear it out.
 //! - `office` says whether this process is the active manager, of several that share an etcd.
+//! - `watch` sums everything up, for Prometheus and the console.
 //! - `http` puts those, and the roles' exchange, on the network.
 
 mod catalog;
@@ -20,6 +21,7 @@ mod ops;
 mod rules;
 mod server;
 mod state;
+mod watch;
 
 use std::path::PathBuf;
 use std::time::Duration;

@@ -11,6 +11,7 @@ use crate::catalog::{Catalog, CatalogError, Edit, Record};
 use crate::error::Error;
 use crate::rules::reconcile;
 use crate::state::{Moment, State};
+use crate::watch::{Census, Shelf};
 
 /// How often a command looks at the state while it waits.
 const POLL: Duration = Duration::from_millis(5);
@@ -36,6 +37,8 @@ struct Shared {
     /// touched when there may be new orders.
     hurries: watch::Sender<usize>,
     unreconciled: Notify,
+    /// Taken before `state`.
+    shelf: Shelf,
 }
 
 /// While one exists, roles are asked to report as often as they can afford.
@@ -55,6 +58,7 @@ impl Manager {
             state: Mutex::new(state),
             hurries: watch::Sender::new(0),
             unreconciled: Notify::new(),
+            shelf: Shelf::default(),
         });
         Ok(Manager { shared, operator: None })
     }
@@ -81,6 +85,11 @@ impl Manager {
         let mut state = self.shared.state.lock().expect("nothing panics while it holds the state");
         state.now = self.now();
         state
+    }
+
+    /// Less than a second old.
+    pub(crate) fn census(&self) -> Arc<Census> {
+        self.shared.shelf.census(self)
     }
 
     /// Changes what is only in memory, and tells those who may care.

@@ -59,6 +59,9 @@ impl Server {
         if let Some(local) = &settings.local {
             runtime.block_on(serve_locally(local, office.clone()))?;
         }
+        if let Some(address) = settings.metrics {
+            twinsite_metrics::serve(address, "manager", office.clone())?;
+        }
         let service = http::entrance(office).into_make_service_with_connect_info::<Caller>();
         runtime.spawn(axum::serve(TlsListener::new(listener, &credential), service).into_future());
         Ok(Server { _candidacy: candidacy, runtime, address })

@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use tokio::task::coop::unconstrained;
 use tokio::time::{Interval, MissedTickBehavior};
 use twinsite_protocol::message::Message;
-use twinsite_protocol::time::TICK;
+use twinsite_protocol::time::{Instant, TICK};
 use twinsite_protocol::{Effect, Event, Machine};
 
 use crate::{Arrival, Network, clock};
@@ -28,6 +28,9 @@ pub trait Host<M: Machine> {
 
     /// Appends the inputs that come with every tick.
     fn tick(&mut self, _inputs: &mut Vec<M::Input>) {}
+
+    /// Begins a turn, with the time that the machine will be told.
+    fn begin_turn(&mut self, _now: Instant, _machine: &M, _network: &mut Network<Message>) {}
 
     fn output(&mut self, output: M::Output);
 
@@ -88,6 +91,7 @@ impl<M: Machine, H: Host<M>> Driver<M, H> {
     fn take_turn(&mut self) {
         // Leases rely on the clock being read after the events arrived.
         let now = clock::now();
+        self.host.begin_turn(now, &self.machine, &mut self.network);
         for event in self.events.drain(..) {
             self.machine.handle(now, event);
         }

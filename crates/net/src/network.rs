@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::marker::PhantomData;
+use std::mem::take;
 use std::path::PathBuf;
 use std::task::{Context, Poll};
 
@@ -214,6 +215,16 @@ impl<P: Payload> Network<P> {
         }
     }
 
+    /// Visits each peer that is connected or dialled, with the site that it has proved and the
+    /// bytes sent to it since the last survey.
+    pub fn survey(&mut self, mut visit: impl FnMut(Peer, Option<Site>, u64)) {
+        for (&peer, Connection { site, beat, data, .. }) in &mut self.connections {
+            visit(peer, *site, take(&mut beat.sent_bytes) + take(&mut data.sent_bytes));
+        }
+        let unanswered = self.diallers.keys().filter(|peer| !self.connections.contains_key(peer));
+        unanswered.for_each(|&peer| visit(peer, None, 0));
+    }
+
     fn adopt(&mut self, Opened { proven, beat, data, compress, in_use }: Opened) {
         let Proven { peer, site } = proven;
         let replacing = self.remove(peer);
@@ -225,7 +236,7 @@ impl<P: Payload> Network<P> {
     }
 
     fn receive_on(&mut self, lane: Lane, deliver: &mut impl FnMut(Arrival<P>)) {
-        let mut woken = std::mem::take(&mut self.woken);
+        let mut woken = take(&mut self.woken);
         self.ready.take(lane, &mut woken);
         let share = (READ_BUDGET / woken.len().max(1)).max(READ_SHARE_MIN);
         for &peer in &woken {

@@ -27,13 +27,15 @@ pub(crate) struct Stream {
     outbox: Outbox,
     /// Reported by the next [`Stream::receive`].
     send_failure: Option<Error>,
+    /// Since it was last taken.
+    pub(crate) sent_bytes: u64,
 }
 
 impl Stream {
     pub(crate) fn new(socket: Socket, lane: Lane, compress: bool, waker: Waker) -> Stream {
         waker.wake_by_ref();
         let outbox = if compress { Outbox::compressing() } else { Outbox::default() };
-        Stream { socket, waker, inbox: Inbox::new(lane), outbox, send_failure: None }
+        Stream { socket, waker, inbox: Inbox::new(lane), outbox, send_failure: None, sent_bytes: 0 }
     }
 
     /// Reads up to `budget` bytes, and delivers the messages that they complete. `site`
@@ -137,6 +139,7 @@ impl Stream {
             }
         }
         self.outbox.advance(sealed);
+        self.sent_bytes += sealed as u64;
         Ok(())
     }
 

@@ -2,7 +2,8 @@
 //!
 //! An address is `HOST:PORT` as seen from the process that reads the file, which is how the lab
 //! routes traffic through its link. A `credential` is a file from `twinsite certificates`.
-//! A `manager` may be several addresses, with commas between them.
+//! A `manager` may be several addresses, with commas between them. Where `metrics` is given,
+//! metrics and health are served there to anybody who can connect.
 
 mod check;
 
@@ -22,6 +23,7 @@ pub struct NodeSettings {
     pub credential: PathBuf,
     pub listen: String,
     pub manager: String,
+    pub metrics: Option<SocketAddr>,
     pub journal_bytes: Option<u64>,
     /// Whether data for the other site is compressed when that pays. It is unless this is false.
     pub compress: Option<bool>,
@@ -56,6 +58,7 @@ pub struct GatewaySettings {
     #[serde(default)]
     pub serve_unattached: bool,
     pub manager: String,
+    pub metrics: Option<SocketAddr>,
     /// As for a node.
     pub compress: Option<bool>,
     pub cuts_file: Option<PathBuf>,
@@ -94,6 +97,7 @@ pub struct WitnessSettings {
     pub credential: PathBuf,
     pub listen: String,
     pub manager: String,
+    pub metrics: Option<SocketAddr>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,6 +107,7 @@ pub struct ManagerSettings {
     pub credential: PathBuf,
     /// Serves the API to operators and to the other roles.
     pub listen: String,
+    pub metrics: Option<SocketAddr>,
     /// A node that stays away this long is rebuilt elsewhere. Ten minutes if not given.
     pub repair_after_seconds: Option<u64>,
     pub local: Option<LocalApi>,

@@ -71,6 +71,10 @@ impl Client {
         self.get("roles")
     }
 
+    pub fn vitals(&self) -> Result<Vec<VitalsView>, Error> {
+        self.get("vitals")
+    }
+
     pub fn group(&self, group: &Name) -> Result<GroupView, Error> {
         self.get(&format!("groups/{group}"))
     }

@@ -6,6 +6,7 @@ mod nodes;
 mod request;
 mod resync;
 mod view;
+mod vitals;
 
 pub use access::{Access, AccessError};
 pub use client::{Client, Error};
@@ -13,3 +14,4 @@ pub use nodes::*;
 pub use request::*;
 pub use resync::*;
 pub use view::*;
+pub use vitals::*;

@@ -7,6 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_identity::Credential;
 
+use super::Chart;
 use super::compass::Compass;
 use super::wire::{Call, Cursor, HOLD, Reply, Report, Run, Stamp};
 use crate::Standing;
@@ -26,6 +27,8 @@ pub struct Contact {
     /// `HOST:PORT`, or several with commas between them.
     pub address: String,
     pub credential: Credential,
+    /// Whatever is on it goes with every call.
+    pub chart: Chart,
 }
 
 impl Contact {
@@ -71,6 +74,7 @@ struct Exchange<R: Role> {
     role: R,
     id: R::Id,
     run: Run,
+    chart: Chart,
     agent: ureq::Agent,
     compass: Compass,
     /// Each stamp dates one report. Without one, the next call is a greeting.
@@ -84,6 +88,7 @@ pub(super) fn spawn<R: Role>(manager: &Contact, id: R::Id, role: R) -> SyncThrea
         role,
         id,
         run: Run(rand::random()),
+        chart: manager.chart.clone(),
         agent: manager.agent(),
         compass: Compass::new(manager),
         stamp: None,
@@ -131,7 +136,8 @@ impl<R: Role> Exchange<R> {
         let reported = report.is_some();
         let period = if reported || greeting { began.elapsed() * REST_FACTOR } else { HOLD };
 
-        let call = Call { id: self.id, run: self.run, obeyed: self.obeyed, report };
+        let vitals = self.chart.latest();
+        let call = Call { id: self.id, run: self.run, obeyed: self.obeyed, report, vitals };
         let (reply, from_caretaker) = post::<Reply<R::Order>>(&self.agent, url, &call)?;
         if from_caretaker {
             self.compass.look_soon();

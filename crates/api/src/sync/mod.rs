@@ -11,6 +11,7 @@ mod exchange;
 mod given_up;
 mod roles;
 mod tracker;
+mod vitals;
 pub mod wire;
 
 pub use directory::{Directory, Listing};
@@ -18,4 +19,5 @@ pub use exchange::{Contact, SyncThread};
 pub use given_up::{Delivery, Errand, Excerpt, GivenUpStatus, Parcel, ParcelStatus, Porter};
 pub use roles::{NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;
+pub use vitals::{Chart, Reach, Requests, Vitals};
 pub use wire::{DiskUse, NodeOrder, WitnessOrder};

@@ -10,14 +10,14 @@ pub use twinsite_protocol::status::Changes;
 use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
-use super::{Errand, GivenUpStatus, Listing, Parcel};
+use super::{Errand, GivenUpStatus, Listing, Parcel, Vitals};
 use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
-pub const NODE_PATH: &str = "/sync/3/node";
+pub const NODE_PATH: &str = "/sync/4/node";
 pub const EXCERPT_PATH: &str = "/sync/1/excerpt";
-pub const GATEWAY_PATH: &str = "/sync/3/gateway";
-pub const WITNESS_PATH: &str = "/sync/1/witness";
+pub const GATEWAY_PATH: &str = "/sync/4/gateway";
+pub const WITNESS_PATH: &str = "/sync/2/witness";
 
 /// The longest that the manager holds a reply.
 pub const HOLD: Duration = Duration::from_millis(400);
@@ -51,6 +51,7 @@ pub struct Call<Id, News> {
     pub obeyed: Option<Cursor>,
     /// None in a greeting, which is answered at once.
     pub report: Option<Report<News>>,
+    pub vitals: Option<Vitals>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
-use twinsite_api::sync::{self, Contact, Directory, Listing, SyncThread};
+use twinsite_api::sync::{self, Chart, Contact, Directory, Listing, SyncThread};
 use twinsite_identity::Credential;
 use twinsite_settings::GatewaySettings;
 
@@ -28,11 +28,12 @@ impl Volumes {
     pub(super) fn follow(
         settings: &GatewaySettings,
         credential: Credential,
+        chart: Chart,
     ) -> (Volumes, SyncThread) {
         let dir = settings.dir.clone();
         let cached = cache::load(&dir);
         let (publisher, directory) = watch::channel(cached.clone());
-        let manager = Contact { address: settings.manager.clone(), credential };
+        let manager = Contact { address: settings.manager.clone(), credential, chart };
         let thread = sync::gateway(&manager, settings.id, cached, move |directory| {
             publisher.send_replace(directory.clone());
             if let Err(error) = cache::save(&dir, directory) {

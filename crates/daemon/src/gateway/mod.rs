@@ -27,6 +27,7 @@ use twinsite_storage::{Folder, Owner};
 use self::desk::Desk;
 use self::directory::Volumes;
 use self::entrance::Admission;
+use crate::monitor::Monitor;
 use crate::{Args, process};
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
@@ -40,7 +41,8 @@ async fn serve(settings: GatewaySettings, file: PathBuf) -> anyhow::Result<Infal
     let listener = entrance::listen(&settings).await?;
     let (tls, admission) =
         (entrance::tls(&settings, &credential), Admission::new(&settings, &credential));
-    let (volumes, _manager) = Volumes::follow(&settings, credential.clone());
+    let monitor = Monitor::start(role, &settings.nodes, settings.metrics)?;
+    let (volumes, _manager) = Volumes::follow(&settings, credential.clone(), monitor.chart());
     let network = Network::start(Options {
         credential,
         listener: None,
@@ -53,7 +55,7 @@ async fn serve(settings: GatewaySettings, file: PathBuf) -> anyhow::Result<Infal
     }));
     tracing::info!(volumes = volumes.current().volumes.len(), "the gateway is up");
 
-    let desk = Rc::new(Desk::new(volumes, admission));
+    let desk = Rc::new(Desk::new(volumes, admission, monitor));
     spawn_local(desk.clone().follow_directory());
     spawn_local(twinsite_nbd::serve(listener, Some(tls), desk.clone(), Limits::default()));
     let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now());

@@ -14,6 +14,16 @@ pub(super) fn command(command: nbd::Command) -> Command {
     }
 }
 
+/// Whether it writes, and how much data it moves.
+pub(super) fn work(command: &nbd::Command) -> (bool, u64) {
+    match command {
+        nbd::Command::Read { len, .. } => (false, *len),
+        nbd::Command::Write { data, .. } => (true, data.len() as u64),
+        nbd::Command::Zero { .. } => (true, 0),
+        nbd::Command::Map { .. } => (false, 0),
+    }
+}
+
 pub(super) fn answer(result: Result<Outcome, Failure>) -> Result<nbd::Answer, nbd::Failure> {
     Ok(match result.map_err(failure)? {
         Outcome::Written => nbd::Answer::Written,

@@ -16,10 +16,11 @@ use tokio::sync::mpsc;
 use twinsite_api::sync::{self, Contact, NodeOrder, NodeStatus, SyncThread, Update};
 use twinsite_identity::{Credential, Role};
 use twinsite_net::{Compression, Host, Network, Options, clock, drive};
-use twinsite_protocol::ids::{NodeId, Peer};
+use twinsite_protocol::ids::{Lsn, NodeId, Peer};
 use twinsite_protocol::message::Message;
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
 use twinsite_protocol::status::CopyStatus;
+use twinsite_protocol::time::Instant;
 use twinsite_settings::NodeSettings;
 use twinsite_storage::{DiskError, Engine, EngineOptions};
 
@@ -27,6 +28,7 @@ use self::departure::{Departure, departure};
 use self::given_up::Keeper;
 use self::space::Space;
 use crate::mailbox::{Courier, Mailbox, mailbox};
+use crate::monitor::Monitor;
 use crate::{Args, process};
 
 const SCRUB_PAUSE: Duration = Duration::from_millis(250);
@@ -47,7 +49,9 @@ async fn serve(
 ) -> anyhow::Result<Infallible> {
     let site = settings.site().expect("settings are checked as they are loaded");
     let credential = Credential::load_as(&settings.credential, Role::Node(site, settings.id))?;
-    let manager = Contact { address: settings.manager.clone(), credential: credential.clone() };
+    let monitor = Monitor::start(credential.identity().role(), &settings.nodes, settings.metrics)?;
+    let (address, chart) = (settings.manager.clone(), monitor.chart());
+    let manager = Contact { address, credential: credential.clone(), chart };
     // The engine must not block on it. It is bounded all the same, by what the node has asked for.
     let (deliver, completions) = mpsc::unbounded_channel();
     let options = engine_options(&settings);
@@ -67,7 +71,9 @@ async fn serve(
     tracing::info!(last_record = last.0, "the node is up");
     let _manager = follow_manager(&manager, settings.id, courier, keeper.clone(), space);
     let node = Node::new(node_options(&settings), ledger, last, clock::now());
-    let host = NodeHost { engine, outputs: Vec::new(), completions, keeper, mailbox, departure };
+    let (outputs, synced) = (Vec::new(), last);
+    let host =
+        NodeHost { engine, outputs, monitor, synced, completions, keeper, mailbox, departure };
     let failed = drive(node, network, host).await;
     failed.with_context(|| format!("the disk under {} has failed", settings.dir.display()))
 }
@@ -152,6 +158,8 @@ struct NodeHost {
     /// Those of this turn. Handed over together, they share a sync.
     outputs: Vec<NodeOutput>,
     completions: mpsc::UnboundedReceiver<Result<NodeInput, DiskError>>,
+    monitor: Monitor,
+    synced: Lsn,
     keeper: Keeper,
     departure: Departure,
     mailbox: Mailbox<NodeInput, Update<CopyStatus>>,
@@ -168,6 +176,11 @@ impl Host<Node> for NodeHost {
     ) -> Result<(), DiskError> {
         for _ in 0..COMPLETIONS_PER_TURN {
             let Poll::Ready(Some(completion)) = self.completions.poll_recv(cx) else { break };
+            match completion {
+                Ok(NodeInput::Synced(lsn)) => self.synced = lsn,
+                Ok(NodeInput::DiskStalled(stalled)) => self.monitor.vitals.disk_stalled = stalled,
+                _ => {}
+            }
             inputs.push(completion?);
         }
         self.departure.poll(node, inputs);
@@ -175,7 +188,15 @@ impl Host<Node> for NodeHost {
         Ok(())
     }
 
+    fn begin_turn(&mut self, now: Instant, node: &Node, network: &mut Network<Message>) {
+        self.monitor.begin_turn(now, node, network);
+        self.monitor.synced(self.synced);
+    }
+
     fn output(&mut self, output: NodeOutput) {
+        if let NodeOutput::Journal(lsn, _) = output {
+            self.monitor.journaled(lsn);
+        }
         match output {
             NodeOutput::GiveUp(id, given_up) => self.keeper.save(id, given_up),
             output => self.outputs.push(output),

@@ -12,7 +12,9 @@ use twinsite_api::sync::{self, Contact, Update, WitnessOrder, WitnessSync};
 use twinsite_identity::{Credential, Role};
 use twinsite_net::{Compression, Host, Network, Options, clock, drive};
 use twinsite_protocol::ids::WitnessId;
+use twinsite_protocol::message::Message;
 use twinsite_protocol::status::GroupStatus;
+use twinsite_protocol::time::Instant;
 use twinsite_protocol::witness::{Docket, Witness, WitnessInput, WitnessOutput};
 use twinsite_settings::WitnessSettings;
 use twinsite_storage::{Folder, Owner};
@@ -20,6 +22,7 @@ use twinsite_storage::{Folder, Owner};
 use self::dockets::Dockets;
 use self::saver::Saver;
 use crate::mailbox::{Courier, Mailbox, mailbox};
+use crate::monitor::Monitor;
 use crate::{Args, process};
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
@@ -28,7 +31,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
 async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
     let credential = Credential::load_as(&settings.credential, Role::Witness(settings.id))?;
-    let manager = Contact { address: settings.manager, credential: credential.clone() };
+    let monitor = Monitor::start(Role::Witness(settings.id), &[], settings.metrics)?;
+    let (address, chart) = (settings.manager, monitor.chart());
+    let manager = Contact { address, credential: credential.clone(), chart };
     let _folder = Folder::claim(&settings.dir, Owner::Witness(settings.id))?;
     let (dockets, known) = Dockets::open(&settings.dir)
         .with_context(|| format!("cannot read the dockets in {}", settings.dir.display()))?;
@@ -45,8 +50,8 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
 
     let (courier, mailbox) = mailbox();
     let saver = Saver::start(move |batch| dockets.save(batch))?;
-    let host =
-        WitnessHost { saver, mailbox, manager: follow_manager(&manager, settings.id, courier) };
+    let manager = follow_manager(&manager, settings.id, courier);
+    let host = WitnessHost { saver, mailbox, manager, monitor };
     drive(Witness::new(settings.id, rand::random(), known, clock::now()), network, host).await
 }
 
@@ -71,6 +76,7 @@ struct WitnessHost {
     saver: Saver<Docket>,
     mailbox: Mailbox<WitnessInput, Update<GroupStatus>>,
     manager: WitnessSync,
+    monitor: Monitor,
 }
 
 impl Host<Witness> for WitnessHost {
@@ -93,10 +99,17 @@ impl Host<Witness> for WitnessHost {
         inputs.push(WitnessInput::WallTime(clock::wall_time()));
     }
 
+    fn begin_turn(&mut self, now: Instant, witness: &Witness, network: &mut Network<Message>) {
+        self.monitor.begin_turn(now, witness, network);
+    }
+
     fn output(&mut self, output: WitnessOutput) {
         match output {
             WitnessOutput::Save(id, group, docket) => self.saver.queue(id, group, docket),
-            WitnessOutput::Arbitration(arbitration) => self.manager.arbitration(arbitration),
+            WitnessOutput::Arbitration(arbitration) => {
+                self.monitor.vitals.arbitrations += 1;
+                self.manager.arbitration(arbitration);
+            }
             WitnessOutput::Promotion(group, result) => {
                 tracing::info!(?group, ?result, "a promotion was asked for");
                 self.manager.promotion(group, result);

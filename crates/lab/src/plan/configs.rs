@@ -34,6 +34,7 @@ impl Configs<'_> {
                 credential,
                 listen,
                 manager: self.manager(member),
+                metrics: member.metrics(),
             }),
             None if member.role == Role::Manager => {
                 let local = Some(LocalApi {
@@ -46,6 +47,7 @@ impl Configs<'_> {
                     credential,
                     listen,
                     local,
+                    metrics: member.metrics(),
                     repair_after_seconds: self.repair_after.map(|span| span.as_secs()),
                     etcd: self.etcd(member),
                     nodes: self.nodes(member),
@@ -67,6 +69,7 @@ impl Configs<'_> {
             credential: self.folder.credential(&member.name),
             listen: member.address.to_string(),
             manager: self.manager(member),
+            metrics: member.metrics(),
             journal_bytes: self.journal_bytes,
             compress: self.compress,
             cuts_file: Some(self.folder.cuts(member)),
@@ -86,6 +89,7 @@ impl Configs<'_> {
             nbd_beyond_loopback: false,
             nbd_tls: NbdTls::Offered,
             serve_unattached: true,
+            metrics: member.metrics(),
             manager: self.manager(member),
             compress: self.compress,
             cuts_file: Some(self.folder.cuts(member)),

@@ -91,7 +91,15 @@ pub(crate) struct Member {
 /// A manager's TLS listener has this address, so that its plain one can have the same port.
 const MANAGER_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 
+/// Likewise for every process's metrics.
+const METRICS_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 9);
+
 impl Member {
+    pub(crate) fn metrics(&self) -> Option<SocketAddr> {
+        let has_any = self.peer.is_some() || self.role == Role::Manager;
+        has_any.then(|| (METRICS_IP, self.address.port()).into())
+    }
+
     /// Where a manager serves plain HTTP.
     pub(crate) fn local_api(&self) -> SocketAddr {
         (Ipv4Addr::LOCALHOST, self.address.port()).into()

@@ -29,6 +29,7 @@ type Answer<T> = Result<Json<T>, Error>;
 pub(super) fn routes(manager: &Manager) -> Router<Manager> {
     Router::new()
         .route("/status", get(status))
+        .route("/vitals", get(vitals))
         .route("/events", get(events))
         .route("/wait/in-sync", post(wait_in_sync))
         .route("/groups", post(create_group))
@@ -74,6 +75,10 @@ async fn status(State(manager): State<Manager>) -> Json<Status> {
 
 async fn roles(State(manager): State<Manager>) -> Json<Roles> {
     Json(inspect::roles(&manager.state()))
+}
+
+async fn vitals(State(manager): State<Manager>) -> Json<Vec<VitalsView>> {
+    Json(inspect::vitals(&manager.state()))
 }
 
 async fn events(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<Event>> {

@@ -47,11 +47,19 @@ async fn exchange<R: Role>(
     ConnectInfo(caller): ConnectInfo<Caller>,
     body: Bytes,
 ) -> Result<Vec<u8>, Error> {
-    let call: Call<R::Id, R::News> = decode(&body)?;
+    let mut call: Call<R::Id, R::News> = decode(&body)?;
     caller.must_be(R::PEER(call.id))?;
     let arrived = Instant::now();
     let (id, obeyed, is_greeting) = (call.id, call.obeyed, call.report.is_none());
-    let heard = R::hear(&mut manager.state(), call)?;
+    let (run, vitals) = (call.run, call.vitals.take());
+    let heard = {
+        let mut state = manager.state();
+        let (heard, now) = (R::hear(&mut state, call)?, state.now);
+        if let Some(vitals) = vitals {
+            state.vitals.hear(now, R::PEER(id), run, vitals);
+        }
+        heard
+    };
     if heard.had_news {
         manager.reconcile_soon();
     }

@@ -3,14 +3,18 @@
 use std::time::Duration;
 
 use twinsite_api::Name;
-use twinsite_api::admin::{Event, GroupView, Loss, RoleView, Roles, Status, VolumeView};
+use twinsite_api::admin::{
+    Event, GroupView, Loss, ReachView, RoleKind, RoleView, Roles, Status, VitalsView, VolumeView,
+};
+use twinsite_api::sync::Reach;
+use twinsite_protocol::ids::{Peer, Site};
 use twinsite_protocol::time::{LEASE, with_drift};
 
 use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::{self, Evidence};
-use crate::state::{SILENCE, State};
+use crate::state::{Measured, SILENCE, State};
 
 /// Enough for a role that is up to notice that the manager is.
 const REDIAL: Duration = Duration::from_millis(300);
@@ -42,6 +46,35 @@ pub(crate) fn roles(state: &State) -> Roles {
         witnesses: witnesses.map(|(id, heard)| role(format!("witness {}", id.0), heard)).collect(),
         catalog: state.catalog,
     }
+}
+
+pub(crate) fn vitals(state: &State) -> Vec<VitalsView> {
+    let reach = |reach: Reach| ReachView {
+        up: reach.up,
+        down: reach.down,
+        round_trip_seconds: reach.round_trip.map(|it| it.as_secs_f64()),
+    };
+    let view = |(peer, process): (Peer, &Measured)| {
+        let (role, name) = match peer {
+            Peer::Node(id) => (RoleKind::Node, state.fleet.name(id)),
+            Peer::Gateway(id) => (RoleKind::Gateway, format!("gateway {}", id.0)),
+            Peer::Witness(id) => (RoleKind::Witness, format!("witness {}", id.0)),
+        };
+        let (vitals, syncs) = (&process.latest, process.recent_syncs());
+        VitalsView {
+            name,
+            role,
+            site: vitals.site,
+            reachable: process.is_fresh(state.now),
+            to_a: reach(vitals.nodes[Site::A.index()]),
+            to_b: reach(vitals.nodes[Site::B.index()]),
+            to_witnesses: reach(vitals.witnesses),
+            sync_p50_seconds: syncs.quantile(0.5).map(|it| it.as_secs_f64()),
+            sync_p99_seconds: syncs.quantile(0.99).map(|it| it.as_secs_f64()),
+            disk_stalled: vitals.disk_stalled,
+        }
+    };
+    state.vitals.processes().map(view).collect()
 }
 
 pub(crate) fn group(state: &State, name: &Name) -> Result<GroupView, Error> {

@@ -11,6 +11,7 @@ mod orders;
 mod reports;
 mod resync;
 mod seats;
+mod vitals;
 mod wanted;
 
 use std::collections::HashMap;
@@ -27,6 +28,7 @@ use twinsite_api::sync::wire::Run;
 use twinsite_protocol::ids::GroupId;
 use twinsite_protocol::status::Exposure;
 use twinsite_settings::NodeEntry;
+pub(crate) use vitals::Measured;
 
 use crate::catalog::{Edit, Group, Key, Memory, Record};
 use crate::clock;
@@ -47,6 +49,7 @@ pub(crate) struct State {
     pub resync_control: ResyncControl,
     pub meters: HashMap<GroupId, Meter>,
     pub absences: absences::Absences,
+    pub vitals: vitals::Measurements,
     /// From the operator's word until no move would be an improvement.
     pub rebalancing: bool,
 }
@@ -67,6 +70,7 @@ impl State {
             resync_control: ResyncControl::default(),
             meters: HashMap::new(),
             absences: Default::default(),
+            vitals: Default::default(),
             rebalancing: false,
         };
         for record in records {

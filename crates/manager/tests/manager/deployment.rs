@@ -51,6 +51,7 @@ impl Deployment {
         // On an address of its own, nobody takes the manager's port while it restarts.
         let [x, y] = rand::random::<[u8; 2]>();
         let mut settings = ManagerSettings {
+            metrics: None,
             dir: folder.path().join("manager"),
             listen: format!("127.{x}.{y}.7:0"),
             repair_after_seconds: None,
@@ -96,7 +97,8 @@ impl Deployment {
     }
 
     pub(crate) fn contact(&self, role: Role) -> Contact {
-        Contact { address: self.settings.listen.clone(), credential: issue(&self.authority, role) }
+        let (address, chart) = (self.settings.listen.clone(), Default::default());
+        Contact { address, credential: issue(&self.authority, role), chart }
     }
 
     pub(crate) fn client_as(&self, role: Role) -> Client {

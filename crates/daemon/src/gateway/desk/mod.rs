@@ -8,17 +8,20 @@ use std::task::{Context, Waker};
 
 use twinsite_api::sync::{Directory, Listing};
 use twinsite_nbd::{self as nbd, Backend, ConnectionId, Export, Need, Reply};
-use twinsite_net::Host;
+use twinsite_net::{Host, Network, clock};
 use twinsite_protocol::gateway::{
     Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
 };
 use twinsite_protocol::ids::{GroupId, VolumeId};
 use twinsite_protocol::layout::Seat;
+use twinsite_protocol::message::Message;
+use twinsite_protocol::time::Instant;
 
 use super::directory::Volumes;
 use super::entrance::Admission;
 use super::translate;
 use super::turnstile::{Permit, Turnstile};
+use crate::monitor::Monitor;
 
 pub(super) struct Desk {
     volumes: Volumes,
@@ -31,6 +34,9 @@ pub(super) struct Desk {
     running: RefCell<HashMap<Tag, Running>>,
     inputs: RefCell<Vec<GatewayInput>>,
     driver: Cell<Option<Waker>>,
+    monitor: RefCell<Monitor>,
+    /// When the first request since the last turn came. Those after it share the reading.
+    arrived: Cell<Option<Instant>>,
 }
 
 /// With the revision that the seats are from.
@@ -43,6 +49,9 @@ type VolumeAndHost = (VolumeId, Option<String>);
 struct Running {
     reply: Reply,
     permit: Permit,
+    arrived: Instant,
+    writes: bool,
+    data_bytes: u64,
 }
 
 /// A volume that has connections from one host, or from clients that have proved no name.
@@ -54,9 +63,21 @@ pub(super) struct Attachment {
 }
 
 impl Desk {
-    pub(super) fn new(volumes: Volumes, admission: Admission) -> Desk {
+    pub(super) fn new(volumes: Volumes, admission: Admission, monitor: Monitor) -> Desk {
         let (attached, seats, turnstile, last_tag, running, inputs, driver) = Default::default();
-        Desk { volumes, admission, attached, seats, turnstile, last_tag, running, inputs, driver }
+        Desk {
+            volumes,
+            admission,
+            attached,
+            seats,
+            turnstile,
+            last_tag,
+            running,
+            inputs,
+            driver,
+            monitor: monitor.into(),
+            arrived: Cell::new(None),
+        }
     }
 
     /// Applies each change of the directory to the volumes that have connections.
@@ -159,7 +180,11 @@ impl Backend for Desk {
         }
         self.last_tag.update(|last| last + 1);
         let tag = Tag(self.last_tag.get());
-        self.running.borrow_mut().insert(tag, Running { reply, permit });
+        let arrived = self.arrived.get().unwrap_or_else(clock::now);
+        self.arrived.set(Some(arrived));
+        let (writes, data_bytes) = translate::work(&command);
+        let running = Running { reply, permit, arrived, writes, data_bytes };
+        self.running.borrow_mut().insert(tag, running);
         self.tell(GatewayInput::Request(tag, volume.address, translate::command(command)));
     }
 
@@ -187,9 +212,17 @@ impl Host<Gateway> for &Desk {
         Ok(())
     }
 
+    fn begin_turn(&mut self, now: Instant, gateway: &Gateway, network: &mut Network<Message>) {
+        self.arrived.set(None);
+        self.monitor.borrow_mut().begin_turn(now, gateway, network);
+    }
+
     fn output(&mut self, GatewayOutput::Done(tag, result): GatewayOutput) {
         let running = self.running.borrow_mut().remove(&tag).expect("a request is answered once");
-        running.reply.send(translate::answer(result));
+        let answer = translate::answer(result);
+        let bytes = answer.is_ok().then_some(running.data_bytes);
+        self.monitor.borrow_mut().answered(running.writes, running.arrived, bytes);
+        running.reply.send(answer);
     }
 
     fn end_turn(&mut self) {

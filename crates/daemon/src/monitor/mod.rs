@@ -1,0 +1,148 @@
+//! Keeps a role's [`Vitals`].
+//!
+//! They are plain counters on the machine's thread, timed by the clock readings that its turns take
+//! anyway. A few times a second a copy goes on the [`Chart`], for the manager and for Prometheus.
+
+mod scrape;
+
+use std::collections::{HashMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use twinsite_api::sync::{Chart, Reach, Vitals};
+use twinsite_identity::Role;
+use twinsite_net::Network;
+use twinsite_protocol::Machine;
+use twinsite_protocol::ids::{Lsn, NodeId, Peer, Site};
+use twinsite_protocol::message::Message;
+use twinsite_protocol::time::Instant;
+use twinsite_settings::NodeEntry;
+
+const POST_PERIOD: Duration = Duration::from_millis(250);
+
+/// A journal that is further behind than this many turns has the later ones go untimed.
+const SYNCS_TIMED_MAX: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Monitor {
+    pub vitals: Vitals,
+    chart: Chart,
+    /// When the current turn began.
+    now: Instant,
+    /// From the settings, and from certificates for the nodes that have been added since.
+    sites: HashMap<NodeId, Site>,
+    /// The last record of each turn, until it is durable.
+    unsynced: VecDeque<(Lsn, Instant)>,
+}
+
+impl Monitor {
+    /// Serves metrics from now on, if there is an address for that.
+    pub(crate) fn start(
+        role: Role,
+        nodes: &[NodeEntry],
+        metrics: Option<SocketAddr>,
+    ) -> std::io::Result<Monitor> {
+        let monitor = Monitor {
+            vitals: Vitals { site: role.site(), ..Vitals::default() },
+            sites: nodes.iter().map(|node| (node.id, node.site)).collect(),
+            ..Monitor::default()
+        };
+        if let Some(address) = metrics {
+            scrape::serve(address, role.peer().expect("only peers are daemons"), monitor.chart())?;
+        }
+        Ok(monitor)
+    }
+
+    pub(crate) fn chart(&self) -> Chart {
+        self.chart.clone()
+    }
+
+    pub(crate) fn begin_turn(
+        &mut self,
+        now: Instant,
+        machine: &impl Machine,
+        network: &mut Network<Message>,
+    ) {
+        self.now = now;
+        if now >= self.vitals.taken_at + POST_PERIOD {
+            self.survey(machine, network);
+            self.vitals.taken_at = now;
+            self.chart.post(&self.vitals);
+        }
+    }
+
+    pub(crate) fn journaled(&mut self, lsn: Lsn) {
+        let has_room = self.unsynced.len() < SYNCS_TIMED_MAX;
+        match self.unsynced.back_mut() {
+            Some((last, turn)) if *turn == self.now => *last = lsn,
+            _ if has_room => self.unsynced.push_back((lsn, self.now)),
+            _ => {}
+        }
+    }
+
+    /// The records up to `lsn` were durable when this turn began.
+    pub(crate) fn synced(&mut self, lsn: Lsn) {
+        while let Some((_, turn)) = self.unsynced.pop_front_if(|(last, _)| *last <= lsn) {
+            self.vitals.syncs.record(self.now.since(turn));
+        }
+    }
+
+    /// `bytes` is None if the request failed.
+    pub(crate) fn answered(&mut self, writes: bool, arrived: Instant, bytes: Option<u64>) {
+        let requests = if writes { &mut self.vitals.writes } else { &mut self.vitals.reads };
+        requests.latency.record(self.now.since(arrived));
+        match bytes {
+            Some(bytes) => requests.bytes += bytes,
+            None => requests.errors += 1,
+        }
+    }
+
+    fn survey(&mut self, machine: &impl Machine, network: &mut Network<Message>) {
+        let [at_a, at_b] = &mut self.vitals.nodes;
+        let mut places = [at_a, at_b, &mut self.vitals.witnesses].map(|reach| {
+            *reach = Reach { sent_bytes: reach.sent_bytes, ..Reach::default() };
+            (reach, Vec::new())
+        });
+        network.survey(|peer, site, sent_bytes| {
+            let place = match peer {
+                Peer::Node(node) => {
+                    self.sites.extend(site.map(|site| (node, site)));
+                    self.sites.get(&node).map(|site| site.index())
+                }
+                Peer::Witness(_) => Some(2),
+                Peer::Gateway(_) => None,
+            };
+            let Some((reach, round_trips)) = place.map(|place| &mut places[place]) else { return };
+            reach.sent_bytes += sent_bytes;
+            match machine.round_trip(peer) {
+                Some(round_trip) => round_trips.push(round_trip),
+                None => reach.down += 1,
+            }
+        });
+        for (reach, mut round_trips) in places {
+            round_trips.sort_unstable();
+            reach.up = round_trips.len() as u32;
+            reach.round_trip = round_trips.get(round_trips.len() / 2).copied();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinsite_metrics::Histogram;
+
+    use super::*;
+
+    #[test]
+    fn each_turn_is_timed_until_its_last_record_is_durable() {
+        let mut monitor = Monitor::default();
+        for (micros, synced, journaled) in [(0, 0, 1..=3), (100, 2, 4..=4), (900, 4, 5..=5)] {
+            monitor.now = Instant(micros);
+            monitor.synced(Lsn(synced));
+            journaled.for_each(|lsn| monitor.journaled(Lsn(lsn)));
+        }
+        let mut expected = Histogram::default();
+        [900, 800].into_iter().for_each(|micros| expected.record(Duration::from_micros(micros)));
+        assert_eq!(monitor.vitals.syncs, expected);
+    }
+}

@@ -1,0 +1,87 @@
+//! A role's vitals, as metrics and as health.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use twinsite_api::sync::{Chart, Vitals};
+use twinsite_metrics::{Health, Page, Subject};
+use twinsite_net::clock;
+use twinsite_protocol::ids::Peer;
+
+/// Its peers have given up on it long before.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+
+struct Process {
+    me: Peer,
+    chart: Chart,
+}
+
+pub(super) fn serve(address: SocketAddr, me: Peer, chart: Chart) -> std::io::Result<()> {
+    let role = match me {
+        Peer::Node(_) => "node",
+        Peer::Gateway(_) => "gateway",
+        Peer::Witness(_) => "witness",
+    };
+    twinsite_metrics::serve(address, role, Process { me, chart })
+}
+
+impl Subject for Process {
+    fn health(&self) -> Health {
+        match self.chart.latest() {
+            None => Health::Unready("it is starting"),
+            Some(vitals) if clock::now().since(vitals.taken_at) > STUCK_AFTER => Health::Stuck,
+            Some(vitals) if vitals.disk_stalled => Health::Unready("its disk is full or has hung"),
+            Some(_) => Health::Ready,
+        }
+    }
+
+    fn describe(&self, page: &mut Page) {
+        let Some(vitals) = self.chart.latest() else { return };
+        peers(page, &vitals);
+        match self.me {
+            Peer::Node(_) => disk(page, &vitals),
+            Peer::Gateway(_) => requests(page, &vitals),
+            Peer::Witness(_) => page
+                .counter("arbitrations", "Configurations that this witness has put in force.")
+                .set(&[], vitals.arbitrations as f64),
+        }
+    }
+}
+
+fn peers(page: &mut Page, vitals: &Vitals) {
+    let from = vitals.site.map_or("witness".into(), |site| site.to_string());
+    let [at_a, at_b] = vitals.nodes;
+    for (to, reach) in [("a", at_a), ("b", at_b), ("witness", vitals.witnesses)] {
+        let path = [("from", from.as_str()), ("to", to)];
+        page.gauge("peers_up", "Nodes or witnesses there that answer heartbeats.")
+            .set(&path, reach.up.into());
+        page.gauge("peers_down", "Nodes or witnesses there that are dialled in vain.")
+            .set(&path, reach.down.into());
+        page.counter("sent_bytes", "To nodes or witnesses there, after compression.")
+            .set(&path, reach.sent_bytes as f64);
+        if let Some(round_trip) = reach.round_trip {
+            page.gauge("round_trip_seconds", "Of heartbeats: the median over the peers there.")
+                .set(&path, round_trip.as_secs_f64());
+        }
+    }
+}
+
+fn disk(page: &mut Page, vitals: &Vitals) {
+    let help = "From handing a batch of records to the journal until it is durable.";
+    page.histogram("journal_sync_seconds", help, &[], &vitals.syncs);
+    page.gauge("disk_stalled", "Whether the node has withdrawn, as its disk is full or has hung.")
+        .set(&[], vitals.disk_stalled.into());
+}
+
+fn requests(page: &mut Page, vitals: &Vitals) {
+    let site = vitals.site.map(|site| site.to_string()).unwrap_or_default();
+    for (op, requests) in [("read", &vitals.reads), ("write", &vitals.writes)] {
+        let labels = [("site", site.as_str()), ("op", op)];
+        let help = "From reading a host's request until its answer is known, good or bad.";
+        page.histogram("request_seconds", help, &labels, &requests.latency);
+        page.counter("request_errors", "Requests that failed.")
+            .set(&labels, requests.errors as f64);
+        page.counter("request_bytes", "Data that hosts have read or written.")
+            .set(&labels, requests.bytes as f64);
+    }
+}

@@ -1,0 +1,71 @@
+//! What the roles have measured.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use twinsite_api::sync::Vitals;
+use twinsite_api::sync::wire::Run;
+use twinsite_metrics::Histogram;
+use twinsite_protocol::ids::Peer;
+
+use super::{Moment, SILENCE};
+
+const SYNC_WINDOW: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct Measurements {
+    processes: BTreeMap<Peer, Measured>,
+}
+
+/// One run of one process.
+pub(crate) struct Measured {
+    pub latest: Vitals,
+    run: Run,
+    heard_at: Moment,
+    /// Its syncs as they stood when the last window and this one began.
+    earlier_syncs: [Histogram; 2],
+    window_began: Moment,
+}
+
+impl Measurements {
+    pub(crate) fn hear(&mut self, now: Moment, peer: Peer, run: Run, vitals: Vitals) {
+        match self.processes.get_mut(&peer).filter(|known| known.run == run) {
+            Some(known) => known.hear(now, vitals),
+            None => drop(self.processes.insert(peer, Measured::new(now, run, vitals))),
+        }
+    }
+
+    pub(crate) fn processes(&self) -> impl Iterator<Item = (Peer, &Measured)> {
+        self.processes.iter().map(|(peer, process)| (*peer, process))
+    }
+}
+
+impl Measured {
+    fn new(now: Moment, run: Run, latest: Vitals) -> Measured {
+        let earlier_syncs = Default::default();
+        Measured { latest, run, heard_at: now, earlier_syncs, window_began: now }
+    }
+
+    /// A call that was overtaken, or that repeats a stuck process's last vitals, says nothing.
+    fn hear(&mut self, now: Moment, vitals: Vitals) {
+        if vitals.taken_at <= self.latest.taken_at {
+            return;
+        }
+        if now - self.window_began >= SYNC_WINDOW {
+            self.earlier_syncs.swap(0, 1);
+            self.earlier_syncs[1] = self.latest.syncs.clone();
+            self.window_began = now;
+        }
+        (self.latest, self.heard_at) = (vitals, now);
+    }
+
+    pub(crate) fn is_fresh(&self, now: Moment) -> bool {
+        now - self.heard_at <= SILENCE
+    }
+
+    /// Those of the last window or two. If there were none, all that there have been.
+    pub(crate) fn recent_syncs(&self) -> Histogram {
+        let recent = self.latest.syncs.since(&self.earlier_syncs[0]);
+        if recent.count() > 0 { recent } else { self.latest.syncs.clone() }
+    }
+}

@@ -1,0 +1,107 @@
+//! The manager's metrics. None has a label for a group or a volume: the API names those.
+
+use twinsite_api::Standing;
+use twinsite_api::admin::ResyncPhase;
+use twinsite_metrics::{Health, Page, Subject};
+use twinsite_protocol::ids::Site;
+
+use super::census::{Census, Totals};
+use crate::office::Office;
+use crate::state::SILENCE;
+
+impl Subject for Office {
+    fn health(&self) -> Health {
+        if has_catalog(self.standing()) {
+            Health::Ready
+        } else {
+            Health::Unready("the catalog is out of reach")
+        }
+    }
+
+    fn describe(&self, page: &mut Page) {
+        let standing = self.standing();
+        page.gauge("manager_active", "Whether this is the manager that the others report to.")
+            .set(&[], standing.is_active().into());
+        page.gauge("catalog_up", "Whether this manager is in touch with the catalog.")
+            .set(&[], has_catalog(standing).into());
+        // One that has just taken over, or that everybody has left, takes them all for dead.
+        let Some(incumbent) = self.incumbent().filter(|it| it.manager.now() >= SILENCE) else {
+            return;
+        };
+        let census = incumbent.manager.census();
+        if standing.is_active() || census.status.roles.nodes.iter().any(|node| node.reachable) {
+            groups(page, &census.totals);
+            exposure(page, &census.totals);
+            resync(page, &census.totals);
+            processes(page, &census);
+        }
+    }
+}
+
+fn has_catalog(standing: Standing) -> bool {
+    matches!(standing, Standing::Active { .. } | Standing::Standby)
+}
+
+fn groups(page: &mut Page, totals: &Totals) {
+    for (state, count) in &totals.states {
+        page.gauge("groups", "By state.").set(&[("state", &state.to_string())], *count as f64);
+    }
+    for site in Site::BOTH {
+        page.gauge("groups_serving", "Those that have a current copy in service at the site.")
+            .set(&[("site", &site.to_string())], totals.serving[site.index()] as f64);
+    }
+    page.gauge("groups_with_warnings", "Those that have lost or given up data, or may have.")
+        .set(&[], totals.with_warnings as f64);
+    page.gauge("groups_held", "Those that keep a site's hosts out until `group resume`.")
+        .set(&[], totals.held as f64);
+    page.gauge("groups_without_witness", "Those for which no witness could arbitrate now.")
+        .set(&[], totals.without_witness as f64);
+    page.gauge("volumes", "How many there are.").set(&[], totals.volumes as f64);
+    page.gauge("provisioned_bytes", "The sizes of all volumes.").set(&[], totals.size_bytes as f64);
+}
+
+fn exposure(page: &mut Page, totals: &Totals) {
+    for (site, risk) in Site::BOTH.iter().zip(&totals.at_risk) {
+        let site = [("site", &*site.to_string())];
+        page.gauge("at_risk_writes", "Acknowledged writes that only this site holds, at least.")
+            .set(&site, risk.writes as f64);
+        page.gauge("at_risk_bytes", "Their data.").set(&site, risk.bytes as f64);
+        let since = risk.since.as_ref().and_then(|since| humantime::parse_rfc3339(since).ok());
+        let age = since.and_then(|since| since.elapsed().ok()).unwrap_or_default();
+        page.gauge("at_risk_age_seconds", "Since the earliest split that left writes at risk.")
+            .set(&site, age.as_secs_f64());
+    }
+}
+
+fn resync(page: &mut Page, Totals { resync, .. }: &Totals) {
+    for (phase, name) in [
+        (ResyncPhase::Queued, "queued"),
+        (ResyncPhase::Paused, "paused"),
+        (ResyncPhase::Copying, "copying"),
+        (ResyncPhase::Comparing, "comparing"),
+        (ResyncPhase::NoRoom, "no-room"),
+    ] {
+        page.gauge("resyncs", "Groups that are catching up, by phase.")
+            .set(&[("phase", name)], resync.in_phase(phase) as f64);
+    }
+    page.gauge("resync_remaining_bytes", "What is known to remain.")
+        .set(&[], resync.remaining_bytes as f64);
+    page.gauge("resync_bytes_per_second", "Over the last few seconds.")
+        .set(&[], resync.bytes_per_second as f64);
+}
+
+fn processes(page: &mut Page, census: &Census) {
+    let roles = &census.status.roles;
+    let lists =
+        [("node", &roles.nodes), ("gateway", &roles.gateways), ("witness", &roles.witnesses)];
+    for (role, process) in lists.iter().flat_map(|(role, all)| all.iter().map(|it| (*role, it))) {
+        page.gauge("reporting", "Whether the manager has heard from the process just now.")
+            .set(&[("role", role), ("name", &process.name)], process.reachable.into());
+    }
+    for node in &census.nodes {
+        let Some((free, capacity)) = node.free_bytes.zip(node.capacity_bytes) else { continue };
+        let labels = [("name", &*node.name), ("site", &node.site.to_string())];
+        page.gauge("node_free_bytes", "What the node may yet take.").set(&labels, free as f64);
+        page.gauge("node_capacity_bytes", "Of its file system.").set(&labels, capacity as f64);
+    }
+}

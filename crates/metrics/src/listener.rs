@@ -1,0 +1,103 @@
+//! `/metrics`, `/healthz` and `/readyz`, in plain HTTP and for anybody who can connect.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::serve::Listener;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+use crate::Page;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// More wait in the kernel's backlog.
+const CONNECTIONS_MAX: usize = 32;
+
+/// For a connection, which carries one request.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// A process, as seen from the listener's thread.
+pub trait Subject: Send + Sync + 'static {
+    fn health(&self) -> Health;
+    fn describe(&self, page: &mut Page);
+}
+
+/// Of this process alone. That others are out of reach is no reason to restart it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    Ready,
+    /// Alive, but of no use just now, for this reason.
+    Unready(&'static str),
+    Stuck,
+}
+
+/// Listens on a thread of its own, for as long as the process runs.
+pub fn serve(address: SocketAddr, role: &'static str, subject: impl Subject) -> io::Result<()> {
+    let explain = |error: io::Error| {
+        io::Error::new(error.kind(), format!("cannot serve metrics on {address}: {error}"))
+    };
+    let listener = std::net::TcpListener::bind(address).map_err(explain)?;
+    listener.set_nonblocking(true)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener = {
+        let _inside = runtime.enter();
+        TcpListener::from_std(listener)?
+    };
+    let routes = Router::new()
+        .route("/metrics", get(move |State(subject)| metrics(role, subject)))
+        .route("/healthz", get(|State(subject)| check(subject, |it| it != Health::Stuck)))
+        .route("/readyz", get(|State(subject)| check(subject, |it| it == Health::Ready)))
+        .with_state(Arc::new(subject) as Arc<dyn Subject>);
+    tracing::info!(%address, "serving metrics");
+    let serve = move || runtime.block_on(accept_forever(listener, routes));
+    std::thread::Builder::new().name("metrics".into()).spawn(serve).map(drop)
+}
+
+/// Strangers must not be able to use up the files of a process that carries writes.
+async fn accept_forever(mut listener: TcpListener, routes: Router) {
+    let mut connections = JoinSet::new();
+    loop {
+        while connections.try_join_next().is_some() {}
+        if connections.len() >= CONNECTIONS_MAX {
+            connections.join_next().await;
+        }
+        let (stream, _) = Listener::accept(&mut listener).await;
+        let service = TowerToHyperService::new(routes.clone());
+        let mut http = http1::Builder::new();
+        let exchange = http.keep_alive(false).serve_connection(TokioIo::new(stream), service);
+        connections.spawn(tokio::time::timeout(PATIENCE, exchange));
+    }
+}
+
+async fn metrics(role: &str, subject: Arc<dyn Subject>) -> impl IntoResponse {
+    let mut page = Page::default();
+    page.gauge("build_info", "Always 1.")
+        .set(&[("role", role), ("version", env!("CARGO_PKG_VERSION"))], 1.0);
+    page.gauge("ready", "Whether /readyz succeeds.")
+        .set(&[], f64::from(subject.health() == Health::Ready));
+    subject.describe(&mut page);
+    ([(CONTENT_TYPE, OPEN_METRICS)], page.render())
+}
+
+async fn check(subject: Arc<dyn Subject>, passes: fn(Health) -> bool) -> impl IntoResponse {
+    let health = subject.health();
+    let words = match health {
+        Health::Ready => "ready",
+        Health::Unready(why) => why,
+        Health::Stuck => "its main thread is stuck",
+    };
+    let status = if passes(health) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    (status, format!("{words}\n"))
+}
