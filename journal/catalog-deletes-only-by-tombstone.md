@@ -26,4 +26,4 @@ step undone, and there is no list of steps in progress to recover.
 
 **What is left.** What the catalog has forgotten keeps working but cannot be listed or managed, and
 its names can be given out again, which hides the older volume from hosts. An old catalog also
-publishes again the volumes that were deleted after the backup.
+lists again the volumes that were deleted after the backup. See also [the catalog on etcd](catalog-on-etcd.md).

@@ -41,6 +41,8 @@ with the tests' build, on a machine that was heavily loaded.
   said they were closed. Listings now carry a revision.
 - By reading, the same catalog would also have moved every copy back. A member that the catalog has never
   heard of now takes the seat that it once replaced.
+- It also gave a name that had been used again back to the deleted volume, which hid the live one. Gateways
+  now keep tombstones too.
 - The first election checked the head only when the term changed. An etcd that has been emptied can give out
   the same terms again, so it is now checked at every tick.
 - Two wiped members of etcd 3.4 that rejoin together never start. Each asks the other for its version,

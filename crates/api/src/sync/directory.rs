@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::gateway::VolumeAddress;
+use twinsite_protocol::ids::VolumeId;
 use twinsite_protocol::layout::Seat;
 
 use super::wire::GatewayOrder;
@@ -14,6 +15,8 @@ use crate::Name;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directory {
     pub volumes: BTreeMap<Name, Listing>,
+    /// Else an old catalog could give a name back to one of these, and hide the volume that has it.
+    pub deleted: BTreeSet<VolumeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +35,9 @@ impl Directory {
     /// Returns whether anything changed.
     pub(super) fn apply(&mut self, order: GatewayOrder) -> bool {
         match order {
+            GatewayOrder::Publish(_, listing) if self.deleted.contains(&listing.address.volume) => {
+                false
+            }
             GatewayOrder::Publish(name, mut listing) => {
                 if let Some(known) = self.volumes.get(&name) {
                     if known.address == listing.address {
@@ -49,8 +55,10 @@ impl Directory {
                 true
             }
             GatewayOrder::Withdraw(name, volume) => {
-                self.volumes.get(&name).is_some_and(|known| known.address.volume == volume)
-                    && self.volumes.remove(&name).is_some()
+                if self.volumes.get(&name).is_some_and(|known| known.address.volume == volume) {
+                    self.volumes.remove(&name);
+                }
+                self.deleted.insert(volume)
             }
         }
     }

@@ -89,7 +89,7 @@ pub(super) mod tests {
                 Listing { address, size, seats: Vec::new(), revision: 1, hosts: [].into() },
             )
         };
-        Directory { volumes: volumes.iter().map(listed).collect() }
+        Directory { volumes: volumes.iter().map(listed).collect(), deleted: [].into() }
     }
 
     #[tokio::test(start_paused = true)]

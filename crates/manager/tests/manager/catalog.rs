@@ -68,6 +68,19 @@ fn an_old_catalog_deletes_nothing_and_outranks_the_nodes() {
 }
 
 #[test]
+fn an_old_catalog_does_not_give_a_name_back_to_a_deleted_volume() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let backup = back_up(&mut lab);
+    lab.client.delete_volume(&name("v")).unwrap();
+    lab.create_volume("v", 2 * MIB).unwrap();
+    restore(&mut lab, &backup);
+
+    lab.create_volume("w", MIB).unwrap();
+    eventually(Some(MIB), || lab.world().export("w"));
+    assert_eq!(lab.world().export("v"), Some(2 * MIB));
+}
+
+#[test]
 fn a_founding_cut_short_by_a_crash_is_cleared_up() {
     let mut lab = Deployment::new(1);
     crash_while_founding(&mut lab);
