@@ -53,6 +53,26 @@ pub enum Content {
     Lost(u64),
 }
 
+#[allow(clippy::len_without_is_empty)]
+impl Content {
+    pub fn len(&self) -> u64 {
+        match self {
+            Content::Data(data) => data.len() as u64,
+            Content::Zero(len) | Content::Lost(len) => *len,
+        }
+    }
+
+    pub fn slice(&self, bytes: std::ops::Range<u64>) -> Content {
+        match self {
+            Content::Data(data) => {
+                Content::Data(data.slice(bytes.start as usize..bytes.end as usize))
+            }
+            Content::Zero(_) => Content::Zero(bytes.end - bytes.start),
+            Content::Lost(_) => Content::Lost(bytes.end - bytes.start),
+        }
+    }
+}
+
 impl std::fmt::Debug for Content {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
@@ -72,11 +92,7 @@ pub struct Piece {
 
 impl Piece {
     pub fn extent(&self) -> Extent {
-        let len = match &self.content {
-            Content::Data(data) => data.len() as u64,
-            Content::Zero(len) | Content::Lost(len) => *len,
-        };
-        Extent { offset: self.offset, len }
+        Extent { offset: self.offset, len: self.content.len() }
     }
 
     /// The bytes that it takes to carry.

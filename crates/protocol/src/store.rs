@@ -21,7 +21,7 @@ newtype! {
 #[derive(Clone, Debug)]
 pub enum StoreOp {
     Change(Change),
-    Query(QueryId, Query),
+    Query(QueryId, Query, Asker),
     /// The changes so far are exactly those of the records up to `lsn`, which are durable, and
     /// `state` is the [`crate::node::Ledger`] at that point. Once both are saved, the
     /// journal up to `lsn` may be reused.
@@ -29,6 +29,15 @@ pub enum StoreOp {
         lsn: Lsn,
         state: Unencoded,
     },
+}
+
+/// Whom a query is for. Either way it sees exactly the changes before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Asker {
+    /// Its answer may overtake any other.
+    Host,
+    /// These are answered in the order asked.
+    Node,
 }
 
 /// Bytes that take long enough to make that the node's own thread must not.
@@ -80,7 +89,7 @@ pub enum Change {
 #[derive(Clone, Debug)]
 pub enum Query {
     /// Reads the image. The answer covers `extents` in order, and stops at a block boundary once
-    /// it carries `budget` bytes of data.
+    /// it carries `budget` bytes of data. It may stop sooner, but not within the first `PART_MAX`.
     Read { volume: VolumeId, extents: Vec<Extent>, budget: u64 },
     /// Finds the holes. The answer covers at least the first sector of `extent`.
     Map { volume: VolumeId, extent: Extent },

@@ -12,34 +12,47 @@ use crate::checksum;
 use crate::disk::{Disk, DiskError, FileId};
 use crate::journal::{Journal, Mark};
 use crate::recovery::OpenError;
-use crate::store::{Snapshot, Store};
+use crate::store::{Edition, Sealed, Snapshot, Store};
 
 /// The most that is written between two syncs, so that a big map does not hog the disk.
 const SYNC_STEP: usize = 4 << 20;
 
 /// Taken in three steps, between which the journal and the store carry on. One at a time.
-#[derive(Serialize, Deserialize)]
 pub struct Checkpoint {
+    mark: Mark,
+    sealed: Sealed,
+    state: Bytes,
+    edition: Option<Edition>,
+}
+
+/// What its files hold.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Saved<S = Snapshot> {
     pub(crate) mark: Mark,
-    pub(crate) snapshot: Snapshot,
+    pub(crate) snapshot: S,
     pub(crate) state: Bytes,
 }
 
 impl Checkpoint {
     /// Captures the store. To be called at the place of `StoreOp::Checkpoint` among the changes.
     pub fn begin(journal: &mut Journal, store: &mut Store, lsn: Lsn, state: Bytes) -> Checkpoint {
-        Checkpoint {
-            mark: journal.begin_checkpoint(lsn),
-            snapshot: store.begin_checkpoint(),
-            state,
-        }
+        Checkpoint::new(journal.begin_checkpoint(lsn), store.begin_checkpoint(), state)
     }
 
-    /// The slow part.
-    pub fn save(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
-        self.snapshot.sync(disk)?;
+    pub(crate) fn new(mark: Mark, sealed: Sealed, state: Bytes) -> Checkpoint {
+        Checkpoint { mark, sealed, state, edition: None }
+    }
+
+    /// The slow part, which must wait while the store [has stale
+    /// readings](Store::has_stale_readings). It may be repeated if the disk is full.
+    pub fn save(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
+        let edition = match self.edition.take() {
+            Some(written) => written,
+            None => self.sealed.save(disk)?,
+        };
+        let snapshot = &*self.edition.insert(edition).snapshot;
         disk.sync_folder()?;
-        let encoded = self.encode();
+        let encoded = Saved { mark: self.mark, snapshot, state: self.state.clone() }.encode();
         write_copy(disk, 0, &encoded)?;
         write_copy(disk, 1, &encoded)
     }
@@ -52,32 +65,40 @@ impl Checkpoint {
         store: &mut Store,
         disk: &mut impl Disk,
     ) -> Result<(), DiskError> {
-        journal.finish_checkpoint(disk)?;
-        store.finish_checkpoint(disk)
+        self.finish_store(store);
+        journal.finish_checkpoint(disk)
     }
 
+    pub(crate) fn finish_store(&self, store: &mut Store) {
+        store.finish_checkpoint(self.edition.as_ref().expect("the checkpoint has been saved"));
+    }
+}
+
+impl Saved<&Snapshot> {
+    fn encode(&self) -> Vec<u8> {
+        let mut encoded = postcard::to_stdvec(self).expect("a checkpoint can be encoded");
+        encoded.extend(checksum::of_bytes(&encoded).to_le_bytes());
+        encoded
+    }
+}
+
+impl Saved {
     /// Loads the newest good copy. An older good one is replaced before it can be invalidated.
-    pub(crate) fn load(disk: &mut impl Disk) -> Result<Checkpoint, OpenError> {
+    pub(crate) fn load(disk: &mut impl Disk) -> Result<Saved, OpenError> {
         let (first, second) = (read_copy(disk, 0)?, read_copy(disk, 1)?);
-        match Checkpoint::decode(&first) {
+        match Saved::decode(&first) {
             // Copy 0 is always written first, so it is never the older.
             Some(newest) if first == second => Ok(newest),
             Some(newest) => Ok(write_copy(disk, 1, &first).map(|()| newest)?),
             None if intact(&first).or(intact(&second)).is_none() => {
                 Err(OpenError::RottenCheckpoints)
             }
-            None => Checkpoint::decode(&second).ok_or(OpenError::NoCheckpoint),
+            None => Saved::decode(&second).ok_or(OpenError::NoCheckpoint),
         }
     }
 
-    fn encode(&self) -> Vec<u8> {
-        let mut encoded = postcard::to_stdvec(self).expect("a checkpoint can be encoded");
-        encoded.extend(checksum::of_bytes(&encoded).to_le_bytes());
-        encoded
-    }
-
-    fn decode(encoded: &[u8]) -> Option<Checkpoint> {
-        let checkpoint: Checkpoint = postcard::from_bytes(intact(encoded)?).ok()?;
+    fn decode(encoded: &[u8]) -> Option<Saved> {
+        let checkpoint: Saved = postcard::from_bytes(intact(encoded)?).ok()?;
         (checkpoint.mark.is_sound() && checkpoint.snapshot.is_sound()).then_some(checkpoint)
     }
 }

@@ -1,5 +1,7 @@
 //! The sizes of things on disk.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::extent::SECTOR;
 
@@ -7,24 +9,44 @@ use twinsite_protocol::extent::SECTOR;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Geometry {
     /// The size of the ring. Any size works with records of any length, but a small one is slow.
+    /// It also bounds the writes that the store holds in memory.
     pub journal_bytes: u64,
     /// Batches start at multiples of this, so that none shares a physical sector with another.
     pub journal_align: u64,
     /// A batch takes no further record once it is this long.
     pub batch_bytes: u64,
-    /// The blocks in a span, the unit in which the store hands out room. At most 256.
-    pub span_blocks: u64,
-    pub slots_per_file: u32,
+    pub store: Shape,
+}
+
+/// The store's sizes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shape {
+    /// The blocks in a segment, the unit in which a heap looks for room. At most 256.
+    pub segment_blocks: u64,
+    pub segments_per_file: u32,
+    /// The entries in a page of the index. At most 256.
+    pub leaf_entries: usize,
+    /// No page reaches across a multiple of this, which bounds what is lost with it.
+    pub zone_blocks: u64,
+    /// How many entries one checkpoint folds, and how many doomed leaves it frees.
+    pub fold_entries: u64,
+    pub free_leaves: usize,
 }
 
 impl Geometry {
-    /// Spans of 1 MiB, in data files of 1 TiB.
+    /// Segments of 1 MiB in files of 1 TiB, and zones of 1 GiB.
     pub const PRODUCTION: Geometry = Geometry {
         journal_bytes: 512 << 20,
         journal_align: 4096,
         batch_bytes: 1 << 20,
-        span_blocks: 256,
-        slots_per_file: 1 << 20,
+        store: Shape {
+            segment_blocks: 256,
+            segments_per_file: 1 << 20,
+            leaf_entries: 256,
+            zone_blocks: 1 << 18,
+            fold_entries: 1 << 15,
+            free_leaves: 1 << 10,
+        },
     };
 
     /// Small enough that a short simulation crosses every kind of boundary many times.
@@ -32,8 +54,14 @@ impl Geometry {
         journal_bytes: 64 << 10,
         journal_align: SECTOR,
         batch_bytes: 16 << 10,
-        span_blocks: 4,
-        slots_per_file: 16,
+        store: Shape {
+            segment_blocks: 4,
+            segments_per_file: 5,
+            leaf_entries: 3,
+            zone_blocks: 8,
+            fold_entries: 3,
+            free_leaves: 2,
+        },
     };
 
     /// The same with a ring of about `bytes`.
@@ -47,7 +75,26 @@ impl Geometry {
             && self.journal_bytes > 0
             && self.journal_bytes.is_multiple_of(self.journal_align)
             && self.batch_bytes > 0
-            && (1..=256).contains(&self.span_blocks)
-            && self.slots_per_file > 0
+            && self.store.is_valid()
+    }
+}
+
+impl Shape {
+    pub(crate) fn is_valid(&self) -> bool {
+        (1..=256).contains(&self.segment_blocks)
+            && self.segments_per_file > 0
+            && (1..=256).contains(&self.leaf_entries)
+            && (1..=1 << 24).contains(&self.zone_blocks)
+            && (1..=1 << 32).contains(&self.fold_entries)
+            && self.free_leaves > 0
+    }
+
+    pub(crate) fn file_blocks(&self) -> u64 {
+        self.segment_blocks * u64::from(self.segments_per_file)
+    }
+
+    pub(crate) fn zone_of(&self, block: u64) -> Range<u64> {
+        let start = block - block % self.zone_blocks;
+        start..start + self.zone_blocks
     }
 }

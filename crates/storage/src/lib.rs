@@ -4,8 +4,8 @@
 //! call, so the simulator drives it step by step on a [`SimDisk`]:
 //!
 //! - the [`Journal`] makes records durable, in batches, in a ring;
-//! - the [`Store`] holds the volumes, written in place and synced only for a checkpoint;
-//! - a [`Checkpoint`] saves the store's map and the ledger, which frees the journal behind it;
+//! - the [`Store`] holds the volumes, and gathers their changes in memory;
+//! - a [`Checkpoint`] writes those out and saves the ledger, which frees the journal behind it;
 //! - [`recover`] loads the last checkpoint and replays the journal over it.
 //!
 //! The [`Engine`] drives the same core on threads and real files.
@@ -24,11 +24,11 @@ mod ruins;
 mod store;
 
 pub use checkpoint::Checkpoint;
-pub use disk::{Disk, DiskError, FileDisk, FileId, FileKind, SimDisk};
+pub use disk::{Disk, DiskError, FileDisk, FileId, FileKind, ReadDisk, SimDisk};
 pub use engine::{Engine, EngineOptions};
 pub use folder::{ClaimError, Folder};
-pub use geometry::Geometry;
+pub use geometry::{Geometry, Shape};
 pub use journal::{Batch, Journal};
 pub use marker::Owner;
 pub use recovery::{Fold, OpenError, Recovered, recover, recover_as};
-pub use store::Store;
+pub use store::{Hole, Reading, Store};

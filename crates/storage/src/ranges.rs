@@ -14,16 +14,23 @@ impl Ranges {
         self.0.is_empty()
     }
 
-    pub(crate) fn runs(&self) -> usize {
-        self.0.len()
+    /// The first run that reaches beyond `number`, whether or not it holds it.
+    pub(crate) fn run_from(&self, number: u64) -> Option<Range<u64>> {
+        let holding = self.0.range(..=number).next_back().filter(|(_, end)| **end > number);
+        holding.or_else(|| self.0.range(number..).next()).map(|(start, end)| *start..*end)
+    }
+
+    pub(crate) fn overlaps(&self, range: Range<u64>) -> bool {
+        !self.is_empty() && self.run_from(range.start).is_some_and(|run| run.start < range.end)
+    }
+
+    pub(crate) fn covers(&self, range: Range<u64>) -> bool {
+        self.run_from(range.start)
+            .is_some_and(|run| run.start <= range.start && range.end <= run.end)
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = Range<u64>> + '_ {
         self.0.iter().map(|(start, end)| *start..*end)
-    }
-
-    pub(crate) fn first(&self) -> Option<Range<u64>> {
-        self.iter().next()
     }
 
     pub(crate) fn insert(&mut self, Range { mut start, mut end }: Range<u64>) {

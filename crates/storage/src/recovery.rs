@@ -10,12 +10,12 @@ use twinsite_protocol::ids::{Lsn, NodeId};
 use twinsite_protocol::node::{Ledger, Record};
 use twinsite_protocol::store::Change;
 
-use crate::checkpoint::Checkpoint;
+use crate::checkpoint::{Checkpoint, Saved};
 use crate::disk::{Disk, DiskError, FileId};
 use crate::geometry::Geometry;
 use crate::journal::{Journal, Mark, Replay};
 use crate::marker::{self, Owner};
-use crate::store::Store;
+use crate::store::{Snapshot, Store};
 
 /// All of it is durable.
 pub struct Recovered<L = Ledger> {
@@ -102,17 +102,18 @@ pub fn recover_as<L: Fold>(
     marker::check_or_format(disk, Owner::Node(node), |disk| {
         disk.reserve(FileId::Ring, geometry.journal_bytes)?;
         disk.sync(FileId::Ring)?;
-        open_run(disk, Mark::first(geometry, seed), &mut Store::new(geometry), &L::default())
+        let mut store = Store::restore(Snapshot::empty(geometry.store));
+        open_run(disk, Mark::first(geometry, seed), &mut store, &L::default())
     })?;
     // A process that was only killed leaves things that can be read but are not yet durable.
     disk.sync_folder()?;
     disk.sync(FileId::Ring)?;
     disk.sync(FileId::Spill)?;
 
-    let Checkpoint { mark, snapshot, state } = Checkpoint::load(disk)?;
+    let Saved { mark, snapshot, state } = Saved::load(disk)?;
     let mut ledger =
         L::decode(&state).map_err(|reason| OpenError::Undecodable { lsn: mark.lsn, reason })?;
-    let mut store = Store::restore(disk, snapshot)?;
+    let mut store = Store::restore(snapshot);
     let (last, damaged) = replay(disk, mark, &mut ledger, &mut store)?;
 
     let mark = mark.next_run(geometry, last);
@@ -130,18 +131,18 @@ fn replay<L: Fold, D: Disk>(
     store: &mut Store,
 ) -> Result<(Lsn, bool), OpenError> {
     let mut changes = Vec::new();
-    let mut apply = |disk: &mut D, record: L::Record| {
+    let mut apply = |record: L::Record| {
         ledger.apply(&record, &mut changes);
-        changes.drain(..).try_for_each(|change| store.apply(disk, &change))
+        changes.drain(..).for_each(|change| store.apply(change));
     };
     let mut replay = Replay::new(mark);
     while let Some((lsn, encoded)) = replay.next_record(disk)? {
         let record = postcard::from_bytes(&encoded);
-        apply(disk, record.map_err(|reason| OpenError::Undecodable { lsn, reason })?)?;
+        apply(record.map_err(|reason| OpenError::Undecodable { lsn, reason })?);
     }
     let damaged = replay.stopped_at_damage(disk)?;
     if damaged {
-        apply(disk, L::damaged())?;
+        apply(L::damaged());
     }
     Ok((Lsn(replay.last().0 + u64::from(damaged)), damaged))
 }
@@ -153,6 +154,8 @@ fn open_run(
     ledger: &impl Fold,
 ) -> Result<(), DiskError> {
     let state = postcard::to_stdvec(ledger).expect("a ledger can be encoded").into();
-    Checkpoint { mark, snapshot: store.begin_checkpoint(), state }.save(disk)?;
-    store.finish_checkpoint(disk)
+    let mut checkpoint = Checkpoint::new(mark, store.begin_checkpoint(), state);
+    checkpoint.save(disk)?;
+    checkpoint.finish_store(store);
+    Ok(())
 }

@@ -82,11 +82,11 @@ impl Nemesis {
         let kind = world.dice.one_of(&[
             FileKind::Data,
             FileKind::Data,
-            FileKind::Checksums,
+            FileKind::Index,
             FileKind::Journal,
             FileKind::Checkpoint,
         ]);
-        if matches!(kind, FileKind::Data | FileKind::Checksums) {
+        if matches!(kind, FileKind::Data | FileKind::Index) {
             (0..world.dice.within(1..=4)).for_each(|_| world.rot(node, kind));
         } else {
             self.fell(world, [Peer::Node(node)], Death::PowerLoss, until);

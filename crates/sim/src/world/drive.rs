@@ -1,16 +1,17 @@
 //! A node's disk, with the real journal, store and recovery on it.
 //!
-//! The node's three storage threads become three [`Worker`]s, whose steps are delayed separately.
+//! The node's storage threads become three [`Worker`]s, whose steps are delayed separately.
 
 use std::collections::VecDeque;
 
 use twinsite_protocol::extent::{Extent, Piece};
 use twinsite_protocol::ids::{NodeId, Peer, VolumeId};
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
-use twinsite_protocol::store::StoreOp;
+use twinsite_protocol::store::{Asker, QueryId, StoreOp};
 use twinsite_protocol::time::{DISK_PATIENCE, Instant};
 use twinsite_storage::{
-    Batch, Checkpoint, DiskError, FileKind, Geometry, Journal, Recovered, SimDisk, Store, recover,
+    Batch, Checkpoint, DiskError, FileKind, Geometry, Journal, Reading, Recovered, SimDisk, Store,
+    recover,
 };
 
 use super::salvage::{Salvage, read};
@@ -27,11 +28,11 @@ const IDLE: Time = ms(100);
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Worker {
     Journal,
-    Store,
+    Reader,
     Checkpoint,
 }
 
-const WORKERS: [Worker; 3] = [Worker::Journal, Worker::Store, Worker::Checkpoint];
+const WORKERS: [Worker; 3] = [Worker::Journal, Worker::Reader, Worker::Checkpoint];
 
 pub(super) struct Drive {
     disk: SimDisk,
@@ -45,7 +46,7 @@ pub(super) struct Drive {
 struct Engine {
     journal: Journal,
     store: Store,
-    ops: VecDeque<StoreOp>,
+    readings: VecDeque<(QueryId, Reading, Asker)>,
     /// Each of these is done in two steps, and says whether the first is over.
     batch: Option<(Batch, bool)>,
     checkpoint: Option<(Checkpoint, bool)>,
@@ -69,7 +70,7 @@ impl Engine {
         Engine {
             journal,
             store,
-            ops: VecDeque::new(),
+            readings: VecDeque::new(),
             batch: None,
             checkpoint: None,
             busy_since: [None; 3],
@@ -83,8 +84,11 @@ impl Engine {
     fn has_work(&self, worker: Worker) -> bool {
         match worker {
             Worker::Journal => self.batch.is_some() || self.journal.has_batch(),
-            Worker::Store => !self.ops.is_empty() || !self.store.is_tidy(),
-            Worker::Checkpoint => self.checkpoint.is_some(),
+            Worker::Reader => !self.readings.is_empty(),
+            Worker::Checkpoint => match self.checkpoint {
+                Some(_) => !self.store.has_stale_readings(),
+                None => self.store.has_holes(),
+            },
         }
     }
 
@@ -97,8 +101,7 @@ impl Engine {
     ) -> Result<(), DiskError> {
         match worker {
             Worker::Journal => self.write_journal(disk),
-            Worker::Store if self.ops.is_empty() => self.store.tidy(disk).map(drop),
-            Worker::Store => (0..dice.within(1..=8)).try_for_each(|_| self.perform(disk)),
+            Worker::Reader => (0..dice.within(1..=8)).try_for_each(|_| self.answer(disk, dice)),
             Worker::Checkpoint => self.save_checkpoint(disk),
         }
     }
@@ -117,20 +120,28 @@ impl Engine {
         Ok(())
     }
 
-    fn perform(&mut self, disk: &mut SimDisk) -> Result<(), DiskError> {
-        match self.ops.front() {
-            Some(StoreOp::Change(change)) => self.store.apply(disk, change)?,
-            Some(StoreOp::Query(id, query)) => {
-                self.replies.push(NodeInput::Answer(*id, self.store.answer(disk, query)?));
+    fn perform(&mut self, op: StoreOp) {
+        match op {
+            StoreOp::Change(change) => self.store.apply(change),
+            StoreOp::Query(id, query, asker) => {
+                self.readings.push_back((id, self.store.read(query), asker));
             }
-            Some(StoreOp::Checkpoint { lsn, state }) => {
+            StoreOp::Checkpoint { lsn, state } => {
                 let begun =
-                    Checkpoint::begin(&mut self.journal, &mut self.store, *lsn, state.encode());
+                    Checkpoint::begin(&mut self.journal, &mut self.store, lsn, state.encode());
                 self.checkpoint = Some((begun, false));
             }
-            None => {}
         }
-        self.ops.pop_front();
+    }
+
+    /// Answers any host's query, or the node's oldest.
+    fn answer(&mut self, disk: &mut SimDisk, dice: &mut Dice) -> Result<(), DiskError> {
+        let oldest = self.readings.iter().position(|(.., asker)| *asker == Asker::Node);
+        let due = |at: &usize| self.readings[*at].2 == Asker::Host || Some(*at) == oldest;
+        let at = dice.pick((0..self.readings.len()).filter(due));
+        if let Some((id, reading, _)) = at.and_then(|at| self.readings.remove(at)) {
+            self.replies.push(NodeInput::Answer(id, reading.answer(disk)?));
+        }
         Ok(())
     }
 
@@ -138,11 +149,11 @@ impl Engine {
         if let Some((checkpoint, _)) = self.checkpoint.take_if(|(_, saved)| *saved) {
             return checkpoint.finish(&mut self.journal, &mut self.store, disk);
         }
-        if let Some((checkpoint, saved)) = &mut self.checkpoint {
-            checkpoint.save(disk)?;
-            *saved = true;
+        match &mut self.checkpoint {
+            Some(_) if self.store.has_stale_readings() => Ok(()),
+            Some((checkpoint, saved)) => checkpoint.save(disk).map(|()| *saved = true),
+            None => self.store.take_hole().map_or(Ok(()), |hole| hole.punch(disk)),
         }
-        Ok(())
     }
 }
 
@@ -187,7 +198,7 @@ impl World {
                 } else {
                     trace!(self, "store", "{} {op:?}", Name::from(node));
                 }
-                engine.ops.push_back(op);
+                engine.perform(op);
             }
             NodeOutput::GiveUp(id, given_up) => {
                 trace!(self, "disk", "{} keeps {given_up:?}", Name::from(node));
@@ -231,7 +242,7 @@ impl World {
         if self.now > engine.last_record + IDLE {
             engine.journal.seal();
         }
-        if engine.store.wants_checkpoint() && self.dice.chance(0.02) {
+        if (engine.store.has_chores() || engine.store.unsaved() > 0) && self.dice.chance(0.02) {
             engine.journal.want_checkpoint();
         }
         let hung =
@@ -324,8 +335,7 @@ impl World {
         let Drive { disk, engine: Some(engine), .. } = &mut self.drives[node.0 as usize] else {
             return false;
         };
-        read(&mut engine.store, disk, volume, extent)
-            .is_ok_and(|all| !all.iter().any(Piece::is_lost))
+        read(&engine.store, disk, volume, extent).is_ok_and(|all| !all.iter().any(Piece::is_lost))
     }
 }
 

@@ -37,22 +37,25 @@ impl Salvage {
     /// Makes the store hold a copy's whole image, by applying its unsettled log.
     pub(crate) fn settle(&mut self, group: GroupId) {
         for change in self.recovered.ledger.unsettled(group) {
-            self.recovered.store.apply(&mut self.disk, &change).expect("the disk is sound");
+            self.recovered.store.apply(change);
         }
     }
 
     pub(crate) fn read(&mut self, volume: VolumeId, extent: Extent) -> Vec<Piece> {
-        read(&mut self.recovered.store, &mut self.disk, volume, extent).expect("the disk is sound")
+        read(&self.recovered.store, &mut self.disk, volume, extent).expect("the disk is sound")
     }
 }
 
 pub(super) fn read(
-    store: &mut Store,
+    store: &Store,
     disk: &mut SimDisk,
     volume: VolumeId,
     extent: Extent,
 ) -> Result<Vec<Piece>, DiskError> {
-    match store.answer(disk, &Query::Read { volume, extents: vec![extent], budget: u64::MAX })? {
+    match store
+        .read(Query::Read { volume, extents: vec![extent], budget: u64::MAX })
+        .answer(disk)?
+    {
         Answer::Read(pieces) => Ok(pieces),
         other => panic!("a read was answered with {other:?}"),
     }

@@ -2,17 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rustix::fs::{Advice, FallocateFlags, Mode, OFlags};
-use rustix::io::Errno;
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 use super::health::Access;
-use super::{Disk, DiskError, FileId, FileKind, Health};
+use super::{Disk, DiskError, FileId, FileKind, Health, ReadDisk};
 
 /// What direct I/O needs of buffers, offsets and lengths.
 const DIRECT_ALIGN: usize = 4096;
@@ -65,8 +65,8 @@ impl FileDisk {
             },
             _ => open(OFlags::empty())?,
         };
-        if matches!(id.kind(), FileKind::Data | FileKind::Checksums) {
-            // What follows a slot belongs to someone else, so reading ahead is waste.
+        if matches!(id.kind(), FileKind::Data | FileKind::Index) {
+            // What follows a block belongs to someone else, so reading ahead is waste.
             rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
         }
         Ok(self.open_files().entry(id).or_insert(Arc::new(file.into())).clone())
@@ -106,10 +106,15 @@ impl FileDisk {
 
     /// Waits for the writes that the last call started, and starts those made since. This only sets
     /// their pace: nothing is durable before a sync. Like a sync, it must not be repeated if it fails.
-    pub(super) fn write_behind(&self, id: FileId) -> Result<(), DiskError> {
+    pub(crate) fn write_behind(&self, id: FileId) -> Result<(), DiskError> {
         self.if_present(id, Access::Sync, write_behind)
             .map(drop)
             .map_err(|error| failed("sync", &self.path(id), error))
+    }
+
+    /// Reads that fail rather than wait for the disk.
+    pub(crate) fn cached(&self) -> impl ReadDisk {
+        Cached(self)
     }
 
     /// Lends out `len` bytes that are aligned for direct I/O.
@@ -123,7 +128,7 @@ impl FileDisk {
     }
 }
 
-impl Disk for FileDisk {
+impl ReadDisk for FileDisk {
     fn read_at(&mut self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
         if id.kind() != FileKind::Journal {
             return self.read(id, offset, buffer);
@@ -136,7 +141,9 @@ impl Disk for FileDisk {
         }
         Ok(())
     }
+}
 
+impl Disk for FileDisk {
     fn write_at(&mut self, id: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError> {
         if id.kind() != FileKind::Journal {
             return self.write(id, offset, data, Access::Write);
@@ -227,6 +234,23 @@ impl Disk for FileDisk {
             Ok(None)
         };
         self.health.watch(Access::Other, list).map_err(|error| failed("list", &self.dir, error))
+    }
+}
+
+struct Cached<'a>(&'a FileDisk);
+
+impl ReadDisk for Cached<'_> {
+    fn read_at(&mut self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
+        let (len, file) = (buffer.len(), self.0.open_files().get(&id).cloned());
+        let buffers = &mut [IoSliceMut::new(buffer)];
+        match file.map(|file| preadv2(&*file, buffers, offset, ReadWriteFlags::NOWAIT)) {
+            Some(Ok(read)) if read == len => Ok(()),
+            _ => Err(DiskError::Failed {
+                action: "read",
+                name: String::new(),
+                reason: io::ErrorKind::WouldBlock.into(),
+            }),
+        }
     }
 }
 

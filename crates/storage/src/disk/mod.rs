@@ -3,22 +3,21 @@
 mod file;
 mod health;
 mod sim;
-mod write_back;
 
 use std::fmt;
 
 pub use file::FileDisk;
 pub(crate) use health::Health;
 pub use sim::SimDisk;
-pub(crate) use write_back::{Gauge, Pressure, WriteBack};
 
 /// Every file is endless and reads as zeros where it was never written, even if it is missing.
-///
+pub trait ReadDisk {
+    fn read_at(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError>;
+}
+
 /// A change to a file is durable after [`sync`](Disk::sync). A file's name, whether it came from
 /// a first write or from a rename, is durable after [`sync_folder`](Disk::sync_folder).
-pub trait Disk {
-    fn read_at(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError>;
-
+pub trait Disk: ReadDisk {
     /// Creates the file if it is missing.
     fn write_at(&mut self, file: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError>;
 
@@ -29,10 +28,6 @@ pub trait Disk {
     fn reserve(&mut self, file: FileId, len: u64) -> Result<(), DiskError>;
 
     fn sync(&mut self, file: FileId) -> Result<(), DiskError>;
-
-    fn sync_all(&mut self, files: &[FileId]) -> Result<(), DiskError> {
-        files.iter().try_for_each(|file| self.sync(*file))
-    }
 
     /// Where the last write ends, or `None` for a missing file.
     fn size(&mut self, file: FileId) -> Result<Option<u64>, DiskError>;
@@ -59,8 +54,8 @@ pub enum FileId {
     /// Takes the journal's batches that the ring cannot.
     Spill,
     Data(u32),
-    /// The checksums of the data file with the same number.
-    Sums(u32),
+    /// Says where blocks are, and holds their checksums.
+    Index(u32),
     /// Copy 0 or copy 1.
     Checkpoint(u8),
     CheckpointDraft,
@@ -72,7 +67,7 @@ pub enum FileKind {
     Marker,
     Journal,
     Data,
-    Checksums,
+    Index,
     Checkpoint,
 }
 
@@ -82,7 +77,7 @@ impl FileId {
             FileId::Marker | FileId::MarkerDraft => FileKind::Marker,
             FileId::Ring | FileId::Spill => FileKind::Journal,
             FileId::Data(_) => FileKind::Data,
-            FileId::Sums(_) => FileKind::Checksums,
+            FileId::Index(_) => FileKind::Index,
             FileId::Checkpoint(_) | FileId::CheckpointDraft => FileKind::Checkpoint,
         }
     }
@@ -97,7 +92,7 @@ impl fmt::Display for FileId {
             FileId::Ring => f.write_str("journal"),
             FileId::Spill => f.write_str("journal.spill"),
             FileId::Data(number) => write!(f, "data.{number}"),
-            FileId::Sums(number) => write!(f, "sums.{number}"),
+            FileId::Index(number) => write!(f, "index.{number}"),
             FileId::Checkpoint(copy) => write!(f, "checkpoint.{copy}"),
             FileId::CheckpointDraft => f.write_str("checkpoint.draft"),
         }
@@ -120,7 +115,7 @@ pub enum DiskError {
 /// Reads what can be read, `unit` bytes at a time if need be, and zeros the rest. `on_loss` gets
 /// the index of each unit that is gone.
 pub(crate) fn salvage(
-    disk: &mut impl Disk,
+    disk: &mut impl ReadDisk,
     file: FileId,
     offset: u64,
     buffer: &mut [u8],

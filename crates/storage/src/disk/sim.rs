@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::{Disk, DiskError, FileId, FileKind};
+use super::{Disk, DiskError, FileId, FileKind, ReadDisk};
 
 const PAGE: usize = 4096;
 const SECTOR: usize = 512;
@@ -185,7 +185,7 @@ impl SimDisk {
     }
 }
 
-impl Disk for SimDisk {
+impl ReadDisk for SimDisk {
     fn read_at(&mut self, name: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
         self.begin("read")?;
         let file = self.file(name);
@@ -202,7 +202,9 @@ impl Disk for SimDisk {
         }
         Ok(())
     }
+}
 
+impl Disk for SimDisk {
     fn write_at(&mut self, name: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError> {
         self.begin("write")?;
         if self.full && !self.file(name).is_some_and(|file| file.has_room(offset, data.len())) {

@@ -1,32 +1,91 @@
-//! The thread that saves checkpoints.
+//! The thread that saves checkpoints and, between them, gives free space back.
 
-use std::sync::mpsc::{Receiver, Sender};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use twinsite_protocol::store::Unencoded;
 
 use super::journaler::JournalJob;
-use super::storekeeper::StoreJob;
+use super::lock;
 use super::threads::Context;
+use super::trickle::Trickle;
 use crate::checkpoint::Checkpoint;
 use crate::disk::DiskError;
 use crate::journal::Mark;
-use crate::store::Snapshot;
+use crate::store::{Sealed, Store};
+
+/// How often it looks for something to do.
+const LOOK: Duration = Duration::from_millis(250);
+
+/// Changes are saved once none has come for this long, or else when the first is this old.
+const QUIET: Duration = Duration::from_secs(2);
+const UNSAVED_AGE_MAX: Duration = Duration::from_secs(60);
+
+/// Punching a hole costs a discard for every extent in it, so beside writes it rests this many
+/// times as long as it has worked.
+const REST_BESIDE_WRITES: u32 = 9;
 
 pub(super) struct Checkpointer {
+    pub(super) store: Arc<Mutex<Store>>,
+    pub(super) sealed: Receiver<(Sealed, Unencoded)>,
     pub(super) marks: Receiver<Mark>,
-    pub(super) snapshots: Receiver<(Snapshot, Unencoded)>,
     pub(super) journal: Sender<JournalJob>,
-    pub(super) store: Sender<StoreJob>,
 }
 
 impl Checkpointer {
     pub(super) fn run(self, mut context: Context) -> Result<(), DiskError> {
-        for (mark, (snapshot, state)) in self.marks.iter().zip(&self.snapshots) {
-            Checkpoint { mark, snapshot, state: state.encode() }.save(&mut context.cache)?;
-            // The store hears first, because the journal may ask for the next one at once.
-            self.store.send(StoreJob::FinishCheckpoint).ok();
-            self.journal.send(JournalJob::FinishCheckpoint).ok();
+        let (mut saved_at, mut changed_at) = (Instant::now(), Instant::now());
+        let (mut unsaved, mut rest) = (0, LOOK);
+        while !context.is_stopped() {
+            match self.sealed.recv_timeout(rest) {
+                Ok((sealed, state)) => {
+                    self.save(&mut context, sealed, &state)?;
+                    saved_at = Instant::now();
+                }
+                Err(RecvTimeoutError::Disconnected) => break,
+                Err(RecvTimeoutError::Timeout) => {}
+            }
+            let (now, mut store) = (Instant::now(), lock(&self.store));
+            if std::mem::replace(&mut unsaved, store.unsaved()) != unsaved {
+                changed_at = now;
+            }
+            let quiet = now - changed_at >= QUIET;
+            let overdue = unsaved > 0 && (quiet || now - saved_at >= UNSAVED_AGE_MAX);
+            if overdue || (store.has_chores() && (quiet || now - saved_at >= QUIET)) {
+                self.journal.send(JournalJob::WantCheckpoint).ok();
+            }
+            let hole = store.take_hole();
+            drop(store);
+            rest = match hole.map(|hole| hole.punch(&mut context.disk)).transpose()? {
+                None => LOOK,
+                Some(()) if now - changed_at >= LOOK => Duration::ZERO,
+                Some(()) => now.elapsed() * REST_BESIDE_WRITES,
+            };
         }
+        Ok(())
+    }
+
+    fn save(
+        &self,
+        context: &mut Context,
+        sealed: Sealed,
+        state: &Unencoded,
+    ) -> Result<(), DiskError> {
+        let Ok(mark) = self.marks.recv() else { return Ok(()) };
+        context.gauge.start(sealed.weight());
+        while lock(&self.store).has_stale_readings() {
+            if context.is_stopped() {
+                return Ok(());
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        let mut checkpoint = Checkpoint::new(mark, sealed, state.encode());
+        checkpoint.save(&mut Trickle::new(&mut context.disk, &context.gauge))?;
+        context.gauge.finish();
+        // The store hears first, because the journal may ask for the next one at once.
+        checkpoint.finish_store(&mut lock(&self.store));
+        self.journal.send(JournalJob::FinishCheckpoint).ok();
         Ok(())
     }
 }

@@ -6,11 +6,12 @@ use std::time::Duration;
 use twinsite_protocol::ids::Lsn;
 use twinsite_protocol::node::{NodeInput, Record};
 
+use super::gauge::Pressure;
 use super::threads::Context;
-use crate::disk::{DiskError, Pressure};
+use crate::disk::DiskError;
 use crate::journal::{Journal, Mark};
 
-/// How long the journal waits at a time for a flusher that is too far behind.
+/// How long the journal waits at a time for a checkpoint that is too far behind.
 const HOLD_BACK: Duration = Duration::from_micros(500);
 
 /// After this long without a record, the journal is sealed.
@@ -54,8 +55,8 @@ impl Journaler {
             if self.journal.take_checkpoint_due() {
                 context.deliver(NodeInput::CheckpointDue);
             }
-            context.cache.gauge().set_ring(self.journal.room(), self.journal.size());
-            if context.cache.gauge().pressure() >= Pressure::FULL {
+            context.gauge.set_room(self.journal.room());
+            if context.gauge.pressure() >= Pressure::FULL {
                 std::thread::sleep(HOLD_BACK);
             } else if let Some(batch) = self.journal.next_batch() {
                 batch.write(&mut context.disk)?;

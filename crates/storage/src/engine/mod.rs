@@ -1,42 +1,44 @@
 //! Drives the core on real files, with a thread for each thing that may block.
 //!
 //! ```text
-//! submit ─┬─> journal ──────────────> the ring           Synced, CheckpointDue
-//!         └─> store ──> write-back ─> flusher ─> data    Answer
-//!     (both) ─> checkpointer ───────> checkpoint files
-//!               reclaimer ──────────> holes in data
-//!               watchdog                                 DiskStalled
+//! submit ─┬─> journal ───────> the ring                          Synced, CheckpointDue
+//!         └─> the store, in memory
+//!               ├─> readers ─────> data, index                    Answer
+//!               └─> checkpointer > data, index, checkpoint files
+//!             watchdog                                            DiskStalled
 //! ```
 //!
 //! The channels have no limit of their own, so that `submit` never blocks. What bounds them is a
-//! loop: the node limits the bytes that it has not seen synced, every change comes from a record,
-//! and the journal holds back while the store is far behind.
+//! loop: the node limits its queries and the bytes that it has not seen synced, every change comes
+//! from a record, and the journal cannot lap the checkpoint.
 
 mod checkpointer;
+mod gauge;
 mod journaler;
-mod reclaimer;
-mod storekeeper;
+mod readers;
 mod threads;
+mod trickle;
 mod watchdog;
 
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use twinsite_protocol::ids::{Lsn, NodeId};
 use twinsite_protocol::node::{Ledger, NodeInput, NodeOutput};
-use twinsite_protocol::store::StoreOp;
+use twinsite_protocol::store::{StoreOp, Unencoded};
 
 use self::checkpointer::Checkpointer;
 use self::journaler::{JournalJob, Journaler};
-use self::storekeeper::{StoreJob, Storekeeper};
+use self::readers::Readers;
 use self::threads::Threads;
 use crate::disk::DiskError;
 use crate::folder::{ClaimError, Folder};
 use crate::geometry::Geometry;
 use crate::recovery::{OpenError, Recovered, recover};
 use crate::ruins;
+use crate::store::{Sealed, Store};
 
 #[derive(Clone, Debug)]
 pub struct EngineOptions {
@@ -51,8 +53,12 @@ pub struct EngineOptions {
 /// Dropping it is like a power loss: what is not yet durable is lost, and the folder is free.
 pub struct Engine {
     journal: Sender<JournalJob>,
-    store: Sender<StoreJob>,
-    threads: Threads,
+    /// The checkpointer holds the lock too, but never across I/O.
+    store: Arc<Mutex<Store>>,
+    readers: Readers,
+    checkpointer: Sender<(Sealed, Unencoded)>,
+    /// Last, so that the channels have closed when it waits for the threads.
+    _threads: Threads,
 }
 
 impl Engine {
@@ -78,18 +84,13 @@ impl Engine {
         started.map_err(|reason| ClaimError { path: options.dir, reason })
     }
 
-    /// Never blocks.
+    /// Never waits for the disk.
     pub fn submit(&self, outputs: impl IntoIterator<Item = NodeOutput>) {
-        let (mut records, mut ops, mut checkpoint) = (Vec::new(), Vec::new(), None);
+        let (mut records, mut ops) = (Vec::new(), Vec::new());
         for output in outputs {
             match output {
                 NodeOutput::Journal(lsn, record) => records.push((lsn, record)),
-                NodeOutput::Store(op) => {
-                    if let StoreOp::Checkpoint { lsn, .. } = op {
-                        checkpoint = Some(lsn);
-                    }
-                    ops.push(op);
-                }
+                NodeOutput::Store(op) => ops.push(op),
                 NodeOutput::GiveUp(..) => unreachable!("what is given up is not kept in the store"),
             }
         }
@@ -97,12 +98,18 @@ impl Engine {
         if !records.is_empty() {
             self.journal.send(JournalJob::Append(records)).ok();
         }
-        if let Some(lsn) = checkpoint {
-            self.journal.send(JournalJob::BeginCheckpoint(lsn)).ok();
-        }
-        if !ops.is_empty() {
-            self.threads.gauge().enqueue(ops.iter().map(storekeeper::payload).sum());
-            self.store.send(StoreJob::Run(ops)).ok();
+        let mut store = lock(&self.store);
+        for op in ops {
+            match op {
+                StoreOp::Change(change) => store.apply(change),
+                StoreOp::Query(id, query, asker) => {
+                    self.readers.answer(id, store.read(query), asker)
+                }
+                StoreOp::Checkpoint { lsn, state } => {
+                    self.journal.send(JournalJob::BeginCheckpoint(lsn)).ok();
+                    self.checkpointer.send((store.begin_checkpoint(), state)).ok();
+                }
+            }
         }
     }
 
@@ -112,15 +119,13 @@ impl Engine {
     ) -> Result<(Engine, Ledger, Lsn), OpenError> {
         let mut threads = Threads::new(Folder::lock(&options.dir)?, deliver);
         threads.spawn("watchdog", |context| watchdog::run(&context, options.disk_faults_file))?;
-        threads.spawn("flusher", |context| context.cache.flush_forever())?;
-        threads.spawn("reclaimer", reclaimer::run)?;
 
         let geometry = Geometry::PRODUCTION;
         let geometry =
             options.journal_bytes.map_or(geometry, |len| geometry.with_journal_bytes(len));
         let seed = RandomState::new().hash_one(options.node);
         let Recovered { ledger, last, damaged, journal, store } =
-            recover(&mut threads.context().cache, geometry, options.node, seed)?;
+            recover(&mut threads.context().disk, geometry, options.node, seed)?;
         if damaged {
             tracing::error!(
                 kept = last.0 - 1,
@@ -128,27 +133,31 @@ impl Engine {
             );
         }
 
-        let ((to_journal, journal_jobs), (to_store, store_jobs)) = (channel(), channel());
-        let ((to_marks, marks), (to_snapshots, snapshots)) = (channel(), channel());
-        let journaler = Journaler { journal, jobs: journal_jobs, marks: to_marks };
-        let storekeeper = Storekeeper {
-            store,
-            jobs: store_jobs,
-            snapshots: to_snapshots,
-            journal: to_journal.clone(),
-        };
-        let checkpointer =
-            Checkpointer { marks, snapshots, journal: to_journal.clone(), store: to_store.clone() };
+        let ((to_journal, jobs), (to_marks, marks)) = (channel(), channel());
+        let journaler = Journaler { journal, jobs, marks: to_marks };
+        let (store, (to_saver, sealed)) = (Arc::new(Mutex::new(store)), channel());
+        let saver =
+            Checkpointer { store: store.clone(), sealed, marks, journal: to_journal.clone() };
         threads.spawn("journal", |context| journaler.run(context))?;
-        threads.spawn("store", |context| storekeeper.run(context))?;
-        threads.spawn("checkpoint", |context| checkpointer.run(context))?;
-        Ok((Engine { journal: to_journal, store: to_store, threads }, ledger, last))
+        threads.spawn("checkpoint", |context| saver.run(context))?;
+        let readers = Readers::start(&mut threads)?;
+        let engine = Engine {
+            journal: to_journal,
+            store,
+            readers,
+            checkpointer: to_saver,
+            _threads: threads,
+        };
+        Ok((engine, ledger, last))
     }
 }
 
 impl Drop for Engine {
     fn drop(&mut self) {
         self.journal.send(JournalJob::Stop).ok();
-        self.store.send(StoreJob::Stop).ok();
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock panics")
 }

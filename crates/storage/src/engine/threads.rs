@@ -6,7 +6,8 @@ use std::thread::JoinHandle;
 
 use twinsite_protocol::node::NodeInput;
 
-use crate::disk::{DiskError, FileDisk, Gauge, Health, WriteBack};
+use super::gauge::Gauge;
+use crate::disk::{DiskError, FileDisk, Health};
 use crate::folder::Folder;
 
 pub(super) type Deliver = Arc<dyn Fn(Result<NodeInput, DiskError>) + Send + Sync>;
@@ -21,9 +22,8 @@ pub(super) struct Threads {
 /// What every thread has.
 #[derive(Clone)]
 pub(super) struct Context {
-    /// For the journal, which must not wait for the cache's lock.
     pub(super) disk: FileDisk,
-    pub(super) cache: WriteBack,
+    pub(super) gauge: Arc<Gauge>,
     pub(super) health: Arc<Health>,
     deliver: Deliver,
     stopped: Arc<AtomicBool>,
@@ -35,17 +35,13 @@ impl Threads {
         let health =
             Arc::new(Health::new(move |stalled| report(Ok(NodeInput::DiskStalled(stalled)))));
         let disk = FileDisk::watched(folder.path(), health.clone());
-        let cache = WriteBack::new(disk.clone());
-        let context = Context { disk, cache, health, deliver, stopped: Arc::default() };
+        let gauge = Arc::default();
+        let context = Context { disk, gauge, health, deliver, stopped: Arc::default() };
         Threads { context, handles: Vec::new(), _folder: folder }
     }
 
     pub(super) fn context(&self) -> Context {
         self.context.clone()
-    }
-
-    pub(super) fn gauge(&self) -> &Gauge {
-        self.context.cache.gauge()
     }
 
     /// The first error of any thread is delivered, and nothing touches the disk after it.
@@ -95,7 +91,6 @@ impl Context {
     fn stop(&self) -> bool {
         let first = !self.stopped.swap(true, SeqCst);
         self.health.close();
-        self.cache.close();
         first
     }
 }

@@ -151,13 +151,9 @@ impl Journal {
         self.durable
     }
 
-    pub(crate) fn size(&self) -> u64 {
-        self.run.geometry.journal_bytes
-    }
-
     /// The bytes that fit in the ring before a checkpoint has to free some.
     pub(crate) fn room(&self) -> u64 {
-        self.size() - (self.head.ring - self.tail.ring)
+        self.run.geometry.journal_bytes - (self.head.ring - self.tail.ring)
     }
 
     /// Makes a checkpoint due however empty the ring is, unless one is under way.

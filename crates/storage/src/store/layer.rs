@@ -1,131 +1,203 @@
-//! The map from a volume's blocks to the slots that hold them.
+//! A layer as a snapshot has it, and how edits make the next version of it.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::mask::Mask;
-use super::slots::Slot;
+use super::edit::Workshop;
+use super::heap::Cause;
+use super::leaf::{Entry, Leaf};
+use crate::disk::{Disk, DiskError};
+use crate::geometry::Shape;
 use crate::ranges::Ranges;
 
-/// The spans whose fragments are kept, and copied on write, together.
-const REGION_SPANS: u64 = 256;
+/// Far beyond any volume, and far from overflowing as a count of bytes.
+const BLOCKS_MAX: u64 = 1 << 50;
 
-/// Some blocks of one span, each at its natural place in one slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Fragment {
-    pub(super) span: u64,
-    pub(super) slot: Slot,
-    pub(super) blocks: Mask,
-}
+/// How many pages' worth of entries are laid out together.
+const PAGES_AT_ONCE: usize = 8;
 
-/// Fragments by span. Those of one span share no block, and usually there is only one.
-///
-/// A clone shares its regions, so a checkpoint captures terabytes without stalling the store.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// A block is in at most one of the three. If it is in none, the layer below shows through.
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Layer {
-    regions: BTreeMap<u64, Arc<Vec<Fragment>>>,
+    /// In order, and none overlaps another.
+    pub(super) leaves: Vec<Leaf>,
+    pub(super) zeros: Ranges,
+    pub(super) lost: Ranges,
 }
 
-/// What resync has brought for one volume: fragments, on top of blocks that are to become zeros.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Overlay {
-    pub(super) layer: Layer,
+/// What is to change in a layer. A block is in at most one of the three.
+#[derive(Default)]
+pub(super) struct Edits {
+    /// In order.
+    pub(super) entries: Vec<Entry>,
     pub(super) zeros: Ranges,
+    pub(super) lost: Ranges,
 }
 
 impl Layer {
     pub(super) fn is_empty(&self) -> bool {
-        self.regions.is_empty()
+        self.leaves.is_empty() && self.zeros.is_empty() && self.lost.is_empty()
     }
 
-    pub(super) fn fragments(&self) -> impl Iterator<Item = &Fragment> {
-        self.regions.values().flat_map(|region| region.iter())
+    /// The first leaf that reaches beyond the start of `block`.
+    pub(super) fn leaf_from(&self, block: u64) -> Option<&Leaf> {
+        self.leaves.get(self.leaves.partition_point(|leaf| leaf.blocks().end <= block))
     }
 
-    /// Whether each fragment is where [`get`](Layer::get) looks, and shares no block with another.
-    pub(super) fn is_in_order(&self) -> bool {
-        let disjoint = |span: &[Fragment]| {
-            let all = span.iter().fold(Mask::default(), |all, held| all | held.blocks);
-            all.count() == span.iter().map(|held| held.blocks.count()).sum::<u32>()
+    /// Rewrites the pages that `edits` touch, and frees the blocks that they replace.
+    pub(super) fn edit<D: Disk>(
+        &mut self,
+        shop: &mut Workshop<D>,
+        edits: &Edits,
+        cause: Cause,
+    ) -> Result<(), DiskError> {
+        let mut cleared = edits.zeros.clone();
+        edits.lost.iter().for_each(|blocks| cleared.insert(blocks));
+        let (old, mut new) = (std::mem::take(&mut self.leaves), &edits.entries[..]);
+        let mut binder = Binder { leaves: Vec::with_capacity(old.len()), loose: Vec::new() };
+        let shape = shop.shape();
+        for (leaf, next) in old.iter().zip(old.iter().skip(1).map(Some).chain([None])) {
+            let zone = shape.zone_of(leaf.blocks().start);
+            binder.add(shop, take_below(&mut new, zone.start))?;
+            let end = next.map_or(zone.end, |next| zone.end.min(next.blocks().start));
+            let added = take_below(&mut new, end);
+            if cleared.covers(leaf.blocks()) {
+                shop.doomed.push(*leaf);
+                binder.add(shop, added)?;
+            } else if added.is_empty() && !cleared.overlaps(leaf.blocks()) {
+                binder.keep(shop, *leaf)?;
+            } else {
+                let held = self.dissolve(shop, leaf, Cause::Rewritten)?;
+                let merged = merge(held, added, &cleared, |gone, replaced| {
+                    shop.data.free(gone.address, if replaced { cause } else { Cause::Dropped });
+                });
+                binder.add(shop, &merged)?;
+            }
+        }
+        binder.add(shop, new)?;
+        binder.bind(shop)?;
+        self.leaves = binder.leaves;
+
+        for ranges in [&mut self.zeros, &mut self.lost].into_iter().filter(|it| !it.is_empty()) {
+            let written = edits.entries.iter().map(|entry| entry.block..entry.block + 1);
+            written.chain(cleared.iter()).for_each(|blocks| _ = ranges.remove(blocks));
+        }
+        edits.zeros.iter().for_each(|blocks| self.zeros.insert(blocks));
+        edits.lost.iter().for_each(|blocks| self.lost.insert(blocks));
+        Ok(())
+    }
+
+    /// Takes out the layer's first `budget` entries or so, as edits for the layer below.
+    pub(super) fn take_front<D: Disk>(
+        &mut self,
+        shop: &mut Workshop<D>,
+        budget: &mut u64,
+    ) -> Result<Edits, DiskError> {
+        let affordable = self.leaves.iter().take_while(|leaf| {
+            std::mem::replace(budget, budget.saturating_sub(leaf.entries.into())) > 0
+        });
+        let count = affordable.count();
+        let mut edits = Edits::default();
+        for leaf in self.leaves.drain(..count).collect::<Vec<_>>() {
+            edits.entries.extend(self.dissolve(shop, &leaf, Cause::Dropped)?);
+        }
+        let end = self.leaves.first().map_or(u64::MAX, |leaf| leaf.blocks().start);
+        self.zeros.remove(0..end).into_iter().for_each(|blocks| edits.zeros.insert(blocks));
+        self.lost.remove(0..end).into_iter().for_each(|blocks| edits.lost.insert(blocks));
+        Ok(edits)
+    }
+
+    /// Frees a leaf's page and returns its entries. If those are gone, so are its blocks.
+    fn dissolve<D: Disk>(
+        &mut self,
+        shop: &mut Workshop<D>,
+        leaf: &Leaf,
+        cause: Cause,
+    ) -> Result<Vec<Entry>, DiskError> {
+        shop.index.free(leaf.page, cause);
+        Ok(leaf.read(shop.disk, &shop.index.heap)?.unwrap_or_else(|| {
+            self.zeros.remove(leaf.blocks());
+            self.lost.insert(leaf.blocks());
+            Vec::new()
+        }))
+    }
+
+    pub(super) fn is_sound(&self, shape: Shape) -> bool {
+        let are_runs = |ranges: &Ranges| {
+            let edges = ranges.iter().flat_map(|run| [run.start, run.end]);
+            edges.chain([BLOCKS_MAX]).is_sorted_by(|edge, next| edge < next)
         };
-        self.regions.iter().all(|(key, region)| {
-            region.iter().all(|fragment| fragment.span / REGION_SPANS == *key)
-                && region.is_sorted_by_key(|fragment| fragment.span)
-                && region.chunk_by(|one, next| one.span == next.span).all(disjoint)
-                && !region.is_empty()
-        })
+        are_runs(&self.zeros)
+            && are_runs(&self.lost)
+            && self.leaves.iter().all(|leaf| is_sound(leaf.blocks(), shape))
+            && self.leaves.is_sorted_by(|one, next| one.blocks().end <= next.blocks().start)
     }
+}
 
-    pub(super) fn get(&self, span: u64) -> &[Fragment] {
-        let region = self.regions.get(&(span / REGION_SPANS));
-        region.map_or(&[], |region| &region[position(region, span)])
+/// Whether a leaf could have these blocks.
+pub(super) fn is_sound(blocks: Range<u64>, shape: Shape) -> bool {
+    blocks.end < BLOCKS_MAX && blocks.end <= shape.zone_of(blocks.start).end
+}
+
+fn take_below<'a>(entries: &mut &'a [Entry], end: u64) -> &'a [Entry] {
+    let count = entries.iter().take_while(|entry| entry.block < end).count();
+    entries.split_off(..count).expect("they were just counted")
+}
+
+/// `on_gone` gets each held entry that does not survive, and whether a new one takes its place.
+fn merge(
+    held: Vec<Entry>,
+    mut added: &[Entry],
+    cleared: &Ranges,
+    mut on_gone: impl FnMut(Entry, bool),
+) -> Vec<Entry> {
+    let mut merged = Vec::with_capacity(held.len() + added.len());
+    for entry in held {
+        merged.extend_from_slice(take_below(&mut added, entry.block));
+        let replaced = added.first().is_some_and(|new| new.block == entry.block);
+        match replaced || cleared.overlaps(entry.block..entry.block + 1) {
+            true => on_gone(entry, replaced),
+            false => merged.push(entry),
+        }
     }
+    merged.extend_from_slice(added);
+    merged
+}
 
-    /// The first span from `from` on that has a fragment.
-    pub(super) fn next_span(&self, from: u64) -> Option<u64> {
-        self.regions.range(from / REGION_SPANS..).find_map(|(_, region)| {
-            region.get(position(region, from).start).map(|fragment| fragment.span)
-        })
-    }
+/// Makes leaves of entries that come in order. Neighbours that are rewritten together share their
+/// entries out afresh, which keeps the pages well filled.
+struct Binder {
+    leaves: Vec<Leaf>,
+    loose: Vec<Entry>,
+}
 
-    /// Gives a slot more blocks of a span, none of which another slot has.
-    pub(super) fn add(&mut self, added: Fragment) {
-        let region = Arc::make_mut(self.regions.entry(added.span / REGION_SPANS).or_default());
-        let position = position(region, added.span);
-        match region[position.clone()].iter_mut().find(|fragment| fragment.slot == added.slot) {
-            Some(fragment) => fragment.blocks = fragment.blocks | added.blocks,
-            None => {
-                // Doubling would waste up to half of the store's memory.
-                if region.len() == region.capacity() {
-                    region.reserve_exact(1 + region.len() / 8);
-                }
-                region.insert(position.end, added);
-            }
+impl Binder {
+    fn add<D: Disk>(&mut self, shop: &mut Workshop<D>, new: &[Entry]) -> Result<(), DiskError> {
+        self.loose.extend_from_slice(new);
+        match self.loose.len() >= PAGES_AT_ONCE * shop.shape().leaf_entries {
+            true => self.bind(shop),
+            false => Ok(()),
         }
     }
 
-    /// Takes `blocks` out of a span, and says what each slot lost.
-    pub(super) fn remove(&mut self, span: u64, blocks: Mask) -> Vec<Loss> {
-        let losses: Vec<Loss> = (self.get(span).iter())
-            .map(|held| Loss {
-                lost: Fragment { blocks: held.blocks & blocks, ..*held },
-                emptied: (held.blocks - blocks).is_empty(),
-            })
-            .filter(|loss| !loss.lost.blocks.is_empty())
-            .collect();
-        let key = span / REGION_SPANS;
-        if let Some(region) = self.regions.get_mut(&key).filter(|_| !losses.is_empty()) {
-            let region = Arc::make_mut(region);
-            for index in position(region, span).rev() {
-                region[index].blocks = region[index].blocks - blocks;
-                if region[index].blocks.is_empty() {
-                    region.remove(index);
-                }
-            }
-            if region.is_empty() {
-                self.regions.remove(&key);
+    fn keep<D: Disk>(&mut self, shop: &mut Workshop<D>, leaf: Leaf) -> Result<(), DiskError> {
+        self.bind(shop)?;
+        self.leaves.push(leaf);
+        Ok(())
+    }
+
+    fn bind<D: Disk>(&mut self, shop: &mut Workshop<D>) -> Result<(), DiskError> {
+        let Shape { zone_blocks, leaf_entries, .. } = shop.shape();
+        let mut rest = &self.loose[..];
+        while let Some(first) = rest.first() {
+            let end = (first.block + 1).next_multiple_of(zone_blocks);
+            let zone = take_below(&mut rest, end);
+            for entries in zone.chunks(zone.len().div_ceil(zone.len().div_ceil(leaf_entries))) {
+                self.leaves.push(Leaf::write(shop.disk, &mut shop.index, entries)?);
             }
         }
-        losses
+        self.loose.clear();
+        Ok(())
     }
-}
-
-pub(super) struct Loss {
-    pub(super) lost: Fragment,
-    /// Whether the slot holds nothing any more.
-    pub(super) emptied: bool,
-}
-
-impl Overlay {
-    pub(super) fn is_empty(&self) -> bool {
-        self.layer.is_empty() && self.zeros.is_empty()
-    }
-}
-
-fn position(region: &[Fragment], span: u64) -> Range<usize> {
-    let start = region.partition_point(|fragment| fragment.span < span);
-    start..start + region[start..].iter().take_while(|fragment| fragment.span == span).count()
 }

@@ -1,6 +1,6 @@
-//! Which blocks of one span something holds.
+//! Which blocks of one segment something concerns.
 
-use std::ops::{BitAnd, BitOr, Range, Sub};
+use std::ops::{BitOr, Range, Sub};
 
 use serde::{Deserialize, Serialize};
 
@@ -32,10 +32,6 @@ impl Mask {
         self.0.iter().map(|word| word.count_ones()).sum()
     }
 
-    pub(super) fn contains(self, block: u64) -> bool {
-        self.0[block as usize / 64] >> (block % 64) & 1 == 1
-    }
-
     /// The runs of consecutive blocks, in order.
     pub(super) fn runs(mut self) -> impl Iterator<Item = Range<u64>> {
         std::iter::from_fn(move || {
@@ -46,7 +42,7 @@ impl Mask {
         })
     }
 
-    fn first(self) -> Option<u64> {
+    pub(super) fn first(self) -> Option<u64> {
         let word = self.0.iter().position(|word| *word != 0)?;
         Some(word as u64 * 64 + u64::from(self.0[word].trailing_zeros()))
     }
@@ -57,14 +53,6 @@ impl BitOr for Mask {
 
     fn bitor(self, other: Mask) -> Mask {
         Mask(std::array::from_fn(|word| self.0[word] | other.0[word]))
-    }
-}
-
-impl BitAnd for Mask {
-    type Output = Mask;
-
-    fn bitand(self, other: Mask) -> Mask {
-        Mask(std::array::from_fn(|word| self.0[word] & other.0[word]))
     }
 }
 

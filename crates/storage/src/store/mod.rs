@@ -1,187 +1,162 @@
-//! The volumes' contents, written in place.
+//! The volumes' contents, copied on write.
 //!
-//! A volume is cut into **spans**. A span that holds data has a **slot** in one of a few big
-//! sparse files, and a mask of the blocks that the slot holds. Every other block is zeros, whatever
-//! the file has there. This map lives in memory and is saved whole by each checkpoint.
+//! Changes gather in memory, in a **generation**, where a block that is written many times costs
+//! one write. The journal is what makes them durable. A checkpoint seals the generation and writes
+//! it out, sorted, to free space, in long runs. That turns one [`Snapshot`] into the next.
 //!
-//! Staged blocks get slots of their own. Admission only moves their map over the image's. Each span
-//! is **folded** in when it is next touched, which moves no data but may leave it in several
-//! slots. [`Store::tidy`] folds the rest and gathers such spans into one slot again.
+//! Nothing that a snapshot refers to is ever overwritten. So a crash leaves the last checkpoint
+//! exactly as it was, and a read needs no lock, only the snapshot and the generations above it.
 //!
-//! # Why replay works
-//!
-//! After a crash the map is the checkpoint's, but the files may hold any later write. Replay still
-//! gives the right image, because **a sector that the checkpoint's map refers to is changed only if
-//! replay will overwrite it or drop it**:
-//!
-//! - A write, a zero, a drop, a discard and an admission are all repeated.
-//! - A `Stage` may not be, so it writes only to slots that no checkpoint mentions.
-//! - Gathering is not, so it only fills places that the map does not use, and leaves its sources.
-//! - A slot is reused only after a checkpoint that is free of it.
+//! A volume is a stack of **layers**. Resync stages into a layer of its own, admission puts that on
+//! the stack, and later checkpoints **fold** it into the one below. None of it moves any data.
 
-mod files;
-mod fold;
+mod edit;
+mod heap;
 mod layer;
+mod leaf;
+mod lookup;
 mod mask;
+mod patches;
 mod query;
-mod slots;
-mod soundness;
-mod write;
+mod snapshot;
+mod stacks;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
-use serde::{Deserialize, Serialize};
-use twinsite_protocol::ids::{GroupId, VolumeId};
-use twinsite_protocol::store::Change;
+use twinsite_protocol::extent::Piece;
+use twinsite_protocol::store::{Change, Query};
 
-use self::files::Files;
-use self::layer::{Layer, Overlay};
-use self::slots::Slots;
+pub(crate) use self::edit::Edition;
+pub use self::heap::Hole;
+use self::heap::Unwanted;
+use self::patches::Patches;
+pub use self::query::Reading;
+pub(crate) use self::snapshot::Snapshot;
+use self::stacks::{LayerId, Stacks};
 use crate::disk::{Disk, DiskError};
-use crate::geometry::Geometry;
-use crate::ranges::Ranges;
 
-/// A call that fails with [`DiskError::Full`] may be repeated. Any other error is the end.
+/// No method of it touches the disk. They hand out the work that does, to be done on any thread.
 pub struct Store {
-    files: Files,
-    map: Map,
-    slots: Slots,
-    /// The spans of images that lie in more than one slot.
-    scattered: BTreeSet<(VolumeId, u64)>,
+    stacks: Arc<Stacks>,
+    gathering: Generation,
+    /// The changes since the last checkpoint began.
+    unsaved: u64,
+    /// The generation that a checkpoint is saving.
+    sealed: Option<Arc<Generation>>,
+    snapshot: Arc<Snapshot>,
+    /// The snapshot before it, whose blocks a slow reading may still want.
+    former: Weak<Snapshot>,
+    unwanted: Unwanted,
 }
 
-/// A volume that holds nothing has no entry.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Map {
-    images: BTreeMap<VolumeId, Layer>,
-    /// Part of the image, but not yet folded into it. The oldest is first.
-    admitted: BTreeMap<VolumeId, VecDeque<Overlay>>,
-    staged: BTreeMap<GroupId, BTreeMap<VolumeId, Overlay>>,
-}
+type Generation = BTreeMap<LayerId, Patches>;
 
-/// The store's part of a checkpoint.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Snapshot {
-    files: Files,
-    map: Map,
-    slots_end: u64,
+/// The store as a checkpoint found it.
+pub(crate) struct Sealed {
+    stacks: Arc<Stacks>,
+    generation: Arc<Generation>,
+    snapshot: Arc<Snapshot>,
 }
 
 impl Store {
-    pub(crate) fn new(geometry: Geometry) -> Store {
-        let Geometry { span_blocks, slots_per_file, .. } = geometry;
-        Store::with_map(
-            Files { span_blocks, slots_per_file: slots_per_file.into() },
-            Map::default(),
-        )
-    }
-
-    /// Goes back to a checkpoint, and frees the space of the slots that were taken since.
-    pub(crate) fn restore(disk: &mut impl Disk, snapshot: Snapshot) -> Result<Store, DiskError> {
-        let store = Store::with_map(snapshot.files, snapshot.map);
-        let end = store.files.end_on_disk(disk)?;
-        store.files.punch_slots(disk, store.slots.free(), end)?;
-        Ok(store)
-    }
-
-    fn with_map(files: Files, map: Map) -> Store {
-        let slots = Slots::all_but(map.layers().flat_map(Layer::fragments).map(|held| held.slot));
-        let mut scattered = BTreeSet::new();
-        for (volume, image) in &map.images {
-            let neighbours = image.fragments().zip(image.fragments().skip(1));
-            let shared = neighbours.filter(|(one, next)| one.span == next.span);
-            scattered.extend(shared.map(|(one, _)| (*volume, one.span)));
+    pub(crate) fn restore(snapshot: Snapshot) -> Store {
+        Store {
+            stacks: snapshot.stacks.clone(),
+            gathering: Generation::new(),
+            unsaved: 0,
+            sealed: None,
+            former: Weak::new(),
+            unwanted: snapshot.empty_segments(),
+            snapshot: Arc::new(snapshot),
         }
-        Store { files, map, slots, scattered }
     }
 
-    pub fn apply(&mut self, disk: &mut impl Disk, change: &Change) -> Result<(), DiskError> {
+    pub fn apply(&mut self, change: Change) {
+        self.unsaved += 1;
         match change {
-            Change::Write { volume, piece } => self.write(disk, *volume, piece),
-            Change::DropVolume { volume } => self.drop_volume(disk, *volume),
+            Change::Write { volume, piece } => {
+                let top = self.stacks.image(volume).last().copied();
+                let top = top.unwrap_or_else(|| self.stacks_mut().begin_image(volume));
+                self.patch(top, [piece]);
+            }
             Change::Stage { group, volume, pieces } => {
-                pieces.iter().try_for_each(|piece| self.stage(disk, *group, *volume, piece))
+                let layer = self.stacks.staged(group, volume);
+                let layer = layer.unwrap_or_else(|| self.stacks_mut().begin_staged(group, volume));
+                self.patch(layer, pieces);
             }
-            Change::AdmitStaged { group } => {
-                for (volume, overlay) in self.map.staged.remove(group).unwrap_or_default() {
-                    self.map.admitted.entry(volume).or_default().push_back(overlay);
-                }
-                Ok(())
-            }
-            Change::DiscardStaged { group } => {
-                let overlays = self.map.staged.remove(group).unwrap_or_default();
-                self.drop_layers(disk, overlays.into_values().map(|overlay| overlay.layer))
-            }
+            Change::AdmitStaged { group } => self.stacks_mut().admit(group),
+            Change::DiscardStaged { group } => self.stacks_mut().discard(group),
+            Change::DropVolume { volume } => self.stacks_mut().drop_volume(volume),
         }
     }
 
-    /// Whether a checkpoint would give space back.
-    pub fn wants_checkpoint(&self) -> bool {
-        self.slots.has_retired()
+    /// Fixes what a query will see. Later changes do not reach it.
+    pub fn read(&self, query: Query) -> Reading {
+        Reading::new(self, query)
     }
 
-    pub(crate) fn begin_checkpoint(&mut self) -> Snapshot {
-        self.slots.begin_checkpoint();
-        let snapshot =
-            Snapshot { files: self.files, map: self.map.clone(), slots_end: self.slots.end() };
-        debug_assert!(snapshot.is_sound(), "recovery would refuse this checkpoint");
-        snapshot
+    /// How many changes only the journal holds, and no checkpoint has begun to save.
+    pub fn unsaved(&self) -> u64 {
+        self.unsaved
     }
 
-    pub(crate) fn finish_checkpoint(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
-        self.files.punch_slots(disk, &self.slots.finish_checkpoint(), u64::MAX)
+    /// Whether a checkpoint would fold a layer or give space back, even with nothing unsaved.
+    pub fn has_chores(&self) -> bool {
+        self.snapshot.has_chores()
     }
 
-    fn drop_volume(&mut self, disk: &mut impl Disk, volume: VolumeId) -> Result<(), DiskError> {
-        let mut overlays = self.map.admitted.remove(&volume).unwrap_or_default();
-        self.map.staged.retain(|_, volumes| {
-            overlays.extend(volumes.remove(&volume));
-            !volumes.is_empty()
-        });
-        let image = self.map.images.remove(&volume);
-        self.drop_layers(disk, overlays.into_iter().map(|overlay| overlay.layer).chain(image))
+    /// While this is so, no checkpoint may be saved: it would reuse blocks that are being read.
+    pub fn has_stale_readings(&self) -> bool {
+        self.former.strong_count() > 0
     }
 
-    fn drop_layers(
-        &mut self,
-        disk: &mut impl Disk,
-        layers: impl Iterator<Item = Layer>,
-    ) -> Result<(), DiskError> {
-        let mut dropped = Ranges::default();
-        for layer in layers {
-            for fragment in layer.fragments() {
-                self.slots.retire(fragment.slot);
-                dropped.insert(fragment.slot.0..fragment.slot.0 + 1);
-            }
+    pub fn has_holes(&self) -> bool {
+        !self.unwanted.is_empty() && self.sealed.is_none() && !self.has_stale_readings()
+    }
+
+    /// A little space to give back. That must be done, if at all, before the next save begins.
+    pub fn take_hole(&mut self) -> Option<Hole> {
+        let (kind, segment) = self.has_holes().then(|| self.unwanted.pop_first())??;
+        Some(self.snapshot.heap(kind).hole(segment))
+    }
+
+    pub(crate) fn begin_checkpoint(&mut self) -> Sealed {
+        let generation = Arc::new(std::mem::take(&mut self.gathering));
+        assert!(self.sealed.replace(generation.clone()).is_none(), "one checkpoint at a time");
+        self.unsaved = 0;
+        Sealed { stacks: self.stacks.clone(), generation, snapshot: self.snapshot.clone() }
+    }
+
+    /// Both copies of the checkpoint are in place.
+    pub(crate) fn finish_checkpoint(&mut self, edition: &Edition) {
+        self.sealed = None;
+        self.former = Arc::downgrade(&self.snapshot);
+        self.snapshot = edition.snapshot.clone();
+        self.unwanted.extend(&edition.unwanted);
+        for (volume, layer) in &edition.folded_away {
+            self.stacks_mut().remove(*volume, *layer);
         }
-        self.files.punch_slots(disk, &dropped, u64::MAX)
+    }
+
+    fn stacks_mut(&mut self) -> &mut Stacks {
+        Arc::make_mut(&mut self.stacks)
+    }
+
+    fn patch(&mut self, layer: LayerId, pieces: impl IntoIterator<Item = Piece>) {
+        let patches = self.gathering.entry(layer).or_default();
+        pieces.into_iter().for_each(|piece| patches.insert(piece));
     }
 }
 
-impl Map {
-    fn overlays(&self) -> impl Iterator<Item = &Overlay> {
-        self.admitted.values().flatten().chain(self.staged.values().flat_map(BTreeMap::values))
+impl Sealed {
+    /// About how many bytes of data saving it writes.
+    pub(crate) fn weight(&self) -> u64 {
+        self.generation.values().map(Patches::weight).sum()
     }
 
-    fn layers(&self) -> impl Iterator<Item = &Layer> {
-        self.images.values().chain(self.overlays().map(|overlay| &overlay.layer))
-    }
-
-    fn image(&self, volume: VolumeId, span: u64) -> &[layer::Fragment] {
-        self.images.get(&volume).map_or(&[], |image| image.get(span))
-    }
-
-    /// The first span from `from` on in which the image may hold data.
-    fn next_span(&self, volume: VolumeId, from: u64) -> Option<u64> {
-        let admitted = self.admitted.get(&volume).into_iter().flatten();
-        let layers = admitted.map(|overlay| &overlay.layer).chain(self.images.get(&volume));
-        layers.filter_map(|layer| layer.next_span(from)).min()
-    }
-}
-
-impl Snapshot {
-    /// Makes the slots that it refers to durable.
-    pub(crate) fn sync(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
-        self.files.sync(disk, self.slots_end)
+    /// Writes the generation out, and makes it durable. It may be repeated if the disk is full.
+    pub(crate) fn save(&self, disk: &mut impl Disk) -> Result<Edition, DiskError> {
+        Edition::write(disk, self)
     }
 }

@@ -1,147 +1,190 @@
-//! Reading the image.
+//! Answering queries.
 
-use std::ops::Range;
+use std::sync::Arc;
 
-use twinsite_protocol::extent::{BLOCK, Content, Extent, Piece, Run, VOLUME_SIZE_MAX};
-use twinsite_protocol::ids::VolumeId;
+use twinsite_protocol::extent::{BLOCK, Content, Extent, Piece, Run, SECTOR, VOLUME_SIZE_MAX};
+use twinsite_protocol::message::PART_MAX;
 use twinsite_protocol::store::{Answer, Digests, Fingerprint, Query};
 
-use super::Store;
-use super::slots::Slot;
-use crate::disk::{Disk, DiskError};
+use super::lookup::Lookup;
+use super::patches::Patches;
+use super::snapshot::Snapshot;
+use super::stacks::LayerId;
+use super::{Generation, Store};
+use crate::disk::{DiskError, ReadDisk};
 
-/// The most stretches of data that one `Query::Map` looks at.
+/// The most stretches that one `Query::Map` looks at.
 const MAP_STEPS_MAX: usize = 4096;
 
-impl Store {
-    pub fn answer(&mut self, disk: &mut impl Disk, query: &Query) -> Result<Answer, DiskError> {
-        match *query {
-            Query::Read { volume, ref extents, budget } => {
-                self.read(disk, volume, extents, budget).map(Answer::Read)
-            }
-            Query::Map { volume, extent } => self.holes(disk, volume, extent).map(Answer::Map),
+/// The most patches of one layer that a reading copies. A host's read never has so many.
+const PATCHES_MAX: usize = 2 * (PART_MAX / SECTOR) as usize;
+
+/// A query, with the store as it was when the query came.
+pub struct Reading {
+    question: Question,
+    /// What it is about, cut short if too much of that is in memory.
+    extents: Vec<Extent>,
+    stack: Vec<LayerId>,
+    /// The part of the gathering generation that lies in `extents`.
+    excerpt: Generation,
+    sealed: Option<Arc<Generation>>,
+    snapshot: Arc<Snapshot>,
+}
+
+enum Question {
+    Read { budget: u64 },
+    Map,
+    Digest { limit: u32 },
+}
+
+impl Reading {
+    pub(super) fn new(store: &Store, query: Query) -> Reading {
+        let (volume, mut extents, question) = match query {
+            Query::Read { volume, extents, budget } => (volume, extents, Question::Read { budget }),
+            Query::Map { volume, extent } => (volume, vec![extent], Question::Map),
             Query::Digest { volume, from, limit } => {
-                self.digest(disk, volume, from, limit).map(Answer::Digest)
+                let end = VOLUME_SIZE_MAX / BLOCK;
+                (volume, vec![Extent::of_blocks(from.min(end)..end)], Question::Digest { limit })
             }
-        }
+        };
+        let stack = store.stacks.image(volume).to_vec();
+        let gathered = stack.iter().filter_map(|id| store.gathering.get_key_value(id));
+        let excerpt = gathered.map(|(id, all)| (*id, excerpt(all, &mut extents))).collect();
+        let (sealed, snapshot) = (store.sealed.clone(), store.snapshot.clone());
+        Reading { question, extents, stack, excerpt, sealed, snapshot }
     }
 
-    fn read(
-        &mut self,
-        disk: &mut impl Disk,
-        volume: VolumeId,
-        extents: &[Extent],
-        mut budget: u64,
-    ) -> Result<Vec<Piece>, DiskError> {
-        let mut pieces: Vec<Piece> = Vec::new();
-        for extent in extents {
-            let mut offset = extent.offset;
-            while offset < extent.end() {
-                let at_boundary = |last: &Piece| last.extent().end().is_multiple_of(BLOCK);
-                if budget == 0 && pieces.last().is_some_and(at_boundary) {
-                    return Ok(pieces);
-                }
-                let (slot, mut end) = self.stretch(disk, volume, offset..extent.end())?;
-                if let Some(slot) = slot {
-                    end = end.min((offset + budget.clamp(1, end - offset)).next_multiple_of(BLOCK));
-                    let extent = Extent { offset, len: end - offset };
-                    let read = self.files.read(disk, volume, slot, extent)?;
-                    budget = budget.saturating_sub(read.iter().map(Piece::payload).sum());
-                    pieces.extend(read);
-                } else {
-                    pieces.push(Piece { offset, content: Content::Zero(end - offset) });
-                }
-                offset = end;
-            }
-        }
-        Ok(pieces)
+    /// The bytes that it asks about.
+    pub fn reach(&self) -> u64 {
+        self.extents.iter().map(|extent| extent.len).sum()
     }
 
-    fn holes(
-        &mut self,
-        disk: &mut impl Disk,
-        volume: VolumeId,
-        extent: Extent,
-    ) -> Result<Vec<Run>, DiskError> {
-        let mut runs: Vec<Run> = Vec::new();
-        let mut offset = extent.offset;
-        for _ in 0..MAP_STEPS_MAX {
-            if offset == extent.end() {
-                break;
+    pub fn answer(&self, disk: &mut impl ReadDisk) -> Result<Answer, DiskError> {
+        let generations: Vec<_> =
+            [&self.excerpt].into_iter().chain(self.sealed.as_deref()).collect();
+        let lookup = &mut Lookup::new(&self.stack, &generations, &self.snapshot);
+        match self.question {
+            Question::Read { budget } => {
+                read(disk, lookup, &self.extents, budget).map(Answer::Read)
             }
-            let (slot, end) = self.stretch(disk, volume, offset..extent.end())?;
-            match runs.last_mut() {
-                Some(last) if last.hole == slot.is_none() => last.len += end - offset,
-                _ => runs.push(Run { len: end - offset, hole: slot.is_none() }),
-            }
-            offset = end;
-        }
-        Ok(runs)
-    }
-
-    fn digest(
-        &mut self,
-        disk: &mut impl Disk,
-        volume: VolumeId,
-        mut from: u64,
-        limit: u32,
-    ) -> Result<Digests, DiskError> {
-        let mut blocks = Vec::new();
-        let mut left = u64::from(limit.max(1));
-        while let Some((slot, run)) = self.next_held(disk, volume, from..VOLUME_SIZE_MAX / BLOCK)? {
-            if left == 0 {
-                return Ok(Digests { blocks, next: from });
-            }
-            let run = run.start..run.end.min(run.start + left);
-            (from, left) = (run.end, left - (run.end - run.start));
-            for piece in self.files.read(disk, volume, slot, Extent::of_blocks(run))? {
-                fingerprint(&piece, &mut blocks);
+            Question::Map => holes(disk, lookup, self.extents[0]).map(Answer::Map),
+            Question::Digest { limit } => {
+                digest(disk, lookup, self.extents[0], limit).map(Answer::Digest)
             }
         }
-        Ok(Digests { blocks, next: Digests::END })
-    }
-
-    /// The slot that holds the first of `bytes`, or none for a hole, and how far that goes on.
-    fn stretch(
-        &mut self,
-        disk: &mut impl Disk,
-        volume: VolumeId,
-        bytes: Range<u64>,
-    ) -> Result<(Option<Slot>, u64), DiskError> {
-        let blocks = bytes.start / BLOCK..bytes.end.div_ceil(BLOCK);
-        Ok(match self.next_held(disk, volume, blocks.clone())? {
-            None => (None, bytes.end),
-            Some((_, run)) if run.start > blocks.start => (None, run.start * BLOCK),
-            Some((slot, run)) => (Some(slot), bytes.end.min(run.end * BLOCK)),
-        })
-    }
-
-    /// The first run of `blocks` that one slot holds.
-    fn next_held(
-        &mut self,
-        disk: &mut impl Disk,
-        volume: VolumeId,
-        mut blocks: Range<u64>,
-    ) -> Result<Option<(Slot, Range<u64>)>, DiskError> {
-        while let Some(span) = self.next_span_within(volume, blocks.clone()) {
-            self.fold(disk, volume, span)?;
-            let wanted = self.files.mask(span, &blocks);
-            let first = (self.map.image(volume, span).iter())
-                .filter_map(|held| {
-                    Some((held.slot, self.files.runs(span, held.blocks & wanted).next()?))
-                })
-                .min_by_key(|(_, run)| run.start);
-            if first.is_some() {
-                return Ok(first);
-            }
-            blocks.start = self.files.blocks_of(span).end;
-        }
-        Ok(None)
     }
 }
 
+/// Copies the patches in `extents`. If those are too many, it ends `extents` at an earlier block.
+fn excerpt(patches: &Patches, extents: &mut Vec<Extent>) -> Patches {
+    let (mut copy, mut count) = (Patches::default(), 0);
+    for (index, extent) in extents.iter_mut().enumerate() {
+        for piece in patches.within(extent.offset..extent.end()) {
+            if count == PATCHES_MAX {
+                extent.len = (piece.offset - piece.offset % BLOCK).saturating_sub(extent.offset);
+                extents.truncate(index + 1);
+                return copy;
+            }
+            copy.insert(piece);
+            count += 1;
+        }
+    }
+    copy
+}
+
+fn read(
+    disk: &mut impl ReadDisk,
+    lookup: &mut Lookup,
+    extents: &[Extent],
+    mut budget: u64,
+) -> Result<Vec<Piece>, DiskError> {
+    let mut pieces: Vec<Piece> = Vec::new();
+    for extent in extents {
+        let mut offset = extent.offset;
+        while offset < extent.end() {
+            let at_boundary = |last: &Piece| last.extent().end().is_multiple_of(BLOCK);
+            if budget == 0 && pieces.last().is_some_and(at_boundary) {
+                return Ok(pieces);
+            }
+            let stretch = lookup.stretch(disk, offset..extent.end())?;
+            let mut end = stretch.bytes.end;
+            if !stretch.is_hole() || budget == 0 {
+                end = end.min((offset + budget.clamp(1, end - offset)).next_multiple_of(BLOCK));
+            }
+            let had = pieces.len();
+            lookup.fetch(disk, stretch, end, &mut pieces)?;
+            budget = budget.saturating_sub(pieces[had..].iter().map(Piece::payload).sum());
+            offset = end;
+        }
+    }
+    Ok(pieces)
+}
+
+fn holes(
+    disk: &mut impl ReadDisk,
+    lookup: &mut Lookup,
+    extent: Extent,
+) -> Result<Vec<Run>, DiskError> {
+    let (mut runs, mut offset) = (Vec::<Run>::new(), extent.offset);
+    for _ in 0..MAP_STEPS_MAX {
+        if offset == extent.end() {
+            break;
+        }
+        let stretch = lookup.stretch(disk, offset..extent.end())?;
+        let (len, hole) = (stretch.bytes.end - offset, stretch.is_hole());
+        match runs.last_mut() {
+            Some(last) if last.hole == hole => last.len += len,
+            _ => runs.push(Run { len, hole }),
+        }
+        offset += len;
+    }
+    Ok(runs)
+}
+
+fn digest(
+    disk: &mut impl ReadDisk,
+    lookup: &mut Lookup,
+    extent: Extent,
+    limit: u32,
+) -> Result<Digests, DiskError> {
+    let (mut blocks, mut offset) = (Vec::new(), extent.offset);
+    let mut left = u64::from(limit.max(1));
+    while offset < extent.end() && left > 0 {
+        let stretch = lookup.stretch(disk, offset..extent.end())?;
+        let (first, end) = (offset / BLOCK, stretch.bytes.end / BLOCK);
+        if end == first {
+            // Several stretches make up this block.
+            if let Some((bytes, lost)) = lookup.block(disk, first)? {
+                blocks.extend(if lost == 0 {
+                    fingerprint(first, &bytes)
+                } else {
+                    Some((first, None))
+                });
+            }
+            (offset, left) = (offset + BLOCK, left - 1);
+        } else if stretch.is_hole() {
+            offset = end * BLOCK;
+        } else {
+            let (end, mut pieces) = (end.min(first + left), Vec::new());
+            lookup.fetch(disk, stretch, end * BLOCK, &mut pieces)?;
+            pieces.iter().for_each(|piece| fingerprint_all(piece, &mut blocks));
+            (offset, left) = (end * BLOCK, left - (end - first));
+        }
+    }
+    // A volume whose last data has just been looked at is done, and needs no further step.
+    while offset < extent.end() {
+        let stretch = lookup.stretch(disk, offset..extent.end())?;
+        if !stretch.is_hole() || !stretch.bytes.end.is_multiple_of(BLOCK) {
+            break;
+        }
+        offset = stretch.bytes.end;
+    }
+    let next = if offset == VOLUME_SIZE_MAX { Digests::END } else { offset / BLOCK };
+    Ok(Digests { blocks, next })
+}
+
 /// A block that a piece of data covers only partly has a lost sector, and a lost piece names it.
-fn fingerprint(piece: &Piece, blocks: &mut Vec<(u64, Option<Fingerprint>)>) {
+fn fingerprint_all(piece: &Piece, blocks: &mut Vec<(u64, Option<Fingerprint>)>) {
     let Content::Data(data) = &piece.content else {
         let known = blocks.last().map(|(block, _)| *block);
         let lost = piece.extent().blocks().filter(|block| Some(*block) != known);
@@ -149,9 +192,10 @@ fn fingerprint(piece: &Piece, blocks: &mut Vec<(u64, Option<Fingerprint>)>) {
     };
     let first = piece.offset.div_ceil(BLOCK);
     let whole = data.get((first * BLOCK - piece.offset) as usize..).unwrap_or_default();
-    for (bytes, block) in whole.as_chunks::<{ BLOCK as usize }>().0.iter().zip(first..) {
-        if *bytes != [0; BLOCK as usize] {
-            blocks.push((block, blake3::hash(bytes).as_bytes().first_chunk().copied()));
-        }
-    }
+    let numbered = whole.as_chunks().0.iter().zip(first..);
+    blocks.extend(numbered.filter_map(|(bytes, block)| fingerprint(block, bytes)));
+}
+
+fn fingerprint(block: u64, bytes: &[u8; BLOCK as usize]) -> Option<(u64, Option<Fingerprint>)> {
+    (*bytes != [0; _]).then(|| (block, blake3::hash(bytes).as_bytes().first_chunk().copied()))
 }

@@ -55,7 +55,7 @@ fn take(rig: &mut Rig, step: &Step) -> Result<(), DiskError> {
     match step {
         Step::Append { op, lazy } => rig.append(op.clone(), *lazy),
         Step::WriteBatch => rig.write_batch()?,
-        Step::Apply => rig.apply()?,
+        Step::Apply => rig.apply(),
         Step::Tidy => rig.tidy()?,
         Step::WantCheckpoint => rig.journal.want_checkpoint(),
         Step::AdvanceCheckpoint => rig.advance_checkpoint()?,
@@ -94,29 +94,16 @@ fn restart(mut disk: SimDisk, crash: &Crash) -> Rig {
 fn live_and_recover(mut old: Rig, steps: &[Step], crash: &Crash) -> Rig {
     old.disk.fail_after(crash.after);
     steps.iter().try_for_each(|step| take(&mut old, step)).ok();
-    let mut new = restart(old.disk, crash);
+    let new = restart(old.disk, crash);
     assert!(new.ops.len() >= old.durable, "a durable record was lost");
     assert!(old.ops.starts_with(&new.ops), "recovery did not give a prefix");
 
-    // Only a write that the store saw and the journal lost may have left anything behind.
-    let early = old.ops.iter().take(old.applied).skip(new.ops.len());
-    let early: Vec<Op> = early.filter(|op| matches!(op, Op::Write { .. })).cloned().collect();
-    let is_settled = |&(v, sector): &(u64, u64)| {
-        !early.iter().any(|op| {
-            matches!(op, Op::Write { volume, sectors, .. } if *volume == v && sectors.contains(&sector))
-        })
-    };
-    // Reading folds, so it is done on a copy. What recovery gave must also survive a power loss.
+    // What recovery gave must also survive a power loss.
     let mut copy = new.disk.clone();
     copy.power_loss(dice(crash.seed));
     let mut copy = Rig::recover(&mut copy, GEOMETRY).unwrap();
     assert_eq!(copy.ops, new.ops);
-    let (mut found, mut expected) = (copy.image(), Model::of(&new.ops).image);
-    found.retain(|key, _| is_settled(key));
-    expected.retain(|key, _| is_settled(key));
-    assert_eq!(found, expected);
-
-    new.run(early);
+    assert_eq!(copy.image(), Model::of(&new.ops).image);
     new
 }
 
@@ -124,9 +111,8 @@ fn live_and_recover(mut old: Rig, steps: &[Step], crash: &Crash) -> Rig {
 fn check_everything(mut rig: Rig) {
     assert_eq!(rig.image(), Model::of(&rig.ops).image);
     rig.run([Op::Admit { group: 0 }, Op::Admit { group: 1 }]);
-    while !rig.store.is_tidy() {
-        rig.tidy().unwrap();
-    }
+    assert_eq!(rig.image(), Model::of(&rig.ops).image);
+    rig.tidy_up();
     assert_eq!(rig.image(), Model::of(&rig.ops).image);
 }
 

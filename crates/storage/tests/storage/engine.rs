@@ -8,7 +8,7 @@ use std::time::Duration;
 use twinsite_protocol::extent::{Extent, SECTOR};
 use twinsite_protocol::ids::{Lsn, NodeId, VolumeId};
 use twinsite_protocol::node::{Ledger, NodeInput, NodeOutput, Record};
-use twinsite_protocol::store::{Answer, Query, QueryId, StoreOp, Unencoded};
+use twinsite_protocol::store::{Answer, Asker, Query, QueryId, StoreOp, Unencoded};
 use twinsite_settings::DiskFaults;
 use twinsite_storage::{DiskError, Engine, EngineOptions};
 
@@ -68,6 +68,11 @@ impl Node {
     fn checkpoint(&mut self) {
         let is_due = |input: &NodeInput| matches!(input, NodeInput::CheckpointDue);
         self.append_until(is_due).unwrap();
+        self.begin_checkpoint();
+        self.append_until(is_due).unwrap();
+    }
+
+    fn begin_checkpoint(&mut self) {
         self.append();
         self.await_synced();
         let state = postcard::to_stdvec(&Ledger::default()).unwrap().into();
@@ -75,7 +80,6 @@ impl Node {
             lsn: self.last,
             state: Unencoded::new(move || bytes::Bytes::clone(&state)),
         })]);
-        self.append_until(is_due).unwrap();
     }
 
     fn change(&self, op: &Op) {
@@ -85,7 +89,7 @@ impl Node {
     fn check(&self, ops: &[Op]) {
         let extents = vec![Extent { offset: 0, len: VOLUME_SECTORS * SECTOR }];
         let query = Query::Read { volume: VolumeId(0), extents, budget: u64::MAX };
-        self.engine.submit([NodeOutput::Store(StoreOp::Query(QueryId(1), query))]);
+        self.engine.submit([NodeOutput::Store(StoreOp::Query(QueryId(1), query, Asker::Host))]);
         let mut found = loop {
             if let NodeInput::Answer(_, Answer::Read(pieces)) = self.next().unwrap() {
                 break sectors_of(&pieces);
@@ -130,7 +134,7 @@ fn writes_are_read_back_from_the_cache_and_after_restarts() {
 }
 
 #[test]
-fn dropping_a_volume_frees_its_space_and_asks_for_a_checkpoint() {
+fn dropping_a_volume_asks_for_a_checkpoint_which_frees_its_space() {
     let dir = tempfile::tempdir().unwrap();
     let used = || std::fs::metadata(dir.path().join("node/data.0")).unwrap().blocks() * 512;
     let mut node = Node::open(dir.path());
@@ -139,9 +143,10 @@ fn dropping_a_volume_frees_its_space_and_asks_for_a_checkpoint() {
     assert!(used() >= VOLUME_SECTORS * SECTOR);
     drop(node);
 
-    let node = Node::open(dir.path());
+    let mut node = Node::open(dir.path());
     node.change(&Op::Drop { volume: 0 });
     while !matches!(node.next().unwrap(), NodeInput::CheckpointDue) {}
+    node.begin_checkpoint();
     let began = std::time::Instant::now();
     while used() > 64 << 10 {
         assert!(began.elapsed() < PATIENCE, "the space was never freed");

@@ -2,7 +2,7 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use twinsite_storage::{Disk, FileId, FileKind, Geometry, OpenError, SimDisk};
+use twinsite_storage::{Disk, FileId, FileKind, Geometry, OpenError, ReadDisk, SimDisk};
 
 use crate::model::{Model, Op, Sector};
 use crate::rig::{GEOMETRY, Rig, dice};
@@ -107,21 +107,22 @@ fn two_bad_checkpoints_are_an_error() {
     assert!(matches!(Rig::recover(&mut rig.disk, GEOMETRY), Err(OpenError::RottenCheckpoints)));
 }
 
-/// The newer checkpoint frees a slot that the older one needs, and recovery wipes free slots.
+/// The newer checkpoint frees a block that the older one needs, and recovery reuses free blocks.
 #[test]
 fn the_first_copy_may_rot_after_crashes_in_a_checkpoint_and_in_its_recovery() {
     for in_checkpoint in 0..30 {
         let mut rig = Rig::new(Geometry::TINY);
-        rig.run([
-            Op::Write { volume: 0, sectors: 0..32, value: Sector::Data(1) },
-            Op::Stage { volume: 0, sectors: 0..8, cut: 0, values: [Sector::Data(2); 2] },
-            Op::Admit { group: 0 },
-        ]);
+        rig.run([Op::Write { volume: 0, sectors: 0..32, value: Sector::Data(1) }]);
         rig.checkpoint();
-        while !rig.store.is_tidy() {
-            rig.tidy().unwrap();
-        }
+        rig.run([1, 9, 17, 25].map(|at| Op::Write {
+            volume: 0,
+            sectors: at..at + 1,
+            value: Sector::Data(2),
+        }));
         rig.journal.want_checkpoint();
+        rig.advance_checkpoint().unwrap();
+        rig.append(Op::Write { volume: 1, sectors: 0..32, value: Sector::Data(3) }, false);
+        rig.write_batch().unwrap();
         rig.disk.fail_after(in_checkpoint);
         rig.settle().ok();
         for in_recovery in 0..60 {

@@ -131,21 +131,21 @@ pub(crate) fn piece(sectors: Range<u64>, value: Sector) -> Piece {
 }
 
 pub(crate) fn read(
-    store: &mut Store,
+    store: &Store,
     disk: &mut impl Disk,
     volume: u64,
     extents: &[Extent],
     budget: u64,
 ) -> Vec<Piece> {
     let query = Query::Read { volume: VolumeId(volume), extents: extents.to_vec(), budget };
-    match store.answer(disk, &query).unwrap() {
+    match store.read(query).answer(disk).unwrap() {
         Answer::Read(pieces) => pieces,
         other => panic!("a read was answered with {other:?}"),
     }
 }
 
 /// Every sector of the image that is not zeros.
-pub(crate) fn read_image(store: &mut Store, disk: &mut impl Disk) -> Sectors {
+pub(crate) fn read_image(store: &Store, disk: &mut impl Disk) -> Sectors {
     let mut image = Sectors::new();
     for volume in 0..VOLUMES {
         let whole = Extent { offset: 0, len: SECTORS * SECTOR };

@@ -12,7 +12,7 @@ use crate::model::{Op, Sectors, read_image};
 
 /// A ring that a few records fill, and that some records do not fit in.
 pub(crate) const GEOMETRY: Geometry =
-    Geometry { journal_bytes: 5 << 10, batch_bytes: 1 << 10, slots_per_file: 5, ..Geometry::TINY };
+    Geometry { journal_bytes: 5 << 10, batch_bytes: 1 << 10, ..Geometry::TINY };
 
 /// A ledger that remembers every record.
 #[derive(Default, Serialize, Deserialize)]
@@ -81,21 +81,21 @@ impl Rig {
     }
 
     /// Gives the store every change that it may have by now.
-    pub(crate) fn apply(&mut self) -> Result<(), DiskError> {
+    pub(crate) fn apply(&mut self) {
         while let Some(op) = self.ops.get(self.applied)
             && self.checkpoint_at != Some(self.applied)
             && (self.applied < self.durable || op.may_be_early())
         {
             self.applied += 1;
             if let Some(change) = op.change() {
-                retry_if_full(&mut self.disk, |disk| self.store.apply(disk, &change))?;
+                self.store.apply(change);
             }
         }
-        Ok(())
     }
 
     pub(crate) fn tidy(&mut self) -> Result<(), DiskError> {
-        retry_if_full(&mut self.disk, |disk| self.store.tidy(disk))
+        let Some(hole) = self.store.take_hole() else { return Ok(()) };
+        retry_if_full(&mut self.disk, |disk| hole.punch(disk))
     }
 
     /// Takes the next step towards a checkpoint, if one is due.
@@ -104,7 +104,7 @@ impl Rig {
             self.checkpoint_at = Some(self.ops.len());
         }
         match self.checkpoint.take() {
-            Some((checkpoint, false)) => {
+            Some((mut checkpoint, false)) => {
                 retry_if_full(&mut self.disk, |disk| checkpoint.save(disk))?;
                 self.checkpoint = Some((checkpoint, true));
             }
@@ -127,7 +127,7 @@ impl Rig {
         for _ in 0..10_000 {
             self.advance_checkpoint()?;
             self.write_batch()?;
-            self.apply()?;
+            self.apply();
             let idle = self.checkpoint.is_none() && self.checkpoint_at.is_none();
             if idle && !self.journal.seal() {
                 assert_eq!((self.durable, self.applied), (self.ops.len(), self.ops.len()));
@@ -147,8 +147,19 @@ impl Rig {
         self.settle().unwrap();
     }
 
+    /// Saves everything, folds every layer and gives all spare space back.
+    pub(crate) fn tidy_up(&mut self) {
+        self.checkpoint();
+        while self.store.has_chores() {
+            self.checkpoint();
+        }
+        while self.store.has_holes() {
+            self.tidy().unwrap();
+        }
+    }
+
     pub(crate) fn image(&mut self) -> Sectors {
-        read_image(&mut self.store, &mut self.disk)
+        read_image(&self.store, &mut self.disk)
     }
 }
 

@@ -1,11 +1,13 @@
 //! The store's answers, its checksums and its use of space.
 
+use std::collections::BTreeSet;
+
 use proptest::collection::vec;
 use proptest::prelude::*;
 use twinsite_protocol::extent::{BLOCK, Extent, Piece, Run, SECTOR, VOLUME_SIZE_MAX};
 use twinsite_protocol::ids::VolumeId;
 use twinsite_protocol::store::{Answer, Digests, Fingerprint, Query};
-use twinsite_storage::{Disk, FileId, FileKind, Geometry};
+use twinsite_storage::{Disk, FileId, FileKind, Geometry, ReadDisk};
 
 use crate::model::*;
 use crate::rig::{GEOMETRY, Rig, dice};
@@ -25,7 +27,8 @@ fn extent_of(sectors: &std::ops::Range<u64>) -> Extent {
 }
 
 fn holes(rig: &mut Rig, extent: Extent) -> Vec<Run> {
-    match rig.store.answer(&mut rig.disk, &Query::Map { volume: VolumeId(0), extent }).unwrap() {
+    match rig.store.read(Query::Map { volume: VolumeId(0), extent }).answer(&mut rig.disk).unwrap()
+    {
         Answer::Map(runs) => runs,
         other => panic!("a map was answered with {other:?}"),
     }
@@ -35,7 +38,9 @@ fn digest(rig: &mut Rig, limit: u32) -> Vec<(u64, Option<Fingerprint>)> {
     let (mut all, mut from) = (Vec::new(), 0);
     while from != Digests::END {
         let query = Query::Digest { volume: VolumeId(0), from, limit };
-        let Ok(Answer::Digest(digests)) = rig.store.answer(&mut rig.disk, &query) else { panic!() };
+        let Ok(Answer::Digest(digests)) = rig.store.read(query).answer(&mut rig.disk) else {
+            panic!()
+        };
         assert!(digests.next > from && digests.blocks.len() <= limit.max(1) as usize);
         all.extend(digests.blocks);
         from = digests.next;
@@ -51,17 +56,11 @@ fn after(ops: Vec<Op>) -> (Vec<Sector>, Rig) {
     ((0..SECTORS).map(|at| image.get(&(0, at)).copied().unwrap_or(Sector::Zero)).collect(), rig)
 }
 
-fn tidy_up(rig: &mut Rig) {
-    while !rig.store.is_tidy() {
-        rig.tidy().unwrap();
-    }
-    rig.checkpoint();
-}
-
 #[test]
 fn the_largest_volume_is_thin_and_zeroing_it_is_quick() {
     let mut rig = Rig::new(Geometry::PRODUCTION.with_journal_bytes(1 << 20));
     rig.run([write(0..1, Sector::Data(1)), write(LAST_SECTOR..LAST_SECTOR + 1, Sector::Data(2))]);
+    rig.tidy_up();
     assert_eq!(rig.disk.bytes_used(FileKind::Data), 2 * BLOCK);
     let whole = Extent { offset: 0, len: VOLUME_SIZE_MAX };
     let data = Run { len: BLOCK, hole: false };
@@ -71,11 +70,12 @@ fn the_largest_volume_is_thin_and_zeroing_it_is_quick() {
     );
 
     rig.run([write(0..LAST_SECTOR - 7, Sector::Zero)]);
+    rig.tidy_up();
     assert_eq!(rig.disk.bytes_used(FileKind::Data), BLOCK);
     rig.run([stage(0..LAST_SECTOR + 1, Sector::Zero), Op::Admit { group: 0 }]);
-    tidy_up(&mut rig);
+    rig.tidy_up();
     assert_eq!(holes(&mut rig, whole), [Run { len: whole.len, hole: true }]);
-    assert_eq!(rig.disk.bytes_used(FileKind::Data) + rig.disk.bytes_used(FileKind::Checksums), 0);
+    assert_eq!(rig.disk.bytes_used(FileKind::Data) + rig.disk.bytes_used(FileKind::Index), 0);
 }
 
 #[test]
@@ -83,33 +83,57 @@ fn admission_touches_no_file_and_folding_gives_the_space_back() {
     let (_, mut rig) =
         after(vec![write(0..SECTORS, Sector::Data(1)), stage(8..88, Sector::Data(2))]);
     let before = rig.disk.operations();
-    rig.store.apply(&mut rig.disk, &Op::Admit { group: 0 }.change().unwrap()).unwrap();
+    rig.store.apply(Op::Admit { group: 0 }.change().unwrap());
     assert_eq!(rig.disk.operations(), before);
     rig.run([Op::Admit { group: 0 }]);
-    tidy_up(&mut rig);
+    rig.tidy_up();
     assert_eq!(rig.disk.bytes_used(FileKind::Data), SECTORS * SECTOR);
     assert_eq!(rig.image(), Model::of(&rig.ops).image);
 }
 
 #[test]
 fn wiped_files_read_as_lost_and_not_as_zeros() {
-    let (data, sums) = (FileId::Data(0), FileId::Sums(0));
-    for files in [&[data][..], &[sums], &[data, sums]] {
+    let (data, index) = (FileId::Data(0), FileId::Index(0));
+    for files in [&[data][..], &[index], &[data, index]] {
         let (_, mut rig) = after(vec![write(0..8, Sector::Data(1))]);
+        rig.checkpoint();
         files.iter().for_each(|file| rig.disk.remove(*file).unwrap());
         assert_eq!(rig.image(), Model::of(&[write(0..8, Sector::Lost)]).image);
     }
 }
 
 #[test]
-fn a_sector_in_the_wrong_place_is_lost_even_with_its_checksum() {
-    let (_, mut rig) = after(vec![write(0..1, Sector::Data(1)), write(1..2, Sector::Data(2))]);
-    for (file, len) in [(FileId::Data(0), 512), (FileId::Sums(0), 4)] {
-        let mut bytes = vec![0; len];
-        rig.disk.read_at(file, 0, &mut bytes).unwrap();
-        rig.disk.write_at(file, len as u64, &bytes).unwrap();
+fn a_block_in_the_wrong_place_is_lost() {
+    let (_, mut rig) = after(vec![write(0..8, Sector::Data(1)), write(8..16, Sector::Data(2))]);
+    rig.checkpoint();
+    let mut bytes = vec![0; BLOCK as usize];
+    rig.disk.read_at(FileId::Data(0), 0, &mut bytes).unwrap();
+    rig.disk.write_at(FileId::Data(0), BLOCK, &bytes).unwrap();
+    assert_eq!(rig.image()[&(0, 8)], Sector::Lost);
+}
+
+#[test]
+fn rewriting_takes_bounded_space() {
+    let (_, mut rig) = after(vec![write(0..SECTORS, Sector::Data(1))]);
+    let mut random = dice(1);
+    for _ in 0..500 {
+        let start = random(SECTORS / BLOCK_SECTORS) * BLOCK_SECTORS;
+        rig.run([write(start..start + BLOCK_SECTORS, Sector::Data(2))]);
+        assert!(rig.disk.bytes_used(FileKind::Data) <= 3 * SECTORS * SECTOR);
     }
-    assert_eq!(rig.image()[&(0, 1)], Sector::Lost);
+}
+
+#[test]
+fn a_query_about_very_many_patches_is_answered_in_parts() {
+    let mut rig = Rig::new(Geometry::PRODUCTION.with_journal_bytes(16 << 20));
+    rig.run((0..5000).map(|sector| write(sector..sector + 1, Sector::Data(1))));
+    let whole = extent_of(&(0..5000));
+    let found = sectors_of(&read(&rig.store, &mut rig.disk, 0, &[whole], u64::MAX));
+    assert!((512..5000).contains(&found.len()) && found.len().is_multiple_of(8));
+    assert!(found.iter().copied().eq((0..found.len() as u64).map(|at| (at, Sector::Data(1)))));
+    let in_memory = digest(&mut rig, 256);
+    rig.checkpoint();
+    assert_eq!((in_memory.len(), &in_memory), (625, &digest(&mut rig, 256)));
 }
 
 proptest! {
@@ -121,7 +145,7 @@ proptest! {
     ) {
         let (model, mut rig) = after(ops);
         let extents: Vec<Extent> = wanted.iter().map(extent_of).collect();
-        let pieces = read(&mut rig.store, &mut rig.disk, 0, &extents, budget);
+        let pieces = read(&rig.store, &mut rig.disk, 0, &extents, budget);
         let expected: Vec<_> = wanted.into_iter().flatten().map(|at| (at, model[at as usize])).collect();
         let found = sectors_of(&pieces);
         prop_assert!(!found.is_empty() && expected.starts_with(&found));
@@ -164,24 +188,43 @@ proptest! {
         prop_assert_eq!(digest(&mut rig, limit), expected);
     }
 
+#[test]
+    fn a_reading_sees_the_store_as_it_was(
+        before in vec(any_op(), 0..30),
+        later in vec(any_op(), 0..30),
+    ) {
+        let (model, mut rig) = after(before);
+        let extents = vec![extent_of(&(0..SECTORS))];
+        let reading = rig.store.read(Query::Read { volume: VolumeId(0), extents, budget: u64::MAX });
+        later.iter().filter_map(Op::change).for_each(|change| rig.store.apply(change));
+        rig.checkpoint();
+        prop_assert!(rig.store.has_stale_readings() && rig.store.take_hole().is_none());
+        let Ok(Answer::Read(pieces)) = reading.answer(&mut rig.disk) else { panic!() };
+        prop_assert!(sectors_of(&pieces).into_iter().map(|(_, sector)| sector).eq(model));
+    }
+
     #[test]
-    fn rot_loses_one_sector_and_never_gives_wrong_data(
+    fn rot_loses_one_block_or_leaf_and_never_gives_wrong_data(
         ops in vec(any_op(), 0..30),
-        kind in prop::sample::select(&[FileKind::Data, FileKind::Checksums][..]),
+        later in vec(any_op(), 0..4),
+        kind in prop::sample::select(&[FileKind::Data, FileKind::Index][..]),
         unreadable: bool,
         seed: u64,
     ) {
         let (_, mut rig) = after(ops);
+        rig.checkpoint();
         match unreadable {
             true => rig.disk.ruin(kind, dice(seed)),
             false => rig.disk.rot(kind, dice(seed)),
         };
-        tidy_up(&mut rig);
+        rig.run(later);
+        rig.tidy_up();
         let (found, expected) = (rig.image(), Model::of(&rig.ops).image);
         let wrong: Vec<_> = found.iter().filter(|(key, value)| expected.get(key) != Some(value)).collect();
         prop_assert!(expected.keys().all(|key| found.contains_key(key)));
         prop_assert!(wrong.iter().all(|(_, value)| **value == Sector::Lost));
-        // An unreadable sector of checksums takes many with it.
-        prop_assert!(wrong.len() <= 1 || (unreadable && kind == FileKind::Checksums));
+        let unit = if kind == FileKind::Index { GEOMETRY.store.zone_blocks } else { 1 };
+        let places = wrong.iter().map(|((volume, sector), _)| (*volume, sector / BLOCK_SECTORS / unit));
+        prop_assert!(places.collect::<BTreeSet<_>>().len() <= 1);
     }
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crate::Effect;
 use crate::ids::Lsn;
 use crate::node::{NodeOutput, Record};
-use crate::store::{Change, Query, QueryId, StoreOp, Unencoded};
+use crate::store::{Asker, Change, Query, QueryId, StoreOp, Unencoded};
 
 pub(in crate::node) struct Journal {
     last: Lsn,
@@ -36,8 +36,8 @@ impl Journal {
         lsn
     }
 
-    pub(super) fn query(&mut self, id: QueryId, query: Query) {
-        self.store_ops.push_back((Lsn(0), StoreOp::Query(id, query)));
+    pub(super) fn query(&mut self, id: QueryId, query: Query, asker: Asker) {
+        self.store_ops.push_back((Lsn(0), StoreOp::Query(id, query, asker)));
     }
 
     pub(in crate::node) fn checkpoint(&mut self, state: Unencoded) {

@@ -18,7 +18,7 @@ use crate::ids::{Boot, GroupId, Lsn, NodeId, Peer, Site, WitnessId};
 use crate::layout::ResyncLimit;
 use crate::message::{Attempt, Note, Reply, Route, Ticket};
 use crate::session::Sessions;
-use crate::store::{Change, Query, QueryId};
+use crate::store::{Asker, Change, Query, QueryId};
 use crate::time::Instant;
 use crate::turns::Turns;
 use crate::window::Window;
@@ -145,9 +145,10 @@ impl Cx<'_> {
 
     /// Asks the store, which answers as of every step recorded so far.
     pub(super) fn query(&mut self, query: Query, purpose: Purpose) {
+        let asker = if matches!(purpose, Purpose::Client(..)) { Asker::Host } else { Asker::Node };
         self.host.last_query.0 += 1;
         self.host.queries.insert(self.host.last_query, (self.group, purpose));
-        self.host.journal.query(self.host.last_query, query);
+        self.host.journal.query(self.host.last_query, query, asker);
     }
 
     pub(super) fn send(&mut self, node: NodeId, note: Note) {

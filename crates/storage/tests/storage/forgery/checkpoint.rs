@@ -3,7 +3,9 @@
 use twinsite_protocol::extent::{BLOCK, Content, Extent, Piece};
 use twinsite_protocol::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::store::{Change, Query};
-use twinsite_storage::{Checkpoint, Disk, FileId, Geometry, OpenError, Recovered, SimDisk, Store};
+use twinsite_storage::{
+    Checkpoint, Disk, FileId, Geometry, OpenError, ReadDisk, Recovered, SimDisk,
+};
 
 const GEOMETRY: Geometry = Geometry { journal_bytes: 4096, ..Geometry::TINY };
 const GROUP: GroupId = GroupId(1);
@@ -14,8 +16,8 @@ pub(crate) fn recover_from(input: &[u8]) -> Result<(), OpenError> {
     thread_local!(static GENUINE: SimDisk = genuine());
     let mut disk = GENUINE.with(SimDisk::clone);
     forge(&mut disk, input);
-    let mut store = recover(&mut disk)?.store;
-    use_all_of(&mut store, &mut disk);
+    let mut recovered = recover(&mut disk)?;
+    use_all_of(&mut recovered, &mut disk);
     Ok(())
 }
 
@@ -31,7 +33,7 @@ fn zeros(block: u64) -> Piece {
     Piece { offset: block * BLOCK, content: Content::Zero(2 * BLOCK) }
 }
 
-/// They leave an image, an admitted layer and a staged one.
+/// They leave an image that has been folded, and a staged layer.
 fn changes() -> [Change; 5] {
     let (group, volume) = (GROUP, VOLUME);
     [
@@ -45,11 +47,21 @@ fn changes() -> [Change; 5] {
 
 fn genuine() -> SimDisk {
     let mut disk = SimDisk::new();
-    let Recovered { mut journal, mut store, ledger, last, .. } = recover(&mut disk).unwrap();
-    changes().iter().for_each(|change| store.apply(&mut disk, change).unwrap());
-    let state = postcard::to_stdvec(&ledger).unwrap().into();
-    Checkpoint::begin(&mut journal, &mut store, last, state).save(&mut disk).unwrap();
+    let mut recovered = recover(&mut disk).unwrap();
+    change_and_save(&mut recovered, &mut disk, changes());
     disk
+}
+
+fn change_and_save(
+    Recovered { journal, store, ledger, last, .. }: &mut Recovered,
+    disk: &mut SimDisk,
+    changes: impl IntoIterator<Item = Change>,
+) {
+    changes.into_iter().for_each(|change| store.apply(change));
+    let state = postcard::to_stdvec(&ledger).unwrap().into();
+    let mut checkpoint = Checkpoint::begin(journal, store, *last, state);
+    checkpoint.save(disk).unwrap();
+    checkpoint.finish(journal, store, disk).unwrap();
 }
 
 /// An edit is a place, how many bytes to cut there, how many to insert, and those.
@@ -70,17 +82,19 @@ fn forge(disk: &mut SimDisk, mut edits: &[u8]) {
     }
 }
 
-fn use_all_of(store: &mut Store, disk: &mut SimDisk) {
+fn use_all_of(recovered: &mut Recovered, disk: &mut SimDisk) {
     let (volume, extent) = (VOLUME, Extent::of_blocks(0..12));
     let queries = [
         Query::Read { volume, extents: vec![extent], budget: u64::MAX },
         Query::Map { volume, extent },
         Query::Digest { volume, from: 0, limit: 16 },
     ];
-    queries.iter().for_each(|query| drop(store.answer(disk, query).unwrap()));
-    changes().iter().for_each(|change| store.apply(disk, change).unwrap());
-    while !store.is_tidy() {
-        store.tidy(disk).unwrap();
+    for query in queries {
+        recovered.store.read(query).answer(disk).unwrap();
     }
-    store.apply(disk, &Change::DropVolume { volume }).unwrap();
+    change_and_save(recovered, disk, changes());
+    change_and_save(recovered, disk, [Change::DropVolume { volume }]);
+    while let Some(hole) = recovered.store.take_hole() {
+        hole.punch(disk).unwrap();
+    }
 }

@@ -3,7 +3,9 @@
 use crc_fast::crc64_nvme;
 use twinsite_protocol::ids::{Lsn, NodeId};
 use twinsite_protocol::store::Change;
-use twinsite_storage::{Disk, FileId, Fold, Geometry, OpenError, Recovered, SimDisk, recover_as};
+use twinsite_storage::{
+    Disk, FileId, Fold, Geometry, OpenError, ReadDisk, Recovered, SimDisk, recover_as,
+};
 
 const GEOMETRY: Geometry = Geometry { journal_bytes: 4096, ..Geometry::TINY };
 

@@ -34,14 +34,17 @@ fn a_batch_that_is_longer_than_its_file_is_a_torn_tail() {
 
 #[test]
 fn a_senseless_checkpoint_is_refused() {
-    let inputs: [(&str, &[u8]); 7] = [
+    let inputs: [(&str, &[u8]); 10] = [
         ("the ring has no size", &[1, 1, 1, 0]),
         ("batches have no alignment", &[3, 1, 1, 0]),
-        ("spans have no blocks", &[13, 1, 1, 0]),
-        ("blocks lie beyond their span", &[13, 1, 1, 1]),
-        ("files have no slots", &[14, 1, 1, 0]),
-        ("a slot is used twice", &[21, 1, 1, 1]),
-        ("the store would never finish its work", &[38, 1, 1, 1]),
+        ("a volume has no layer", &[19, 2, 1, 0]),
+        ("a layer is used twice", &[25, 1, 1, 2]),
+        ("the next layer exists already", &[26, 1, 1, 2]),
+        ("a leaf reaches beyond its zone", &[31, 1, 1, 8]),
+        ("segments have no blocks", &[58, 1, 1, 0]),
+        ("blocks lie beyond their segment", &[58, 1, 1, 1]),
+        ("files have no segments", &[59, 1, 1, 0]),
+        ("folding would never end", &[75, 1, 1, 0]),
     ];
     for (why, input) in inputs {
         assert!(matches!(checkpoint::recover_from(input), Err(OpenError::NoCheckpoint)), "{why}");

@@ -1,0 +1,94 @@
+//! Writes a checkpoint's blocks in a trickle that the journal hardly notices.
+//!
+//! A journal write queues behind whatever the disk has been given already. So the disk is given one
+//! short **burst** at a time, and the next is prepared while it works on that.
+
+use twinsite_protocol::extent::BLOCK;
+
+use super::gauge::Gauge;
+use crate::disk::{Disk, DiskError, FileDisk, FileId, FileKind, ReadDisk};
+
+/// Work is reckoned in the time that the disk takes to transfer a block. Starting somewhere new
+/// costs it this much more.
+const SEEK: u64 = 4;
+
+/// The work in a burst, and when the checkpoint has to hurry.
+const BURST_MIN: u64 = 32;
+const BURST_MAX: u64 = 1024;
+
+pub(super) struct Trickle<'a> {
+    disk: &'a mut FileDisk,
+    gauge: &'a Gauge,
+    /// The burst so far: its work, and where it ends in each file.
+    work: u64,
+    ends: Vec<(FileId, u64)>,
+}
+
+impl<'a> Trickle<'a> {
+    pub(super) fn new(disk: &'a mut FileDisk, gauge: &'a Gauge) -> Trickle<'a> {
+        Trickle { disk, gauge, work: 0, ends: Vec::new() }
+    }
+
+    /// Grows geometrically, so that a little pressure costs the journal little.
+    fn burst(&self) -> u64 {
+        let growth = ((BURST_MAX / BURST_MIN) as f64).powf(self.gauge.pressure().hurry());
+        (BURST_MIN as f64 * growth) as u64
+    }
+}
+
+impl ReadDisk for Trickle<'_> {
+    fn read_at(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
+        self.disk.read_at(file, offset, buffer)
+    }
+}
+
+impl Disk for Trickle<'_> {
+    fn write_at(&mut self, file: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError> {
+        self.disk.write_at(file, offset, data)?;
+        let len = data.len() as u64;
+        if file.kind() == FileKind::Data {
+            self.gauge.advance(len);
+        }
+        let continued = self.ends.extract_if(.., |(it, _)| *it == file).next();
+        self.work += len / BLOCK + if continued == Some((file, offset)) { 0 } else { SEEK };
+        self.ends.push((file, offset + len));
+        if self.work >= self.burst() {
+            self.work = 0;
+            self.ends.drain(..).try_for_each(|(file, _)| self.disk.write_behind(file))?;
+        }
+        Ok(())
+    }
+
+    fn punch(&mut self, file: FileId, offset: u64, len: u64) -> Result<(), DiskError> {
+        self.disk.punch(file, offset, len)
+    }
+
+    fn reserve(&mut self, file: FileId, len: u64) -> Result<(), DiskError> {
+        self.disk.reserve(file, len)
+    }
+
+    fn sync(&mut self, file: FileId) -> Result<(), DiskError> {
+        self.ends.retain(|(it, _)| *it != file);
+        self.disk.sync(file)
+    }
+
+    fn size(&mut self, file: FileId) -> Result<Option<u64>, DiskError> {
+        self.disk.size(file)
+    }
+
+    fn rename(&mut self, from: FileId, to: FileId) -> Result<(), DiskError> {
+        self.disk.rename(from, to)
+    }
+
+    fn remove(&mut self, file: FileId) -> Result<(), DiskError> {
+        self.disk.remove(file)
+    }
+
+    fn sync_folder(&mut self) -> Result<(), DiskError> {
+        self.disk.sync_folder()
+    }
+
+    fn any_name(&mut self) -> Result<Option<String>, DiskError> {
+        self.disk.any_name()
+    }
+}

@@ -1,0 +1,192 @@
+//! From one snapshot to the next: write the generation out, fold a little, and free a little.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use twinsite_protocol::extent::{BLOCK, Content};
+use twinsite_protocol::ids::VolumeId;
+
+use super::Sealed;
+use super::heap::{Cause, Scribe, Unwanted};
+use super::layer::{Edits, Layer};
+use super::leaf::{Block, Entry, Leaf};
+use super::lookup::Lookup;
+use super::patches::Patches;
+use super::snapshot::{Layers, Snapshot};
+use super::stacks::LayerId;
+use crate::checksum;
+use crate::disk::{Disk, DiskError};
+use crate::geometry::Shape;
+
+/// A new snapshot, whose blocks are durable, and what the running store must know of its making.
+pub(crate) struct Edition {
+    pub(crate) snapshot: Arc<Snapshot>,
+    pub(super) folded_away: Vec<(VolumeId, LayerId)>,
+    pub(super) unwanted: Unwanted,
+}
+
+/// Where the blocks of a snapshot in the making come from, and go back to.
+pub(super) struct Workshop<'a, D> {
+    pub(super) disk: &'a mut D,
+    pub(super) data: Scribe,
+    pub(super) index: Scribe,
+    pub(super) doomed: Vec<Leaf>,
+}
+
+impl Edition {
+    pub(super) fn write(disk: &mut impl Disk, sealed: &Sealed) -> Result<Edition, DiskError> {
+        let Sealed { stacks, snapshot: old, .. } = sealed;
+        let (data, index) = (Scribe::new(old.data.clone()), Scribe::new(old.index.clone()));
+        let mut shop = Workshop { disk, data, index, doomed: old.doomed.clone() };
+        let mut layers = old.layers.clone();
+
+        let named: BTreeSet<LayerId> = stacks.layers().collect();
+        for (_, dropped) in layers.extract_if(.., |id, _| !named.contains(id)) {
+            shop.doomed.extend(&dropped.leaves);
+        }
+        // Folding must outrun the writes to the layers that it empties.
+        let mut fold_budget = shop.shape().fold_entries;
+        for (_, stack) in stacks.images() {
+            for depth in 1..=stack.len() {
+                let written = shop.flush(sealed, &stack[..depth], &mut layers)?;
+                fold_budget += if depth > 1 { written } else { 0 };
+            }
+        }
+        for staged in stacks.all_staged() {
+            shop.flush(sealed, &[*staged], &mut layers)?;
+        }
+
+        let (mut stacks, mut folded_away) = (stacks.clone(), Vec::new());
+        for (volume, stack) in sealed.stacks.images() {
+            let folded = shop.fold(stack, &mut layers, &mut fold_budget)?;
+            for layer in &stack[..folded] {
+                Arc::make_mut(&mut stacks).remove(volume, *layer);
+                folded_away.push((volume, *layer));
+            }
+        }
+        layers.retain(|_, layer| !layer.is_empty());
+        shop.free_doomed()?;
+
+        let Workshop { disk, data, index, doomed } = shop;
+        let mut unwanted = Unwanted::new();
+        let (data, index) = (data.finish(disk, &mut unwanted)?, index.finish(disk, &mut unwanted)?);
+        let snapshot = Snapshot { stacks, layers, doomed, data, index };
+        debug_assert!(snapshot.is_sound(), "recovery would refuse this checkpoint");
+        Ok(Edition { snapshot: Arc::new(snapshot), folded_away, unwanted })
+    }
+}
+
+impl<D: Disk> Workshop<'_, D> {
+    pub(super) fn shape(&self) -> Shape {
+        self.index.heap.shape
+    }
+
+    /// Writes out the patches of the top layer of `stack`. Returns how many blocks they came to.
+    fn flush(
+        &mut self,
+        sealed: &Sealed,
+        stack: &[LayerId],
+        layers: &mut Layers,
+    ) -> Result<u64, DiskError> {
+        let top = stack[stack.len() - 1];
+        let Some(patches) = sealed.generation.get(&top) else { return Ok(0) };
+        let mut lookup = Lookup::new(stack, &[&sealed.generation], &sealed.snapshot);
+        let edits = self.write_blocks(patches, &mut lookup)?;
+        layer_mut(layers, top).edit(self, &edits, Cause::Rewritten)?;
+        Ok(edits.entries.len() as u64)
+    }
+
+    fn write_blocks(&mut self, patches: &Patches, lookup: &mut Lookup) -> Result<Edits, DiskError> {
+        let mut edits = Edits::default();
+        // The first block that has not been dealt with.
+        let mut next = 0;
+        for (start, content) in patches.iter() {
+            let end = start + content.len();
+            let whole = start.div_ceil(BLOCK)..end / BLOCK;
+            if !start.is_multiple_of(BLOCK) && start / BLOCK >= next {
+                self.complete(start / BLOCK, lookup, &mut edits)?;
+            }
+            match content {
+                _ if whole.is_empty() => {}
+                Content::Zero(_) => edits.zeros.insert(whole.clone()),
+                Content::Lost(_) => edits.lost.insert(whole.clone()),
+                Content::Data(data) => {
+                    let blocks = data[(whole.start * BLOCK - start) as usize..].as_chunks().0;
+                    for (bytes, block) in blocks.iter().zip(whole.clone()) {
+                        edits.entries.push(self.put(block, bytes, 0)?);
+                    }
+                }
+            }
+            if !end.is_multiple_of(BLOCK) && whole.end >= whole.start {
+                self.complete(whole.end, lookup, &mut edits)?;
+            }
+            next = end.div_ceil(BLOCK);
+        }
+        Ok(edits)
+    }
+
+    /// Writes a block that no one patch covers, with whatever else belongs in it.
+    fn complete(
+        &mut self,
+        block: u64,
+        lookup: &mut Lookup,
+        edits: &mut Edits,
+    ) -> Result<(), DiskError> {
+        match lookup.block(self.disk, block)? {
+            Some((bytes, lost)) => edits.entries.push(self.put(block, &bytes, lost)?),
+            None => edits.zeros.insert(block..block + 1),
+        }
+        Ok(())
+    }
+
+    fn put(&mut self, block: u64, bytes: &Block, lost: u8) -> Result<Entry, DiskError> {
+        let (address, sum) = (self.data.put(self.disk, bytes)?, checksum::of_block(bytes));
+        Ok(Entry { block, address, sum, lost })
+    }
+
+    /// Moves entries down into the bottom layer, which takes the name of each layer that it has
+    /// swallowed, since that is the name that new writes go by. Returns how many names are gone.
+    fn fold(
+        &mut self,
+        stack: &[LayerId],
+        layers: &mut Layers,
+        budget: &mut u64,
+    ) -> Result<usize, DiskError> {
+        let mut bottom = 0;
+        while let [lower, upper, ..] = stack[bottom..] {
+            if layers.get(&lower).is_some_and(|it| !it.leaves.is_empty() || !it.lost.is_empty()) {
+                self.index.drain(self.disk)?;
+                let edits = layer_mut(layers, upper).take_front(self, budget)?;
+                layer_mut(layers, lower).edit(self, &edits, Cause::Dropped)?;
+                if !layers[&upper].is_empty() {
+                    break;
+                }
+                layers.insert(upper, layers[&lower].clone());
+            }
+            layers.remove(&lower);
+            bottom += 1;
+        }
+        // There is nothing beneath it for zeros to hide.
+        if let Some(layer) = layers.get_mut(&stack[bottom]).filter(|it| !it.zeros.is_empty()) {
+            Arc::make_mut(layer).zeros = Default::default();
+        }
+        Ok(bottom)
+    }
+
+    fn free_doomed(&mut self) -> Result<(), DiskError> {
+        self.index.drain(self.disk)?;
+        let kept = self.doomed.len().saturating_sub(self.shape().free_leaves);
+        for leaf in self.doomed.split_off(kept) {
+            self.index.free(leaf.page, Cause::Dropped);
+            // The blocks of a page that has rotted are never found again.
+            for entry in leaf.read(self.disk, &self.index.heap)?.unwrap_or_default() {
+                self.data.free(entry.address, Cause::Dropped);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn layer_mut(layers: &mut Layers, id: LayerId) -> &mut Layer {
+    Arc::make_mut(layers.entry(id).or_default())
+}

@@ -1,0 +1,222 @@
+//! Room for blocks in a row of big files. The store has one heap for data and one for its index.
+//!
+//! Nothing is ever moved to make room. New blocks go to the emptiest **segments**, into whatever
+//! gaps those have, and the heap grows only while it has little to spare.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::extent::BLOCK;
+
+use super::mask::Mask;
+use crate::disk::{Disk, DiskError, FileId};
+use crate::geometry::Shape;
+
+/// A small heap may take twice the room of its contents, but no more than this beyond them.
+const SPARE_BLOCKS: u64 = (2 << 30) / BLOCK;
+
+/// A large one may take one part in this many more.
+const SPARE_SHARE: u64 = 8;
+
+/// The longest write.
+const RUN_MAX: usize = 64 << 10;
+
+/// The number of a block in a heap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Address(pub(super) u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum HeapKind {
+    Data,
+    Index,
+}
+
+/// The segments whose free space should go back to the file system.
+pub(super) type Unwanted = BTreeSet<(HeapKind, u64)>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Heap {
+    kind: HeapKind,
+    pub(super) shape: Shape,
+    /// The blocks in use, for each segment.
+    used: Vec<Mask>,
+}
+
+/// Free space in one segment.
+pub struct Hole {
+    file: FileId,
+    offset: u64,
+    blocks: Mask,
+}
+
+impl Hole {
+    pub fn punch(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
+        self.blocks.runs().try_for_each(|run| {
+            disk.punch(self.file, self.offset + run.start * BLOCK, (run.end - run.start) * BLOCK)
+        })
+    }
+}
+
+impl Heap {
+    pub(super) fn new(kind: HeapKind, shape: Shape) -> Heap {
+        Heap { kind, shape, used: Vec::new() }
+    }
+
+    /// The file that holds a block, and where.
+    pub(super) fn locate(&self, Address(block): Address) -> (FileId, u64) {
+        let file_blocks = self.shape.file_blocks();
+        let number = (block / file_blocks) as u32;
+        let file = match self.kind {
+            HeapKind::Data => FileId::Data(number),
+            HeapKind::Index => FileId::Index(number),
+        };
+        (file, block % file_blocks * BLOCK)
+    }
+
+    /// Whether two blocks can be read or written together.
+    pub(super) fn adjoin(&self, one: Address, next: Address) -> bool {
+        one.0.checked_add(1) == Some(next.0) && !next.0.is_multiple_of(self.shape.file_blocks())
+    }
+
+    pub(super) fn hole(&self, segment: u64) -> Hole {
+        let (file, offset) = self.locate(Address(segment * self.shape.segment_blocks));
+        Hole { file, offset, blocks: self.free_in(segment) }
+    }
+
+    pub(super) fn empty_segments(&self) -> impl Iterator<Item = (HeapKind, u64)> {
+        (0..).zip(&self.used).filter(|(_, used)| used.is_empty()).map(|(at, _)| (self.kind, at))
+    }
+
+    pub(super) fn is_sound(&self, kind: HeapKind) -> bool {
+        let whole = || Mask::of(0..self.shape.segment_blocks);
+        self.kind == kind
+            && self.shape.is_valid()
+            && self.used.iter().all(|used| (*used - whole()).is_empty())
+    }
+
+    fn free_in(&self, segment: u64) -> Mask {
+        Mask::of(0..self.shape.segment_blocks) - self.used[segment as usize]
+    }
+}
+
+/// Why a block is no longer needed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cause {
+    /// Its space will soon be wanted again.
+    Rewritten,
+    Dropped,
+}
+
+/// Writes one checkpoint's blocks. What that checkpoint frees stays untouched until the next.
+pub(super) struct Scribe {
+    pub(super) heap: Heap,
+    /// The segments that had room, the emptiest last.
+    candidates: Vec<u64>,
+    /// The free blocks in them beyond those that the heap may keep spare.
+    excess: u64,
+    segment: u64,
+    room: Mask,
+    /// Adjacent blocks that are yet to be written, and the first and last of them.
+    run: Vec<u8>,
+    ends: Option<(Address, Address)>,
+    unsynced: BTreeSet<FileId>,
+    freed: Vec<(Address, Cause)>,
+}
+
+impl Scribe {
+    pub(super) fn new(heap: Heap) -> Scribe {
+        let free = |segment: &u64| u64::from(heap.free_in(*segment).count());
+        let segments = (0..heap.used.len() as u64).rev();
+        let mut candidates: Vec<u64> = segments.filter(|segment| free(segment) > 0).collect();
+        candidates.sort_by_cached_key(free);
+        let spare: u64 = candidates.iter().map(free).sum();
+        let live = heap.used.len() as u64 * heap.shape.segment_blocks - spare;
+        Scribe {
+            excess: spare.saturating_sub(live.min(SPARE_BLOCKS).max(live / SPARE_SHARE)),
+            heap,
+            candidates,
+            segment: 0,
+            room: Mask::default(),
+            run: Vec::new(),
+            ends: None,
+            unsynced: BTreeSet::new(),
+            freed: Vec::new(),
+        }
+    }
+
+    /// The block can be read after [`drain`](Scribe::drain).
+    pub(super) fn put(&mut self, disk: &mut impl Disk, block: &[u8]) -> Result<Address, DiskError> {
+        let address = self.allocate();
+        let continues = self.ends.is_some_and(|(_, last)| self.heap.adjoin(last, address));
+        if !continues || self.run.len() >= RUN_MAX {
+            self.drain(disk)?;
+        }
+        self.ends = Some((self.ends.map_or(address, |(first, _)| first), address));
+        self.run.extend_from_slice(block);
+        Ok(address)
+    }
+
+    pub(super) fn free(&mut self, address: Address, cause: Cause) {
+        self.freed.push((address, cause));
+    }
+
+    pub(super) fn drain(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
+        let Some((first, _)) = self.ends.take() else { return Ok(()) };
+        let (file, offset) = self.heap.locate(first);
+        self.unsynced.insert(file);
+        disk.write_at(file, offset, &self.run)?;
+        self.run.clear();
+        Ok(())
+    }
+
+    /// Makes it all durable, and returns the heap as the new snapshot has it.
+    pub(super) fn finish(
+        mut self,
+        disk: &mut impl Disk,
+        unwanted: &mut Unwanted,
+    ) -> Result<Heap, DiskError> {
+        self.drain(disk)?;
+        self.unsynced.iter().try_for_each(|file| disk.sync(*file))?;
+        let Scribe { mut heap, freed, .. } = self;
+        let mut shrank = false;
+        for (Address(block), cause) in freed {
+            let (segment, block) =
+                (block / heap.shape.segment_blocks, block % heap.shape.segment_blocks);
+            let Some(used) = heap.used.get_mut(segment as usize) else { continue };
+            *used = *used - Mask::of(block..block + 1);
+            if cause == Cause::Dropped {
+                unwanted.insert((heap.kind, segment));
+                shrank = true;
+            }
+        }
+        if shrank {
+            unwanted.extend(heap.empty_segments());
+        }
+        Ok(heap)
+    }
+
+    fn allocate(&mut self) -> Address {
+        if self.room.is_empty() {
+            self.segment = self.next_segment();
+            self.room = self.heap.free_in(self.segment);
+            self.excess = self.excess.saturating_sub(self.room.count().into());
+        }
+        let block = self.room.first().expect("the segment has room");
+        let taken = Mask::of(block..block + 1);
+        self.room = self.room - taken;
+        let used = &mut self.heap.used[self.segment as usize];
+        *used = *used | taken;
+        Address(self.segment * self.heap.shape.segment_blocks + block)
+    }
+
+    /// Short gaps are slow to fill, so they are used only to keep the heap from growing too much.
+    fn next_segment(&mut self) -> u64 {
+        let Scribe { heap, candidates, excess, .. } = self;
+        let is_roomy =
+            |at: u64| u64::from(heap.free_in(at).count()) * 8 >= heap.shape.segment_blocks * 7;
+        candidates.pop_if(|emptiest| *excess > 0 || is_roomy(*emptiest)).unwrap_or_else(|| {
+            heap.used.push(Mask::default());
+            heap.used.len() as u64 - 1
+        })
+    }
+}

@@ -1,0 +1,105 @@
+//! The index on disk: pages that say where a layer's blocks are, and what their checksums are.
+//!
+//! Memory holds only a [`Leaf`] for each page, with the page's own checksum. So every block is
+//! vouched for from above, and a write that the disk dropped or misplaced is caught like rot.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::extent::BLOCK;
+
+use super::heap::{Address, Heap, Scribe};
+use crate::checksum;
+use crate::disk::{Disk, DiskError, ReadDisk};
+
+pub(super) type Block = [u8; BLOCK as usize];
+
+const ENTRY_LEN: usize = 16;
+
+/// One block of a layer.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Entry {
+    pub(super) block: u64,
+    pub(super) address: Address,
+    pub(super) sum: u32,
+    /// A bit for each sector that was unreadable already when the block was written.
+    pub(super) lost: u8,
+}
+
+/// One page of entries, which all lie in one zone.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Leaf {
+    first: u64,
+    /// How far its last entry lies beyond its first.
+    reach: u32,
+    pub(super) entries: u16,
+    pub(super) page: Address,
+    sum: u32,
+}
+
+impl Leaf {
+    pub(super) fn write(
+        disk: &mut impl Disk,
+        index: &mut Scribe,
+        entries: &[Entry],
+    ) -> Result<Leaf, DiskError> {
+        let (first, last) = (entries[0].block, entries[entries.len() - 1].block);
+        let mut page: Block = [0; _];
+        for (entry, bytes) in entries.iter().zip(page.as_chunks_mut::<ENTRY_LEN>().0) {
+            *bytes = entry.encode(first);
+        }
+        Ok(Leaf {
+            first,
+            reach: (last - first) as u32,
+            entries: entries.len() as u16,
+            page: index.put(disk, &page)?,
+            sum: checksum::of_block(&page),
+        })
+    }
+
+    /// From its first entry to its last.
+    pub(super) fn blocks(&self) -> Range<u64> {
+        self.first..self.first.saturating_add(u64::from(self.reach) + 1)
+    }
+
+    /// Its entries in order, unless the page is damaged. Then all its [`blocks`](Leaf::blocks) are.
+    pub(super) fn read(
+        &self,
+        disk: &mut impl ReadDisk,
+        index: &Heap,
+    ) -> Result<Option<Vec<Entry>>, DiskError> {
+        let (file, offset) = index.locate(self.page);
+        let mut page: Block = [0; _];
+        match disk.read_at(file, offset, &mut page) {
+            Err(DiskError::Unreadable(_)) => return Ok(None),
+            other => other?,
+        }
+        let encoded = page.as_chunks::<ENTRY_LEN>().0.iter().take(self.entries.into());
+        let entries: Vec<Entry> = encoded.map(|bytes| Entry::decode(bytes, self.first)).collect();
+        let ends = entries.first().zip(entries.last()).map(|(a, z)| a.block..z.block + 1);
+        let intact = checksum::of_block(&page) == self.sum
+            && ends == Some(self.blocks())
+            && entries.is_sorted_by(|one, next| one.block < next.block);
+        Ok(intact.then_some(entries))
+    }
+}
+
+impl Entry {
+    fn encode(&self, first: u64) -> [u8; ENTRY_LEN] {
+        let word = u128::from(self.address.0) << 64
+            | u128::from(self.sum) << 32
+            | u128::from(self.block - first) << 8
+            | u128::from(self.lost);
+        word.to_le_bytes()
+    }
+
+    fn decode(bytes: &[u8; ENTRY_LEN], first: u64) -> Entry {
+        let word = u128::from_le_bytes(*bytes);
+        Entry {
+            block: first + u64::from(word as u32 >> 8),
+            address: Address((word >> 64) as u64),
+            sum: (word >> 32) as u32,
+            lost: word as u8,
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Finding what a volume holds, by looking down through its layers.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use twinsite_protocol::extent::{BLOCK, Content, Piece, SECTOR};
+
+use super::Generation;
+use super::layer::Layer;
+use super::leaf::{Block, Entry, Leaf};
+use super::patches::Patches;
+use super::snapshot::Snapshot;
+use super::stacks::LayerId;
+use crate::checksum;
+use crate::disk::{DiskError, ReadDisk, salvage};
+
+pub(super) struct Lookup<'a> {
+    /// The topmost first.
+    sheets: Vec<Sheet<'a>>,
+    snapshot: &'a Snapshot,
+}
+
+/// One layer's share of a generation, or of the snapshot.
+enum Sheet<'a> {
+    Patches(&'a Patches),
+    Saved { layer: &'a Layer, open: Option<OpenLeaf> },
+}
+
+/// The last page that was read. Its entries are `None` if it is damaged.
+struct OpenLeaf {
+    blocks: Range<u64>,
+    entries: Option<Vec<Entry>>,
+}
+
+/// What lies at the start of some bytes, and for how long it goes on.
+pub(super) struct Stretch {
+    pub(super) bytes: Range<u64>,
+    found: Found,
+}
+
+enum Found {
+    Content(Content),
+    /// Blocks that are neighbours both in the volume and on disk.
+    Blocks(Vec<Entry>),
+}
+
+impl Stretch {
+    pub(super) fn is_hole(&self) -> bool {
+        matches!(self.found, Found::Content(Content::Zero(_)))
+    }
+}
+
+impl<'a> Lookup<'a> {
+    /// The newest generation comes first.
+    pub(super) fn new(
+        stack: &[LayerId],
+        generations: &[&'a Generation],
+        snapshot: &'a Snapshot,
+    ) -> Lookup<'a> {
+        let mut sheets = Vec::new();
+        for id in stack.iter().rev() {
+            sheets.extend(generations.iter().filter_map(|it| it.get(id)).map(Sheet::Patches));
+            sheets.extend(snapshot.layers.get(id).map(|layer| Sheet::Saved { layer, open: None }));
+        }
+        Lookup { sheets, snapshot }
+    }
+
+    /// It reads index pages, but no data.
+    pub(super) fn stretch(
+        &mut self,
+        disk: &mut impl ReadDisk,
+        mut bytes: Range<u64>,
+    ) -> Result<Stretch, DiskError> {
+        for sheet in &mut self.sheets {
+            if let Some(found) = sheet.probe(disk, self.snapshot, &mut bytes)? {
+                return Ok(Stretch { bytes, found });
+            }
+        }
+        Ok(Stretch { found: Found::Content(Content::Zero(bytes.end - bytes.start)), bytes })
+    }
+
+    /// Appends the pieces of a stretch, as far as `end`.
+    pub(super) fn fetch(
+        &self,
+        disk: &mut impl ReadDisk,
+        stretch: Stretch,
+        end: u64,
+        pieces: &mut Vec<Piece>,
+    ) -> Result<(), DiskError> {
+        let (start, end) = (stretch.bytes.start, stretch.bytes.end.min(end));
+        let mut entries = match stretch.found {
+            Found::Blocks(entries) => entries,
+            Found::Content(content) => {
+                pieces.push(Piece { offset: start, content: content.slice(0..end - start) });
+                return Ok(());
+            }
+        };
+        entries.retain(|entry| entry.block * BLOCK < end);
+        let data = self.read_blocks(disk, &mut entries)?;
+        let base = entries[0].block * BLOCK;
+        let is_lost = |offset: u64| {
+            entries[((offset - base) / BLOCK) as usize].lost >> (offset % BLOCK / SECTOR) & 1 == 1
+        };
+        let mut offset = start;
+        while offset < end {
+            let mut rest = (offset..end).step_by(SECTOR as usize);
+            let stop = rest.find(|next| is_lost(*next) != is_lost(offset)).unwrap_or(end);
+            let content = match is_lost(offset) {
+                true => Content::Lost(stop - offset),
+                false => {
+                    Content::Data(data.slice((offset - base) as usize..(stop - base) as usize))
+                }
+            };
+            pieces.push(Piece { offset, content });
+            offset = stop;
+        }
+        Ok(())
+    }
+
+    /// One block's bytes, and a bit for each sector of it that is lost. `None` for a hole.
+    pub(super) fn block(
+        &mut self,
+        disk: &mut impl ReadDisk,
+        block: u64,
+    ) -> Result<Option<(Block, u8)>, DiskError> {
+        let (mut offset, end, mut pieces) = (block * BLOCK, (block + 1) * BLOCK, Vec::new());
+        while offset < end {
+            let stretch = self.stretch(disk, offset..end)?;
+            offset = stretch.bytes.end;
+            if !stretch.is_hole() {
+                self.fetch(disk, stretch, end, &mut pieces)?;
+            }
+        }
+        let (mut bytes, mut lost): (Block, u8) = ([0; _], 0);
+        for Piece { offset, content } in &pieces {
+            let (from, to) = (offset % BLOCK, offset % BLOCK + content.len());
+            match content {
+                Content::Data(data) => bytes[from as usize..to as usize].copy_from_slice(data),
+                _ => (from / SECTOR..to / SECTOR).for_each(|sector| lost |= 1 << sector),
+            }
+        }
+        Ok((!pieces.is_empty()).then_some((bytes, lost)))
+    }
+
+    /// Marks those that fail their checksum as lost.
+    fn read_blocks(
+        &self,
+        disk: &mut impl ReadDisk,
+        entries: &mut [Entry],
+    ) -> Result<Bytes, DiskError> {
+        let (file, position) = self.snapshot.data.locate(entries[0].address);
+        let mut data = vec![0; entries.len() * BLOCK as usize];
+        salvage(disk, file, position, &mut data, BLOCK as usize, |at| entries[at].lost = u8::MAX)?;
+        for (entry, bytes) in entries.iter_mut().zip(data.as_chunks().0) {
+            if checksum::of_block(bytes) != entry.sum {
+                entry.lost = u8::MAX;
+            }
+        }
+        Ok(data.into())
+    }
+}
+
+impl Sheet<'_> {
+    /// What this sheet has at the start of `bytes`, which it cuts short where that changes.
+    fn probe(
+        &mut self,
+        disk: &mut impl ReadDisk,
+        snapshot: &Snapshot,
+        bytes: &mut Range<u64>,
+    ) -> Result<Option<Found>, DiskError> {
+        let (layer, open) = match self {
+            Sheet::Patches(patches) => return Ok(probe_patches(patches, bytes)),
+            Sheet::Saved { layer, open } => (*layer, open),
+        };
+        if reaches(layer.zeros.run_from(bytes.start / BLOCK), bytes) {
+            return Ok(Some(Found::Content(Content::Zero(bytes.end - bytes.start))));
+        }
+        if reaches(layer.lost.run_from(bytes.start / BLOCK), bytes) {
+            return Ok(Some(Found::Content(Content::Lost(bytes.end - bytes.start))));
+        }
+        let leaf = layer.leaf_from(bytes.start / BLOCK);
+        let Some(leaf) = leaf.filter(|leaf| reaches(Some(leaf.blocks()), bytes)) else {
+            return Ok(None);
+        };
+        let Some(entries) = OpenLeaf::entries(open, disk, snapshot, leaf)? else {
+            return Ok(Some(Found::Content(Content::Lost(bytes.end - bytes.start))));
+        };
+        let from = entries.partition_point(|entry| entry.block < bytes.start / BLOCK);
+        let to = entries.partition_point(|entry| entry.block * BLOCK < bytes.end);
+        let mut runs = entries[from..to].chunk_by(|one, next| {
+            one.block + 1 == next.block && snapshot.data.adjoin(one.address, next.address)
+        });
+        let run = runs.next();
+        let blocks = run.map(|run| run[0].block..run[0].block + run.len() as u64);
+        Ok(run.filter(|_| reaches(blocks, bytes)).map(|run| Found::Blocks(run.to_vec())))
+    }
+}
+
+impl OpenLeaf {
+    fn entries<'a>(
+        open: &'a mut Option<OpenLeaf>,
+        disk: &mut impl ReadDisk,
+        snapshot: &Snapshot,
+        leaf: &Leaf,
+    ) -> Result<Option<&'a [Entry]>, DiskError> {
+        let page = match open.take().filter(|open| open.blocks == leaf.blocks()) {
+            Some(page) => page,
+            None => OpenLeaf { blocks: leaf.blocks(), entries: leaf.read(disk, &snapshot.index)? },
+        };
+        Ok(open.insert(page).entries.as_deref())
+    }
+}
+
+fn probe_patches(patches: &Patches, bytes: &mut Range<u64>) -> Option<Found> {
+    let piece = patches.within(bytes.clone()).next()?;
+    if piece.offset > bytes.start {
+        bytes.end = piece.offset;
+        return None;
+    }
+    bytes.end = piece.extent().end();
+    Some(Found::Content(piece.content))
+}
+
+/// Whether the next run of `blocks` holds the start of `bytes`, which are cut at its nearer edge.
+fn reaches(blocks: Option<Range<u64>>, bytes: &mut Range<u64>) -> bool {
+    let Some(blocks) = blocks else { return false };
+    let inside = blocks.start * BLOCK <= bytes.start;
+    bytes.end = bytes.end.min(if inside { blocks.end } else { blocks.start } * BLOCK);
+    inside
+}

@@ -1,0 +1,61 @@
+//! The changes to one layer that are still in memory.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use twinsite_protocol::extent::{BLOCK, Content, Piece};
+
+/// Whole sectors, by offset. None overlaps another.
+#[derive(Default)]
+pub(super) struct Patches(BTreeMap<u64, Content>);
+
+impl Patches {
+    pub(super) fn insert(&mut self, Piece { offset: start, content }: Piece) {
+        let end = start + content.len();
+        if start == end {
+            return;
+        }
+        while let Some((&from, old)) = self.0.range_mut(..end).next_back() {
+            let to = from + old.len();
+            if to <= start {
+                break;
+            }
+            if (from, to) == (start, end) {
+                *old = content;
+                return;
+            }
+            let head = (from < start).then(|| (from, old.slice(0..start - from)));
+            let tail = (to > end).then(|| (end, old.slice(end - from..to - from)));
+            self.0.remove(&from);
+            self.0.extend(head.into_iter().chain(tail));
+        }
+        self.0.insert(start, content);
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (u64, &Content)> {
+        self.0.iter().map(|(offset, content)| (*offset, content))
+    }
+
+    /// The parts of patches that lie in `bytes`, in order.
+    pub(super) fn within(&self, bytes: Range<u64>) -> impl Iterator<Item = Piece> {
+        let Range { start, end } = bytes;
+        let before = self.0.range(..start).next_back();
+        let reaching = before.filter(|(from, content)| *from + content.len() > start);
+        reaching.into_iter().chain(self.0.range(start..end)).map(move |(&from, content)| {
+            let (offset, to) = (from.max(start), (from + content.len()).min(end));
+            Piece { offset, content: content.slice(offset - from..to - from) }
+        })
+    }
+
+    /// About how many bytes of data they come to on disk.
+    pub(super) fn weight(&self) -> u64 {
+        let blocks = self.iter().filter(|(_, content)| matches!(content, Content::Data(_)));
+        let mut next = 0;
+        let new_blocks = blocks.map(|(offset, content)| {
+            let first = (offset / BLOCK).max(next);
+            next = (offset + content.len()).div_ceil(BLOCK);
+            next - first
+        });
+        new_blocks.sum::<u64>() * BLOCK
+    }
+}

@@ -1,0 +1,64 @@
+//! The store's part of a checkpoint.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::heap::{Heap, HeapKind, Unwanted};
+use super::layer::{self, Layer};
+use super::leaf::Leaf;
+use super::stacks::{LayerId, Stacks};
+use crate::geometry::Shape;
+
+pub(super) type Layers = BTreeMap<LayerId, Arc<Layer>>;
+
+/// It never changes, and nor does anything on disk that it refers to.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Snapshot {
+    pub(super) stacks: Arc<Stacks>,
+    /// An empty layer has no entry.
+    pub(super) layers: Layers,
+    /// Leaves that no layer has any more. Their pages must be read to free their blocks.
+    pub(super) doomed: Vec<Leaf>,
+    pub(super) data: Heap,
+    pub(super) index: Heap,
+}
+
+impl Snapshot {
+    pub(crate) fn empty(shape: Shape) -> Snapshot {
+        Snapshot {
+            stacks: Arc::default(),
+            layers: Layers::new(),
+            doomed: Vec::new(),
+            data: Heap::new(HeapKind::Data, shape),
+            index: Heap::new(HeapKind::Index, shape),
+        }
+    }
+
+    /// A checksum shows only that a checkpoint is as it was written. This is what the store takes
+    /// for granted besides.
+    pub(crate) fn is_sound(&self) -> bool {
+        let shape = self.index.shape;
+        self.data.is_sound(HeapKind::Data)
+            && self.index.is_sound(HeapKind::Index)
+            && self.stacks.is_sound()
+            && self.layers.values().all(|layer| layer.is_sound(shape))
+            && self.doomed.iter().all(|leaf| layer::is_sound(leaf.blocks(), shape))
+    }
+
+    pub(super) fn has_chores(&self) -> bool {
+        !self.doomed.is_empty() || self.stacks.images().any(|(_, stack)| stack.len() > 1)
+    }
+
+    pub(super) fn heap(&self, kind: HeapKind) -> &Heap {
+        match kind {
+            HeapKind::Data => &self.data,
+            HeapKind::Index => &self.index,
+        }
+    }
+
+    pub(super) fn empty_segments(&self) -> Unwanted {
+        self.data.empty_segments().chain(self.index.empty_segments()).collect()
+    }
+}
