@@ -21,6 +21,9 @@ pub struct BenchArgs {
     /// Print the report as JSON.
     #[arg(long)]
     pub(crate) json: bool,
+    /// Print the report as one line.
+    #[arg(long, conflicts_with = "json")]
+    pub(crate) brief: bool,
     /// Succeed even if requests fail, as they do during a split. Wrong data is always a failure.
     #[arg(long)]
     pub(crate) allow_errors: bool,
@@ -62,6 +65,9 @@ pub(crate) struct LoadArgs {
     /// Keep this many requests in flight at each site, instead of keeping to a rate.
     #[arg(long, value_name = "N")]
     pub(crate) depth: Option<NonZero<usize>>,
+    /// Requests fall due together in bursts of this many on average, at the same rate in all.
+    #[arg(long, value_name = "N", default_value_t = 1.0, value_parser = within(1.0..=1000.0))]
+    pub(crate) burst: f64,
     /// How long to measure the floor, and then the mirror.
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     pub(crate) duration: Duration,
@@ -168,6 +174,12 @@ pub(crate) struct Endpoint {
 pub(crate) struct WeightedSize {
     pub(crate) bytes: u32,
     pub(crate) weight: NonZero<u16>,
+}
+
+impl LabArgs {
+    pub(crate) fn binary(&self) -> std::io::Result<PathBuf> {
+        self.binary.clone().map_or_else(std::env::current_exe, Ok)
+    }
 }
 
 impl LoadArgs {

@@ -11,6 +11,7 @@ use tempfile::TempDir;
 
 use crate::FloorServer;
 use crate::args::{Endpoint, LabArgs, Prefer};
+use crate::meter::Meter;
 use crate::rig::Volumes;
 
 #[derive(Deserialize)]
@@ -24,6 +25,8 @@ pub(crate) struct Lab {
 
 #[derive(Deserialize)]
 struct Process {
+    role: String,
+    pid: Option<u32>,
     site: Option<String>,
     nbd: Option<String>,
 }
@@ -54,6 +57,12 @@ impl Lab {
         self.processes.iter().filter_map(gateway).collect()
     }
 
+    pub(crate) fn meter(&self, args: &LabArgs) -> std::io::Result<Meter> {
+        let servers = self.processes.iter().filter(|it| matches!(&*it.role, "node" | "gateway"));
+        let pids = servers.filter_map(|process| process.pid).collect();
+        Ok(Meter { pids, binary: args.binary()?, lab: self.dir.clone() })
+    }
+
     /// Also returns where each site's clients find the floor, across the link.
     pub(crate) fn start_floors(&self) -> anyhow::Result<(Floors, Vec<Endpoint>)> {
         ensure!(!self.floor.is_empty(), "this lab has no route to a floor: use --no-floor");
@@ -74,7 +83,7 @@ impl Lab {
         args: &LabArgs,
         stop: &AtomicBool,
     ) -> anyhow::Result<Scratch> {
-        let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
+        let binary = args.binary()?;
         let mut scratch = Scratch { binary, lab: self.dir.clone(), created: Vec::new() };
         let groups = args.groups.get().min(volumes.all.len());
         let group = |index: usize| format!("{prefix}-g{}", index % groups);

@@ -10,6 +10,7 @@ mod engine;
 mod floor;
 mod lab;
 mod load;
+mod meter;
 mod phases;
 mod report;
 mod resync;
@@ -37,6 +38,8 @@ pub fn run(args: &BenchArgs, lab: Option<&Path>) -> anyhow::Result<()> {
     let report = measure(args, lab, &*catch_interrupts()?)?;
     if args.json {
         println!("{}", serde_json::to_string_pretty(&report)?);
+    } else if args.brief {
+        println!("{}", report.brief());
     } else {
         print!("{report}");
     }

@@ -8,22 +8,29 @@ use crate::args::LoadArgs;
 use crate::check::Checker;
 use crate::engine::{self, Context, Length, Tallies};
 use crate::load::{self, Job, Mix};
+use crate::meter::Usage;
 use crate::report::{Findings, Report};
 use crate::rig::Rig;
 
 pub(crate) fn run(rig: &Rig, args: &LoadArgs, stop: &AtomicBool) -> anyhow::Result<Report> {
     let (floor_phases, phases) = (Phases::new(rig, args, stop), Phases::new(rig, args, stop));
     let (mut floor, mut mirror) = (Tallies::new(), Tallies::new());
+    let mut usage = Some(Usage::default());
+    let read_meter = || rig.meter.as_ref()?.read().ok();
     for round in 0..args.rounds.get() {
         engine::merge(&mut floor, floor_phases.floor()?);
         if round == 0 {
             // Not earlier: the mirror's work after a prefill would slow the floor on a shared disk.
             phases.prepare()?;
         }
+        let before = read_meter();
         engine::merge(&mut mirror, phases.mirror()?);
+        usage = usage
+            .zip(before.zip(read_meter()))
+            .map(|(sum, (before, after))| sum.plus(before, after));
     }
     let (read_back, unreachable) = phases.read_back()?;
-    Ok(Report::new(args, rig, &Findings { floor, mirror, read_back, unreachable }))
+    Ok(Report::new(args, rig, &Findings { floor, mirror, read_back, unreachable, usage }))
 }
 
 /// Phases that share one account of what has been written.

@@ -9,12 +9,14 @@ use anyhow::{bail, ensure};
 use crate::args::{BenchArgs, Endpoint, LoadArgs};
 use crate::lab::{Floors, Lab, Scratch};
 use crate::load::{BLOCK, Job, Op, Pace};
+use crate::meter::Meter;
 
 pub(crate) struct Rig {
     /// Either may be empty, and is then not measured.
     pub(crate) mirror: Vec<Site>,
     pub(crate) floor: Vec<Site>,
     pub(crate) volumes: Volumes,
+    pub(crate) meter: Option<Meter>,
     /// Present if the volumes were made for this run.
     scratch: Option<Scratch>,
     _floors: Option<Floors>,
@@ -68,7 +70,8 @@ impl Rig {
             None if mirror.is_empty() => (Volumes::invented(&prefix, args), None),
             None => bail!("--nbd needs --volume, to name the volumes that may be overwritten"),
         };
-        Ok(Rig { mirror, floor, volumes, scratch, _floors: floors })
+        let meter = lab.map(|lab| lab.meter(&args.lab)).transpose()?;
+        Ok(Rig { mirror, floor, volumes, meter, scratch, _floors: floors })
     }
 
     pub(crate) fn volumes_are_new(&self) -> bool {

@@ -31,14 +31,18 @@ pub(super) struct Schedule {
 struct Arrivals {
     next: Instant,
     per_second: f64,
+    /// The mean length of a burst.
+    burst: f64,
     rng: SmallRng,
 }
 
 impl Arrivals {
     fn pop(&mut self) -> Instant {
-        let gap = Duration::from_secs_f64(self.rng.sample::<f64, _>(Exp1) / self.per_second);
         let due = self.next;
-        self.next += gap;
+        if self.rng.random_bool(1.0 / self.burst) {
+            let gap = self.rng.sample::<f64, _>(Exp1) * self.burst / self.per_second;
+            self.next += Duration::from_secs_f64(gap);
+        }
         due
     }
 }
@@ -51,9 +55,9 @@ impl Schedule {
         end: Option<Instant>,
     ) -> Schedule {
         let (arrivals, depth) = match pace {
-            Pace::Open { per_second, seed } => {
+            Pace::Open { per_second, burst, seed } => {
                 let rng = SmallRng::seed_from_u64(seed);
-                (Some(Arrivals { next: start, per_second, rng }), REQUESTS_MAX)
+                (Some(Arrivals { next: start, per_second, burst, rng }), REQUESTS_MAX)
             }
             Pace::Closed { depth } => (None, depth),
         };
@@ -121,7 +125,8 @@ mod tests {
 
     #[test]
     fn a_stall_delays_requests_but_not_the_times_they_were_due() {
-        let (mut schedule, start) = one_second_of(Pace::Open { per_second: 10_000.0, seed: 1 });
+        let (mut schedule, start) =
+            one_second_of(Pace::Open { per_second: 10_000.0, burst: 1.0, seed: 1 });
         let late = start + 2 * SECOND;
         let dues: Vec<_> = std::iter::from_fn(|| schedule.pop(late)).map(|(_, due)| due).collect();
         let early = dues.iter().filter(|due| **due < start + SECOND / 2).count();
@@ -130,7 +135,8 @@ mod tests {
 
     #[test]
     fn what_an_overloaded_job_never_sends_is_counted() {
-        let (mut schedule, start) = one_second_of(Pace::Open { per_second: 50_000.0, seed: 1 });
+        let (mut schedule, start) =
+            one_second_of(Pace::Open { per_second: 50_000.0, burst: 1.0, seed: 1 });
         assert_eq!(std::iter::from_fn(|| schedule.pop(start + SECOND)).count(), REQUESTS_MAX);
         let unsent = schedule.unsent(start..start + SECOND).count();
         assert!((unsent + REQUESTS_MAX).abs_diff(50_000) < 1000);

@@ -33,8 +33,9 @@ pub(crate) struct Tally {
     /// The longest that requests to one volume were due while none succeeded.
     pub(crate) longest_stall: Duration,
     pub(crate) unsent: u64,
-    /// These three include the warm-up.
+    /// These four include the warm-up.
     pub(crate) answered: u64,
+    pub(crate) answered_bytes: u64,
     pub(crate) errors: u64,
     pub(crate) wrong: u64,
     pub(crate) examples: Vec<String>,
@@ -50,6 +51,7 @@ impl Default for Tally {
             longest_stall: Duration::ZERO,
             unsent: 0,
             answered: 0,
+            answered_bytes: 0,
             errors: 0,
             wrong: 0,
             examples: Vec::new(),
@@ -66,6 +68,7 @@ impl Tally {
         self.longest_stall = self.longest_stall.max(other.longest_stall);
         self.unsent += other.unsent;
         self.answered += other.answered;
+        self.answered_bytes += other.answered_bytes;
         self.errors += other.errors;
         self.wrong += other.wrong;
         self.examples.extend(other.examples);
@@ -131,6 +134,7 @@ impl<'a> Recorder<'a> {
         match outcome {
             Outcome::Success => {
                 tally.answered += 1;
+                tally.answered_bytes += u64::from(op.len);
                 if self.window.contains(&due) {
                     tally.latency.record(ended - due);
                 }
@@ -142,6 +146,7 @@ impl<'a> Recorder<'a> {
             Outcome::Error => tally.errors += 1,
             Outcome::Wrong(place, fault) => {
                 tally.answered += 1;
+                tally.answered_bytes += u64::from(op.len);
                 tally.wrong += 1;
                 if tally.examples.len() < EXAMPLES {
                     let (site, volume) = (&self.site, &self.volumes.get(place.volume).name);

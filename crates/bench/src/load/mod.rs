@@ -25,6 +25,10 @@ pub(crate) enum Class {
 }
 
 impl Class {
+    pub(crate) fn is_read(self) -> bool {
+        matches!(self, Class::Read | Class::JournalRead)
+    }
+
     pub(crate) fn name(self) -> &'static str {
         match self {
             Class::Write => "write",
@@ -46,7 +50,7 @@ pub(crate) struct Op {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Pace {
     /// Requests fall due at random, at this mean rate, whatever the replies do.
-    Open { per_second: f64, seed: u64 },
+    Open { per_second: f64, burst: f64, seed: u64 },
     /// A request falls due whenever fewer than this are in flight.
     Closed { depth: usize },
 }

@@ -73,6 +73,7 @@ struct Stream {
     volumes: Vec<(u32, Range<f64>)>,
     shape: Shape,
     per_second: f64,
+    burst: f64,
     /// Overrides the rate.
     depth: Option<usize>,
 }
@@ -106,6 +107,7 @@ impl Stream {
                 block_skew: args.block_skew,
             },
             per_second: f64::from(args.rate) / sites as f64,
+            burst: args.burst,
             depth: args.depth.map(NonZero::get),
         }
     }
@@ -124,6 +126,7 @@ impl Stream {
                 block_skew: 0.0,
             },
             per_second: f64::from(args.journal_rate) / sites as f64,
+            burst: 1.0,
             depth: None,
         }
     }
@@ -152,6 +155,7 @@ impl Stream {
                 Some(depth) => Pace::Closed { depth: (depth + thread) / threads },
                 None => Pace::Open {
                     per_second: self.per_second / threads as f64,
+                    burst: self.burst,
                     seed: seeds.random(),
                 },
             };

@@ -1,5 +1,6 @@
 //! What a run found. These types are the JSON that `--json` prints, so fields are only added.
 
+mod brief;
 mod text;
 
 use std::num::NonZero;
@@ -11,6 +12,7 @@ use serde::Serialize;
 use crate::args::LoadArgs;
 use crate::engine::{Durations, EXAMPLES, Tallies, Tally};
 use crate::load::Class;
+use crate::meter::Usage;
 use crate::rig::Rig;
 
 pub(crate) struct Findings {
@@ -18,6 +20,7 @@ pub(crate) struct Findings {
     pub(crate) mirror: Tallies,
     pub(crate) read_back: Tallies,
     pub(crate) unreachable: Vec<String>,
+    pub(crate) usage: Option<Usage>,
 }
 
 #[derive(Debug, Serialize)]
@@ -29,6 +32,18 @@ pub struct Report {
     ratios: Vec<Ratio>,
     /// Absent if only the floor was measured.
     verification: Option<Verification>,
+    /// Only for a lab, and only if none of its processes was lost.
+    cost: Option<Cost>,
+}
+
+#[derive(Debug, Serialize)]
+struct Cost {
+    /// Summed over all nodes and gateways.
+    cpu_us_per_request: f64,
+    /// The bytes on the link, both ways, for each byte written.
+    link_per_payload: Option<f64>,
+    /// The most that any node or gateway has held.
+    memory_max_bytes: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -36,6 +51,7 @@ struct Load {
     /// Exactly one of `rate` and `depth` is present.
     rate: Option<u32>,
     depth: Option<usize>,
+    burst: f64,
     journal_rate: u32,
     /// Over all rounds.
     seconds: f64,
@@ -110,6 +126,7 @@ impl Report {
             load: Load::new(args, rig),
             ratios: mirror.iter().filter_map(|row| Ratio::new(row, &floor)).collect(),
             verification: (!rig.mirror.is_empty()).then(|| Verification::new(findings)),
+            cost: findings.usage.and_then(|usage| Cost::new(usage, &findings.mirror)),
             mirror,
             floor,
         }
@@ -134,6 +151,7 @@ impl Load {
         Load {
             rate: args.depth.is_none().then_some(args.rate),
             depth: args.depth.map(NonZero::get),
+            burst: args.burst,
             journal_rate: args.journal_rate,
             seconds: args.measured().as_secs_f64(),
             rounds: args.rounds.get(),
@@ -167,6 +185,19 @@ impl Row {
     }
 }
 
+impl Cost {
+    fn new(usage: Usage, tallies: &Tallies) -> Option<Cost> {
+        let requests: u64 = tallies.values().map(|tally| tally.answered).sum();
+        let writes = tallies.iter().filter(|((_, class), _)| !class.is_read());
+        let payload: u64 = writes.map(|(_, tally)| tally.answered_bytes).sum();
+        (requests > 0).then(|| Cost {
+            cpu_us_per_request: micros(usage.cpu) / requests as f64,
+            link_per_payload: (payload > 0).then(|| usage.link_bytes as f64 / payload as f64),
+            memory_max_bytes: usage.memory_max,
+        })
+    }
+}
+
 impl Quantiles {
     fn of(durations: &Durations) -> Option<Quantiles> {
         let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|q| micros(durations.quantile(q)));
@@ -191,8 +222,7 @@ impl Ratio {
 
 impl Verification {
     fn new(findings: &Findings) -> Verification {
-        let is_read = |class: Class| matches!(class, Class::Read | Class::JournalRead);
-        let reads = findings.mirror.iter().filter(|((_, class), _)| is_read(*class));
+        let reads = findings.mirror.iter().filter(|((_, class), _)| class.is_read());
         let all = || findings.mirror.values().chain(findings.read_back.values());
         Verification {
             reads: reads.map(|(_, tally)| tally.answered).sum(),

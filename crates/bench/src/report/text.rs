@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use bytesize::ByteSize;
 use indicatif::HumanCount;
 
-use super::{Load, Ratio, Report, Row, Verification};
+use super::{Cost, Load, Ratio, Report, Row, Verification};
 use crate::load::Class;
 
 /// At depth 1, the median write is meant to take less than this many times the floor's.
@@ -25,6 +25,7 @@ impl Display for Report {
         if let Some(verification) = &self.verification {
             write!(f, "{verification}")?;
         }
+        self.cost.iter().try_for_each(|cost| writeln!(f, "Cost: {cost}."))?;
         self.ratios.iter().try_for_each(|ratio| self.write_ratio(f, ratio))
     }
 }
@@ -83,6 +84,14 @@ impl Display for Load {
             self.reads * 100.0
         )?;
         write!(f, "{} volumes of {}", self.volumes, ByteSize(self.volume_bytes))
+    }
+}
+
+impl Display for Cost {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "{:.1} us CPU a request, ", self.cpu_us_per_request)?;
+        self.link_per_payload.iter().try_for_each(|ratio| write!(f, "link {ratio:.3}x, "))?;
+        write!(f, "{} MiB", self.memory_max_bytes >> 20)
     }
 }
 

@@ -136,7 +136,8 @@ impl<'a> Scene<'a> {
             let over = over.clone();
             move |_| !over.load(Relaxed)
         });
-        let pace = Pace::Open { per_second: self.write_rate(share), seed: self.next_seed() };
+        let pace =
+            Pace::Open { per_second: self.write_rate(share), burst: 1.0, seed: self.next_seed() };
         let job = self.testbed.site("a")?.job(0, cast.volumes.clone(), ops.fuse(), pace);
         let length = Length::Timed { warmup, duration: self.patience() };
         thread::scope(|scope| {
