@@ -5,6 +5,7 @@
 //! the very same code.
 
 mod alarms;
+pub mod class;
 pub mod config;
 mod dice;
 pub mod extent;

@@ -23,6 +23,10 @@ impl<T: Copy + Eq + Hash> Turns<T> {
         }
     }
 
+    pub(crate) fn extend(&mut self, items: impl Iterator<Item = T>) {
+        items.for_each(|item| self.push(item));
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.order.is_empty()
     }

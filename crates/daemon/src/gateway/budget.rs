@@ -2,10 +2,12 @@
 //!
 //! Each group has a small share of its own, so that ordinary requests go on however many groups are
 //! stalled. Beyond that it borrows from a pool, but only while it has borrowed less than remains.
-//! So a stalled group takes about half the pool, a second half of the rest, and so on.
+//! So a stalled group takes about half the pool, a second half of the rest, and so on. A group's bulk
+//! has an account of its own, so that it never keeps the same group's small requests out.
 
 use std::collections::HashMap;
 
+use twinsite_protocol::class::Class;
 use twinsite_protocol::ids::GroupId;
 
 /// It keeps 10 Gb/s busy for 50 ms, and 100 Mb/s can clear it before any request expires.
@@ -16,28 +18,29 @@ const OWN_SHARE: u64 = 256 << 10;
 #[derive(Default)]
 pub(super) struct Budget {
     lent: u64,
-    held: HashMap<GroupId, u64>,
+    held: HashMap<(GroupId, Class), u64>,
 }
 
 impl Budget {
     /// The pool does not ask how large a request is, so that small ones cannot starve a large one.
     pub(super) fn has_room(&self, group: GroupId, bytes: u64) -> bool {
-        let held = self.held.get(&group).copied().unwrap_or(0);
+        let held = self.held.get(&(group, Class::of(bytes))).copied().unwrap_or(0);
         held + bytes <= OWN_SHARE || borrowed(held) + self.lent < POOL
     }
 
     pub(super) fn take(&mut self, group: GroupId, bytes: u64) {
-        let held = self.held.entry(group).or_default();
+        let held = self.held.entry((group, Class::of(bytes))).or_default();
         self.lent += borrowed(*held + bytes) - borrowed(*held);
         *held += bytes;
     }
 
     pub(super) fn release(&mut self, group: GroupId, bytes: u64) {
-        let held = self.held.get_mut(&group).expect("only what was taken is released");
+        let held =
+            self.held.get_mut(&(group, Class::of(bytes))).expect("only what was taken is released");
         self.lent -= borrowed(*held) - borrowed(*held - bytes);
         *held -= bytes;
         if *held == 0 {
-            self.held.remove(&group);
+            self.held.remove(&(group, Class::of(bytes)));
         }
     }
 }
@@ -60,7 +63,7 @@ mod tests {
             assert!(budget.lent <= POOL + (1 << 20));
             assert!(budget.has_room(GroupId(0), if stalled.0 < 4 { 32 << 20 } else { OWN_SHARE }));
         }
-        assert_eq!(budget.held[&GroupId(1)], POOL / 2 + (1 << 20));
+        assert_eq!(budget.held[&(GroupId(1), Class::Bulk)], POOL / 2 + (1 << 20));
     }
 
     #[test]
@@ -70,7 +73,7 @@ mod tests {
             while budget.has_room(GroupId(1), bytes) {
                 budget.take(GroupId(1), bytes);
             }
-            assert!(budget.has_room(GroupId(2), 32 << 20));
+            assert!(budget.has_room(GroupId(2), 32 << 20) && budget.has_room(GroupId(1), 4096));
         }
     }
 }

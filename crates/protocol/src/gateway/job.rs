@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Command, Failure, GatewayOutput, Outcome, Tag};
+use crate::class::BULK_PART;
 use crate::extent::{Content, Extent, Piece};
 use crate::message::PART_MAX;
 
@@ -76,9 +77,11 @@ impl Jobs {
 
 fn split(command: Command) -> Vec<Command> {
     match command {
-        Command::Read(extent) if extent.len > PART_MAX => cut(extent).map(Command::Read).collect(),
+        Command::Read(extent) if extent.len > PART_MAX => {
+            cut(extent, PART_MAX).map(Command::Read).collect()
+        }
         Command::Write(Piece { offset, content: Content::Data(data) })
-            if data.len() as u64 > PART_MAX =>
+            if data.len() as u64 > BULK_PART =>
         {
             let write = |part: Extent| {
                 let bytes = (part.offset - offset) as usize..(part.end() - offset) as usize;
@@ -87,16 +90,16 @@ fn split(command: Command) -> Vec<Command> {
                     content: Content::Data(data.slice(bytes)),
                 })
             };
-            cut(Extent { offset, len: data.len() as u64 }).map(write).collect()
+            cut(Extent { offset, len: data.len() as u64 }, BULK_PART).map(write).collect()
         }
         whole => vec![whole],
     }
 }
 
 /// Cuts at multiples of the part size, so that no block is shared by two parts.
-fn cut(extent: Extent) -> impl Iterator<Item = Extent> {
-    (extent.offset / PART_MAX..extent.end().div_ceil(PART_MAX)).map(move |n| {
-        let offset = extent.offset.max(n * PART_MAX);
-        Extent { offset, len: extent.end().min((n + 1).saturating_mul(PART_MAX)) - offset }
+fn cut(extent: Extent, part: u64) -> impl Iterator<Item = Extent> {
+    (extent.offset / part..extent.end().div_ceil(part)).map(move |n| {
+        let offset = extent.offset.max(n * part);
+        Extent { offset, len: extent.end().min((n + 1).saturating_mul(part)) - offset }
     })
 }

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use self::job::Jobs;
 use self::rounds::Rounds;
 use self::shard::{Links, Shard, Shortage, Turn};
+use crate::class::Class;
 use crate::dice::Dice;
 use crate::extent::{Extent, Piece, Run};
 use crate::ids::{Boot, GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId, newtype};
@@ -88,6 +89,11 @@ pub enum GatewayOutput {
 }
 
 type ShardId = (GroupId, ShardIndex);
+type Sender = (ShardId, Class);
+
+fn senders_of(id: ShardId, shard: &Shard) -> impl Iterator<Item = Sender> {
+    shard.waiting_classes().map(move |class| (id, class))
+}
 
 fn shards_of(group: GroupId) -> RangeInclusive<ShardId> {
     (group, ShardIndex(0))..=(group, ShardIndex(u16::MAX))
@@ -105,9 +111,9 @@ pub struct Gateway {
     shards: BTreeMap<ShardId, Shard>,
     /// Those with requests outstanding, and those that may have something to send.
     busy: Rounds<ShardId>,
-    senders: Turns<ShardId>,
+    senders: Turns<Sender>,
     /// Those that are not looked at again until a window has room for them.
-    crowded_out: BTreeMap<Shortage, Turns<ShardId>>,
+    crowded_out: BTreeMap<Shortage, Turns<Sender>>,
 }
 
 impl Gateway {
@@ -145,9 +151,7 @@ impl Gateway {
                 Change::Down(Peer::Node(node)) => shard.lose(now, &mut self.links, node),
                 Change::Up(_) | Change::Down(_) => return,
             }
-            if shard.is_busy() {
-                self.senders.push(*id);
-            }
+            self.senders.extend(senders_of(*id, shard));
         }
     }
 
@@ -161,7 +165,7 @@ impl Gateway {
             }
             _ => return,
         }
-        self.senders.push(*id);
+        self.senders.extend(senders_of(*id, shard));
     }
 
     fn handle_input(&mut self, now: Instant, input: GatewayInput) {
@@ -184,7 +188,7 @@ impl Gateway {
                     shard.enqueue(now, address.volume, part);
                 }
                 self.busy.insert(id);
-                self.senders.push(id);
+                self.senders.extend(senders_of(id, shard));
             }
             GatewayInput::Abandon(tag) => self.jobs.abandon(tag),
         }
@@ -194,13 +198,13 @@ impl Gateway {
         self.busy.visit(|id| {
             let shard = self.shards.get_mut(&id).expect("a busy shard is in use");
             shard.give_up_overdue(now, &mut self.links, &mut self.jobs);
-            self.senders.push(id);
+            self.senders.extend(senders_of(id, shard));
             shard.is_busy()
         });
     }
 
     /// Shards take turns, so that a busy one cannot keep a node's window to itself.
-    fn next_sender(&mut self) -> Option<ShardId> {
+    fn next_sender(&mut self) -> Option<Sender> {
         let mut relieved = self.crowded_out.iter_mut().filter(|(it, _)| it.is_over(&self.links));
         let Some((&shortage, waiting)) = relieved.next() else { return self.senders.pop() };
         let id = waiting.pop();
@@ -231,12 +235,14 @@ impl Machine for Gateway {
     }
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<GatewayOutput>>) {
-        while let Some(id) = self.next_sender() {
+        while let Some(sender @ (id, class)) = self.next_sender() {
             let shard = self.shards.get_mut(&id).expect("a sender is in use");
-            match shard.take_turn(now, &mut self.links, &mut self.jobs) {
+            match shard.take_turn(now, class, &mut self.links, &mut self.jobs) {
                 Turn::Done => {}
-                Turn::More => self.senders.push(id),
-                Turn::NoRoom(shortage) => self.crowded_out.entry(shortage).or_default().push(id),
+                Turn::More => self.senders.push(sender),
+                Turn::NoRoom(shortage) => {
+                    self.crowded_out.entry(shortage).or_default().push(sender)
+                }
             }
         }
         self.links.sessions.flush(effects);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::job::{Jobs, Part};
 use super::{Command, Failure};
+use crate::class::Class;
 use crate::ids::{Boot, GatewayId, GroupId, NodeId, Peer, Site, VolumeId};
 use crate::layout::Seat;
 use crate::log::{Origin, RequestId, Write};
@@ -30,12 +31,12 @@ pub(super) struct Links {
     pub(super) site: Site,
     pub(super) ready_at: Instant,
     pub(super) sessions: Sessions,
-    pub(super) windows: BTreeMap<NodeId, Window>,
+    pub(super) windows: BTreeMap<(NodeId, Class), Window>,
 }
 
 impl Links {
-    fn window(&mut self, node: NodeId) -> &mut Window {
-        self.windows.entry(node).or_insert_with(Window::for_requests)
+    fn window(&mut self, node: NodeId, class: Class) -> &mut Window {
+        self.windows.entry((node, class)).or_insert_with(Window::for_requests)
     }
 }
 
@@ -49,12 +50,16 @@ pub(super) enum Turn {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Shortage {
     node: NodeId,
+    class: Class,
     favoured: bool,
 }
 
 impl Shortage {
     pub(super) fn is_over(self, links: &Links) -> bool {
-        links.windows.get(&self.node).is_none_or(|window| window.has_room_for(self.favoured))
+        links
+            .windows
+            .get(&(self.node, self.class))
+            .is_none_or(|window| window.has_room_for(self.favoured))
     }
 }
 
@@ -71,12 +76,20 @@ struct Pending {
 }
 
 impl Pending {
-    fn cost(&self) -> u64 {
-        cost(match &self.part.command {
+    fn payload(&self) -> u64 {
+        match &self.part.command {
             Command::Read(extent) => extent.len,
             Command::Write(piece) => piece.payload(),
             Command::Map(_) => 0,
-        })
+        }
+    }
+
+    fn cost(&self) -> u64 {
+        cost(self.payload())
+    }
+
+    fn class(&self) -> Class {
+        Class::of(self.payload())
     }
 }
 
@@ -87,7 +100,7 @@ pub(super) struct Shard {
     routed_until: Instant,
     last_id: RequestId,
     pending: BTreeMap<RequestId, Pending>,
-    unsent: BTreeSet<RequestId>,
+    unsent: [BTreeSet<RequestId>; 2],
 }
 
 impl Shard {
@@ -98,7 +111,7 @@ impl Shard {
             routed_until: now,
             last_id: RequestId(0),
             pending: BTreeMap::new(),
-            unsent: BTreeSet::new(),
+            unsent: Default::default(),
         }
     }
 
@@ -149,8 +162,8 @@ impl Shard {
         self.reroute(now, node, None);
         for (id, pending) in &mut self.pending {
             if pending.flight.take_if(|(to, _)| *to == node).is_some() {
-                links.window(node).cancel(pending.cost());
-                self.unsent.insert(*id);
+                links.window(node, pending.class()).cancel(pending.cost());
+                self.unsent[pending.class()].insert(*id);
             }
         }
     }
@@ -159,8 +172,8 @@ impl Shard {
         self.last_id.0 += 1;
         let (flight, failure) = (None, None);
         let pending = Pending { part, volume, arrived: now, flight, live_until: now, failure };
+        self.unsent[pending.class()].insert(self.last_id);
         self.pending.insert(self.last_id, pending);
-        self.unsent.insert(self.last_id);
     }
 
     fn target(&self) -> Option<NodeId> {
@@ -176,24 +189,36 @@ impl Shard {
         refused || now.since(self.routed_until.max(sessions.awake_since())) > NO_ROUTE
     }
 
-    /// Sends up to a part's worth of requests, or fails them all.
-    pub(super) fn take_turn(&mut self, now: Instant, links: &mut Links, jobs: &mut Jobs) -> Turn {
+    /// The classes that have something to send.
+    pub(super) fn waiting_classes(&self) -> impl Iterator<Item = Class> {
+        Class::BOTH.into_iter().filter(|class| !self.unsent[*class].is_empty())
+    }
+
+    /// Sends up to a part's worth of one class, or fails all of it.
+    pub(super) fn take_turn(
+        &mut self,
+        now: Instant,
+        class: Class,
+        links: &mut Links,
+        jobs: &mut Jobs,
+    ) -> Turn {
         let Some(target) = self.target() else {
-            if !self.unsent.is_empty() && self.is_fenced(now, &links.sessions) {
-                for id in std::mem::take(&mut self.unsent) {
+            if !self.unsent[class].is_empty() && self.is_fenced(now, &links.sessions) {
+                for id in std::mem::take(&mut self.unsent[class]) {
                     self.fail(now, jobs, id, Failure::Unavailable);
                 }
             }
             return Turn::Done;
         };
         let mut sent = 0;
-        while let Some(id) = self.next_to_send(now, links) {
+        while let Some(id) = self.next_to_send(now, class, links) {
             let pending = &self.pending[&id];
-            let favoured = self.unsent.len() == self.pending.len();
+            let favoured =
+                self.unsent.iter().map(BTreeSet::len).sum::<usize>() == self.pending.len();
             if now.since(pending.arrived) > LAST_CALL || !jobs.is_wanted(pending.part.tag) {
                 self.fail(now, jobs, id, Failure::Unavailable);
-            } else if !links.window(target).has_room_for(favoured) {
-                return Turn::NoRoom(Shortage { node: target, favoured });
+            } else if !links.window(target, class).has_room_for(favoured) {
+                return Turn::NoRoom(Shortage { node: target, class, favoured });
             } else if sent >= PART_MAX {
                 return Turn::More;
             } else {
@@ -203,15 +228,15 @@ impl Shard {
         Turn::Done
     }
 
-    fn next_to_send(&self, now: Instant, links: &Links) -> Option<RequestId> {
+    fn next_to_send(&self, now: Instant, class: Class, links: &Links) -> Option<RequestId> {
         let is_write = |id| matches!(self.pending[id].part.command, Command::Write(_));
-        self.unsent.iter().find(|id| now >= links.ready_at || !is_write(id)).copied()
+        self.unsent[class].iter().find(|id| now >= links.ready_at || !is_write(id)).copied()
     }
 
     fn send(&mut self, now: Instant, links: &mut Links, id: RequestId, to: NodeId) -> u64 {
-        self.unsent.remove(&id);
         let low_water = self.pending.first_key_value().map_or(id, |(oldest, _)| *oldest);
         let pending = self.pending.get_mut(&id).expect("an unsent request is pending");
+        self.unsent[pending.class()].remove(&id);
         let volume = pending.volume;
         let request = match pending.part.command.clone() {
             Command::Read(extent) => Request::Read(volume, extent),
@@ -227,7 +252,7 @@ impl Shard {
         };
         links.sessions.send(Peer::Node(to), self.group, Note::Request(id, request));
         pending.flight = Some((to, now));
-        links.window(to).take(pending.cost());
+        links.window(to, pending.class()).take(pending.cost());
         pending.cost()
     }
 
@@ -242,21 +267,21 @@ impl Shard {
     ) {
         let Some(pending) = self.pending.get_mut(&id) else { return };
         let Some((_, sent)) = pending.flight.take_if(|(to, _)| *to == from) else { return };
-        links.window(from).complete(pending.cost(), now.since(sent));
+        links.window(from, pending.class()).complete(pending.cost(), now.since(sent));
         match reply {
             Reply::Done(outcome) => {
                 jobs.finish_part(pending.part.tag, Ok(outcome));
                 self.pending.remove(&id);
             }
             Reply::Failed(failure) => self.fail(now, jobs, id, failure),
-            Reply::Retry => _ = self.unsent.insert(id),
+            Reply::Retry => _ = self.unsent[pending.class()].insert(id),
         }
     }
 
     /// Gives the error now if that is safe, and otherwise leaves it for a later tick.
     fn fail(&mut self, now: Instant, jobs: &mut Jobs, id: RequestId, failure: Failure) {
-        self.unsent.remove(&id);
         let pending = self.pending.get_mut(&id).expect("a request fails once");
+        self.unsent[pending.class()].remove(&id);
         pending.failure = Some(failure);
         if now >= pending.live_until {
             jobs.finish_part(pending.part.tag, Err(failure));
@@ -273,7 +298,7 @@ impl Shard {
             if let Some(pending) = self.pending.get_mut(&id)
                 && let Some((node, sent)) = pending.flight.take()
             {
-                links.window(node).complete(pending.cost(), now.since(sent));
+                links.window(node, pending.class()).complete(pending.cost(), now.since(sent));
             }
             self.fail(now, jobs, id, failure);
         }

@@ -354,8 +354,8 @@ impl Machine for Node {
             let Some(group) = self.host.touched.pop() else { break };
             self.advance(now, group);
         }
-        while let Some(group) = self.host.next_to_write() {
-            self.with(now, group, Replica::admit_writes);
+        while let Some((group, class)) = self.host.next_to_write(now) {
+            self.with(now, group, |replica, cx| replica.admit_writes(cx, class));
         }
         while let Some(group) = self.host.resync.next_turn(now) {
             self.with(now, group, Replica::take_resync_turn);

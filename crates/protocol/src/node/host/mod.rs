@@ -2,16 +2,19 @@
 
 mod clients;
 mod journal;
+mod sluice;
 
 use std::collections::{BTreeMap, VecDeque};
 
 pub(super) use self::clients::{Caller, Clients};
 use self::journal::Journal;
+use self::sluice::Sluice;
 use super::ledger::{Copy, Record, Step};
 use super::replica::Purpose;
 use super::resync::{Freezer, GivenUp, Room, Scheduler};
 use super::{GiveUpId, NodeOptions, NodeOutput};
 use crate::alarms::Alarms;
+use crate::class::Class;
 use crate::config::Config;
 use crate::dice::Dice;
 use crate::ids::{Boot, GroupId, Lsn, NodeId, Peer, Site, WitnessId};
@@ -36,7 +39,8 @@ pub(super) struct Host {
     pub(super) touched: Turns<GroupId>,
     /// Uncommitted bytes that this node has admitted, and the replicas that want to add some.
     pub(super) write_window: Window,
-    pub(super) writers: Turns<GroupId>,
+    pub(super) sluice: Sluice,
+    pub(super) writers: [Turns<GroupId>; 2],
     pub(super) resync: Scheduler,
     pub(super) freezer: Freezer,
     /// The space that staging may take.
@@ -72,7 +76,8 @@ impl Host {
             alarms: Alarms::default(),
             touched: Turns::default(),
             write_window: Window::for_requests(),
-            writers: Turns::default(),
+            sluice: Sluice::new(),
+            writers: Default::default(),
             resync: Scheduler::new(now, limit),
             freezer: Freezer::default(),
             room: Room::default(),
@@ -99,8 +104,10 @@ impl Host {
         }
     }
 
-    pub(super) fn next_to_write(&mut self) -> Option<GroupId> {
-        self.write_window.has_room().then(|| self.writers.pop())?
+    pub(super) fn next_to_write(&mut self, now: Instant) -> Option<(GroupId, Class)> {
+        let room = [self.write_window.has_room(), self.sluice.has_room(now)];
+        let mut open = Class::BOTH.into_iter().filter(|class| room[*class]);
+        open.find_map(|class| Some((self.writers[class].pop()?, class)))
     }
 
     pub(super) fn give_up(&mut self, attempt: Attempt, given_up: GivenUp) {

@@ -10,6 +10,7 @@ use super::mates::{Mate, Mates};
 use super::petition::Petition;
 use super::resync::{Joiner, SourceQuery, Sources};
 use super::view::{OpenView, Verifier, ViewQuery};
+use crate::class::Class;
 use crate::config::{Config, ConfigId};
 use crate::ids::{Lsn, NodeId, Peer, VolumeId};
 use crate::log::View;
@@ -137,13 +138,13 @@ impl Replica {
             view.follow_layout(cx);
         }
         self.verifier.advance(cx, view, may_serve);
-        if may_serve && view.has_nothing_in_flight() && !cx.host.write_window.has_room() {
-            self.admit_writes(cx);
+        if may_serve && view.has_no_small_write_in_flight() && !cx.host.write_window.has_room() {
+            self.admit_writes(cx, Class::Small);
         }
     }
 
-    /// Takes this shard's turn at the node's write window.
-    pub(super) fn admit_writes(&mut self, cx: &mut Cx) {
+    /// Takes this shard's turn at the node's write window, or at its sluice.
+    pub(super) fn admit_writes(&mut self, cx: &mut Cx, class: Class) {
         if !self.may_serve(cx) {
             return cx.wake_at(cx.now + TICK);
         }
@@ -152,7 +153,7 @@ impl Replica {
             .as_mut()
             .filter(|view| !self.sources.holds_writes_back(cx, view.uncommitted()))
         {
-            view.admit_writes(cx);
+            view.admit_writes(cx, class);
         }
     }
 

@@ -6,6 +6,7 @@
 //! Every member tells every other what it has durably, and an entry commits when all have it. From
 //! either site that is one round trip, with the two sites' syncs side by side.
 
+mod lines;
 mod mend;
 mod service;
 mod verify;

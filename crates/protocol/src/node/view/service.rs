@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
+use super::lines::Lines;
 use super::{OpenView, ViewQuery, has_expired};
+use crate::class::{BULK_PART, Class};
 use crate::extent::{Content, Extent, Piece};
 use crate::gateway::{Failure, Outcome};
 use crate::ids::{NodeId, VolumeId};
@@ -14,8 +16,9 @@ use crate::sabotage::{self, Bug};
 use crate::store::{Answer, Query};
 use crate::time::{Instant, TICK};
 
-/// The most that one lead leaves uncommitted in a shard. It bounds the tail that a view carries.
-const SHARD_WINDOW: u64 = 8 << 20;
+/// The most that one lead leaves uncommitted in a shard, of small writes and of bulk. It bounds the
+/// tail that a view carries.
+const SHARD_WINDOW: [u64; 2] = [4 << 20, 6 << 20];
 
 /// The gateways' windows keep the queues far shorter than this.
 const QUEUE_MAX: usize = 1 << 16;
@@ -25,12 +28,16 @@ pub(super) struct Admitted {
     caller: Caller,
     volume: VolumeId,
     cost: u64,
+    class: Class,
     at: Instant,
 }
 
 impl Admitted {
     pub(super) fn give_up(self, cx: &mut Cx) {
-        cx.host.write_window.cancel(self.cost);
+        match self.class {
+            Class::Small => cx.host.write_window.cancel(self.cost),
+            Class::Bulk => cx.host.sluice.cancel(self.cost),
+        }
         cx.reply(self.caller, Reply::Retry);
     }
 }
@@ -43,9 +50,9 @@ enum Read {
 
 #[derive(Default)]
 pub(super) struct Service {
-    new_writes: VecDeque<(Caller, Write, Instant)>,
+    new_writes: [Lines<(Caller, Write, Instant)>; 2],
     new_reads: Vec<Read>,
-    uncommitted: u64,
+    uncommitted: [u64; 2],
     numbered: VecDeque<(Index, Admitted)>,
     /// Each waits for the last entry that overlapped it when it came, and for no later one.
     parked: Vec<(Index, Read)>,
@@ -57,7 +64,7 @@ impl Service {
     }
 
     pub(super) fn turn_back(&mut self, cx: &mut Cx, admitted: Admitted) {
-        self.uncommitted -= admitted.cost;
+        self.uncommitted[admitted.class] -= admitted.cost;
         admitted.give_up(cx);
     }
 
@@ -68,7 +75,7 @@ impl Service {
 
     pub(super) fn close(self, cx: &mut Cx) {
         self.numbered.into_iter().for_each(|(_, admitted)| admitted.give_up(cx));
-        for (caller, ..) in self.new_writes {
+        for (caller, ..) in self.new_writes.into_iter().flat_map(Lines::into_items) {
             cx.reply(caller, Reply::Retry);
         }
         for read in self.new_reads.into_iter().chain(self.parked.into_iter().map(|(_, read)| read))
@@ -81,9 +88,15 @@ impl Service {
 
     fn acknowledge(&mut self, cx: &mut Cx) {
         let committed = cx.copy.log.committed().index;
+        let is_local = cx.copy.at_risk.is_exposed();
         while let Some((_, done)) = self.numbered.pop_front_if(|(index, _)| *index <= committed) {
-            self.uncommitted -= done.cost;
-            cx.host.write_window.complete(done.cost, cx.now.since(done.at));
+            self.uncommitted[done.class] -= done.cost;
+            match done.class {
+                Class::Small => cx.host.write_window.complete(done.cost, cx.now.since(done.at)),
+                // It crossed no link, so its time would be taken for a base that others cannot reach.
+                Class::Bulk if is_local => cx.host.sluice.cancel(done.cost),
+                Class::Bulk => cx.host.sluice.complete(cx.now, done.cost, done.at),
+            }
             let reply = match cx.copy.log.is_deleted(done.volume) {
                 true => Reply::Failed(Failure::OutOfRange),
                 false => Reply::Done(Outcome::Written),
@@ -109,12 +122,15 @@ impl Service {
 impl OpenView {
     pub(in crate::node) fn accept(&mut self, cx: &mut Cx, caller: Caller, request: Request) {
         let Service { new_writes, new_reads, parked, .. } = &mut self.service;
-        if new_writes.len() + new_reads.len() + parked.len() >= QUEUE_MAX {
+        if new_writes.iter().map(Lines::len).sum::<usize>() + new_reads.len() + parked.len()
+            >= QUEUE_MAX
+        {
             return cx.reply(caller, Reply::Retry);
         }
         match request {
             Request::Write { write, expires } if is_writable(&write.piece) => {
-                new_writes.push_back((caller, write, expires));
+                new_writes[Class::of(write.piece.payload())]
+                    .push(write.volume, (caller, write, expires));
             }
             Request::Read(volume, extent) if extent.len <= PART_MAX => {
                 new_reads.push(Read::Data(caller, volume, extent));
@@ -130,12 +146,13 @@ impl OpenView {
         service.acknowledge(cx);
         if may_serve {
             service.fix_barriers(cx);
-            if !service.new_writes.is_empty() {
-                cx.host.writers.push(cx.group);
+            for class in Class::BOTH.into_iter().filter(|it| !service.new_writes[*it].is_empty()) {
+                cx.host.writers[class].push(cx.group);
             }
         }
         // Leases are renewed for all groups at once, so nobody wakes this one to say so.
-        let wanted = !service.new_writes.is_empty() || !service.new_reads.is_empty();
+        let wanted =
+            !service.new_writes.iter().all(Lines::is_empty) || !service.new_reads.is_empty();
         if !may_serve
             && self.established
             && (wanted || !self.follows_layout && self.sequencer == cx.host.id)
@@ -166,22 +183,31 @@ impl OpenView {
     }
 
     pub(in crate::node) fn uncommitted(&self) -> u64 {
-        self.service.uncommitted
+        self.service.uncommitted.iter().sum()
     }
 
-    pub(in crate::node) fn has_nothing_in_flight(&self) -> bool {
-        self.service.uncommitted == 0
+    pub(in crate::node) fn has_no_small_write_in_flight(&self) -> bool {
+        self.service.uncommitted[Class::Small] == 0
     }
 
-    /// Admits a part's worth of writes, and then lets other shards have a turn.
-    pub(in crate::node) fn admit_writes(&mut self, cx: &mut Cx) {
+    /// Admits a few writes of one class, and then lets other shards have a turn.
+    pub(in crate::node) fn admit_writes(&mut self, cx: &mut Cx, class: Class) {
         let mut admitted_bytes = 0;
-        while self.service.uncommitted < SHARD_WINDOW && !self.service.new_writes.is_empty() {
-            let room = cx.host.write_window.has_room_for(self.has_nothing_in_flight());
-            if admitted_bytes >= PART_MAX || !room {
-                return cx.host.writers.push(cx.group);
+        while self.service.uncommitted[class] < SHARD_WINDOW[class]
+            && !self.service.new_writes[class].is_empty()
+        {
+            let room = match class {
+                Class::Small => {
+                    cx.host.write_window.has_room_for(self.has_no_small_write_in_flight())
+                }
+                Class::Bulk => cx.host.sluice.has_room(cx.now),
+            };
+            if admitted_bytes >= BULK_PART || !room {
+                return cx.host.writers[class].push(cx.group);
             }
-            let Some((caller, write, expires)) = self.service.new_writes.pop_front() else { break };
+            let Some((caller, write, expires)) = self.service.new_writes[class].pop() else {
+                break;
+            };
             if has_expired(cx, expires) {
                 cx.reply(caller, Reply::Retry);
             } else if !cx.copy.log.will_hold(write.volume, write.piece.extent()) {
@@ -189,9 +215,12 @@ impl OpenView {
             } else {
                 let cost = crate::window::cost(write.piece.payload());
                 admitted_bytes += cost;
-                self.service.uncommitted += cost;
-                cx.host.write_window.take(cost);
-                let admitted = Admitted { caller, volume: write.volume, cost, at: cx.now };
+                self.service.uncommitted[class] += cost;
+                match class {
+                    Class::Small => cx.host.write_window.take(cost),
+                    Class::Bulk => cx.host.sluice.take(cx.now, cost),
+                }
+                let admitted = Admitted { caller, volume: write.volume, cost, class, at: cx.now };
                 self.propose(cx, admitted, write, expires);
             }
         }

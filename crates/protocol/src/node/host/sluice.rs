@@ -1,0 +1,146 @@
+//! How much bulk a node lets out at a time.
+//!
+//! The link and the disks serve whatever comes in the order that it comes, so a small write waits
+//! behind all the bulk that is ahead of it. The sluice lets out just enough to keep them busy, and
+//! the rest waits here, where small writes can pass it.
+//!
+//! It goes by how long bulk takes to commit. If even the quickest part of a round took longer than
+//! the **base**, which is the time with no queue of our own, there is a standing queue somewhere.
+
+use std::time::Duration;
+
+use crate::class::BULK_PART;
+use crate::time::Instant;
+
+/// The standing queue that it aims for, unless a quarter of the base is longer.
+const QUEUE: Duration = Duration::from_micros(600);
+
+const LIMIT_MIN: u64 = 2 * BULK_PART;
+const LIMIT_START: u64 = 1 << 20;
+const LIMIT_MAX: u64 = 16 << 20;
+
+/// A round lasts this many times the base, so that one late batch does not pass for a queue.
+const ROUND_IN_BASES: u32 = 4;
+
+/// The base is measured afresh when it is this old. Nodes that share a link all see their best
+/// times when one of them drains, so they fall into step and do not take each other for the base.
+const BASE_LIFE: Duration = Duration::from_secs(3);
+
+/// A part is let out this often whatever is in flight, which may belong to a shard that is stuck.
+const DRIP: Duration = Duration::from_millis(50);
+
+pub(in crate::node) struct Sluice {
+    in_flight: u64,
+    limit: u64,
+    last_taken: Instant,
+    base: Option<(Duration, Instant)>,
+    round: Round,
+}
+
+#[derive(Default)]
+struct Round {
+    began: Instant,
+    quickest: Option<Duration>,
+    /// Whether the limit held anything back.
+    pressed: bool,
+    /// Whether it is a round in which our own queue drains.
+    draining: bool,
+}
+
+impl Sluice {
+    pub(super) fn new() -> Sluice {
+        let (last_taken, round) = Default::default();
+        Sluice { in_flight: 0, limit: LIMIT_START, last_taken, base: None, round }
+    }
+
+    pub(in crate::node) fn has_room(&self, now: Instant) -> bool {
+        let limit = if self.round.draining { LIMIT_MIN } else { self.limit };
+        self.in_flight < limit
+            || now.since(self.last_taken) >= DRIP && self.in_flight < 2 * LIMIT_MAX
+    }
+
+    pub(in crate::node) fn take(&mut self, now: Instant, bytes: u64) {
+        self.in_flight += bytes;
+        self.last_taken = now;
+        self.round.pressed |= self.in_flight >= self.limit;
+    }
+
+    /// Gives back bytes whose fate says nothing about the queue.
+    pub(in crate::node) fn cancel(&mut self, bytes: u64) {
+        self.in_flight = self.in_flight.checked_sub(bytes).expect("more given back than taken");
+    }
+
+    pub(in crate::node) fn complete(&mut self, now: Instant, bytes: u64, sent: Instant) {
+        self.cancel(bytes);
+        // What was sent before this round shows what the last limit did.
+        if sent < self.round.began {
+            return;
+        }
+        let took = now.since(sent);
+        let quickest = self.round.quickest.map_or(took, |before| before.min(took));
+        self.round.quickest = Some(quickest);
+        let (base, since) = self.base.filter(|(base, _)| *base < took).unwrap_or((took, now));
+        self.base = Some((base, since));
+        if now.since(self.round.began) < base * ROUND_IN_BASES {
+            return;
+        }
+        let Round { pressed, draining, .. } = self.round;
+        let stale = now.since(since) > BASE_LIFE;
+        if draining || stale && !pressed {
+            self.base = Some((quickest, now));
+        } else if pressed {
+            let aim = (base + QUEUE.max(base / 4)).as_micros() as u64;
+            let fitting = self.limit * aim / (quickest.as_micros() as u64).max(1);
+            let step = fitting.clamp(self.limit * 3 / 4, self.limit * 3 / 2);
+            // The same gift to every node evens out their shares.
+            self.limit = (step + BULK_PART / 4).clamp(LIMIT_MIN, LIMIT_MAX);
+        }
+        let draining = stale && pressed && !draining;
+        self.round = Round { began: now, draining, ..Round::default() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// Senders that always have bulk share a link for 20 s, and one trip takes `delay` at best.
+    /// Returns the share of the link that they used and its longest queue, over the second half.
+    fn share_a_link(senders: usize, bytes_per_us: u64, delay: fn(u64) -> u64) -> (f64, u64) {
+        let mut sluices: Vec<_> = (0..senders).map(|_| Sluice::new()).collect();
+        let mut flying = VecDeque::<(u64, usize, Instant)>::new();
+        let (mut busy_until, mut carried, mut longest) = (0, 0, 0);
+        for now in (0..20_000_000).step_by(20) {
+            while let Some((_, who, sent)) = flying.pop_front_if(|(due, ..)| *due <= now) {
+                sluices[who].complete(Instant(now), BULK_PART, sent);
+            }
+            for (who, sluice) in sluices.iter_mut().enumerate() {
+                while sluice.has_room(Instant(now)) {
+                    sluice.take(Instant(now), BULK_PART);
+                    busy_until = now.max(busy_until) + BULK_PART / bytes_per_us;
+                    flying.push_back((busy_until + delay(now), who, Instant(now)));
+                    if now > 10_000_000 {
+                        (carried, longest) = (carried + BULK_PART, longest.max(busy_until - now));
+                    }
+                }
+            }
+        }
+        (carried as f64 / (10e6 * bytes_per_us as f64), longest)
+    }
+
+    #[test]
+    fn it_fills_the_link_and_keeps_its_queue_short() {
+        for (senders, bytes_per_us) in [(1, 1250), (1, 125), (4, 1250), (16, 1250)] {
+            let (used, queue) = share_a_link(senders, bytes_per_us, |_| 2000);
+            assert!(used > 0.95 && queue < 3000, "{senders} at {bytes_per_us}: {used}, {queue}");
+        }
+    }
+
+    #[test]
+    fn it_recovers_when_the_path_becomes_slower() {
+        let (used, _) = share_a_link(1, 1250, |now| if now < 4_000_000 { 2000 } else { 8000 });
+        assert!(used > 0.9, "{used}");
+    }
+}
