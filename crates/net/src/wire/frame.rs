@@ -44,14 +44,12 @@ pub enum FrameError {
 /// Turns messages into bytes, and keeps them until a socket has taken them.
 #[derive(Default)]
 pub struct Outbox {
-    sealed: VecDeque<Vec<u8>>,
-    /// How much of the first sealed frame has been taken.
-    taken: usize,
-    /// The frame being filled, or nothing.
-    open: Vec<u8>,
-    /// A used buffer for the next frame.
-    spare: Vec<u8>,
-    len: usize,
+    /// Frames end to end, from the first byte that has not been taken. The last may still be open.
+    bytes: BytesMut,
+    /// What is left of each sealed frame, and the length of the open one.
+    sealed: VecDeque<usize>,
+    open: usize,
+    outgrown: bool,
     compressor: Option<Compressor>,
 }
 
@@ -62,63 +60,66 @@ impl Outbox {
     }
 
     pub fn push(&mut self, message: &impl Payload) {
-        let before = self.open.len();
-        if self.open.is_empty() {
-            self.open = std::mem::take(&mut self.spare);
-            self.open.put_bytes(0, HEADER_LEN);
+        let start = self.bytes.len() - self.open;
+        if self.open == 0 {
+            self.bytes.put_bytes(0, HEADER_LEN);
         }
-        postcard::to_io(message, &mut self.open).expect("every message can be encoded");
-        self.len += self.open.len() - before;
-        if self.open.len() >= FRAME_FULL || message.ends_frame() {
+        postcard::to_io(message, (&mut self.bytes).writer()).expect("every message can be encoded");
+        self.open = self.bytes.len() - start;
+        if self.open >= FRAME_FULL || message.ends_frame() {
             self.seal();
         }
     }
 
     /// The bytes not yet taken.
     pub fn len(&self) -> usize {
-        self.len
+        self.bytes.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.len == 0
+        self.bytes.is_empty()
     }
 
-    /// Everything pushed and not yet taken, in order.
+    /// Everything pushed and not yet taken, a frame at a time.
     pub fn chunks(&mut self) -> impl Iterator<Item = &[u8]> {
         self.seal();
-        let mut taken = self.taken;
-        self.sealed.iter().map(move |frame| &frame[std::mem::take(&mut taken)..])
+        let mut rest = &self.bytes[..];
+        self.sealed.iter().map_while(move |len| rest.split_off(..*len))
     }
 
     /// Forgets the first `len` bytes of [`Outbox::chunks`].
-    pub fn advance(&mut self, len: usize) {
-        self.len -= len;
-        self.taken += len;
-        while self.sealed.front().is_some_and(|frame| frame.len() <= self.taken) {
-            let mut frame = self.sealed.pop_front().expect("it was just seen");
-            self.taken -= frame.len();
-            if frame.capacity() <= BUFFER_KEPT_MAX {
-                frame.clear();
-                self.spare = frame;
-            }
+    pub fn advance(&mut self, mut len: usize) {
+        self.outgrown |= self.bytes.len() > BUFFER_KEPT_MAX;
+        self.bytes.advance(len);
+        while let Some(frame) = self.sealed.pop_front_if(|frame| *frame <= len) {
+            len -= frame;
+        }
+        if let Some(first) = self.sealed.front_mut() {
+            *first -= len;
+        } else if self.bytes.is_empty() && std::mem::take(&mut self.outgrown) {
+            self.bytes = BytesMut::new();
+        }
+        // Going back to the start of the buffer keeps to memory that is in the processor's cache.
+        if self.bytes.is_empty() {
+            _ = self.bytes.try_reclaim(self.bytes.capacity() + 1);
         }
     }
 
     fn seal(&mut self) {
-        let Some(plain) = self.open.get(HEADER_LEN..) else { return };
+        let start = self.bytes.len() - std::mem::take(&mut self.open);
+        let Some(plain) = self.bytes.get(start + HEADER_LEN..) else { return };
         assert!(plain.len() <= BODY_LEN_MAX, "a message is longer than Message::LEN_MAX");
         let mut len = plain.len() as u32;
         if let Some(body) = self.compressor.as_mut().and_then(|it| it.compress(plain)) {
-            self.len -= plain.len() - body.len();
             len = body.len() as u32 | COMPRESSED;
-            self.open.truncate(HEADER_LEN);
-            self.open.put_slice(body);
+            self.bytes.truncate(start + HEADER_LEN);
+            self.bytes.put_slice(body);
         }
-        let (mut header, body) = self.open.split_at_mut(HEADER_LEN);
+        let (mut header, body) = self.bytes[start..].split_at_mut(HEADER_LEN);
         header.put_u32_le(len);
         header.put_u32_le(!len);
         header.put_u32_le(crc32c(body));
-        self.sealed.push_back(std::mem::take(&mut self.open));
+        self.sealed.push_back(self.bytes.len() - start);
     }
 }
 

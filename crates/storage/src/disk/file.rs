@@ -15,7 +15,7 @@ use super::health::Access;
 use super::{Disk, DiskError, FileId, FileKind, Health, ReadDisk};
 
 /// What direct I/O needs of buffers, offsets and lengths.
-const DIRECT_ALIGN: usize = 4096;
+pub(crate) const DIRECT_ALIGN: usize = 4096;
 
 /// The most that one call writes to the journal, so that a slow disk is not taken for a hung one.
 const JOURNAL_STEP: usize = 4 << 20;
@@ -149,6 +149,10 @@ impl Disk for FileDisk {
             return self.write(id, offset, data, Access::Write);
         }
         for (part, offset) in data.chunks(JOURNAL_STEP).zip((offset..).step_by(JOURNAL_STEP)) {
+            if part.as_ptr().addr().is_multiple_of(DIRECT_ALIGN) {
+                self.write(id, offset, part, Access::DurableWrite)?;
+                continue;
+            }
             self.with_bounce(part.len(), |disk, aligned| {
                 aligned.copy_from_slice(part);
                 disk.write(id, offset, aligned, Access::DurableWrite)

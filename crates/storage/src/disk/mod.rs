@@ -6,6 +6,7 @@ mod sim;
 
 use std::fmt;
 
+pub(crate) use file::DIRECT_ALIGN;
 pub use file::FileDisk;
 pub(crate) use health::Health;
 pub use sim::SimDisk;

@@ -12,6 +12,8 @@ mod replay;
 
 use std::collections::VecDeque;
 
+use aligned_vec::{AVec, ConstAlign};
+use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use twinsite_protocol::ids::Lsn;
 use twinsite_protocol::node::Record;
@@ -20,7 +22,12 @@ pub(crate) use self::format::Mark;
 use self::format::{Cursor, HEADER_LEN, Header, LENGTH_LEN, Place, Run};
 pub(crate) use self::replay::Replay;
 use crate::checksum;
-use crate::disk::{Disk, DiskError, FileId};
+use crate::disk::{DIRECT_ALIGN, Disk, DiskError, FileId};
+
+/// The disk can take it as it is, with no copy.
+type Buffer = AVec<u8, ConstAlign<DIRECT_ALIGN>>;
+
+const SPARES_MAX: usize = 2;
 
 /// A driver [`append`](Journal::append)s records, and for each [`next_batch`](Journal::next_batch)
 /// calls [`Batch::write`], [`Batch::sync`] and [`synced`](Journal::synced). After any of these it
@@ -42,14 +49,14 @@ pub struct Journal {
     /// Whether the last batch holds records, so that nothing after it shows that it was durable.
     unsealed: bool,
     checkpoint: Progress,
-    /// The last batch's buffer, kept for the next.
-    spare: Vec<u8>,
+    /// The buffers of earlier batches, kept for the next.
+    spares: Vec<Buffer>,
 }
 
 /// A batch that is still taking records.
 struct Draft {
     /// Starts with room for the header.
-    bytes: Vec<u8>,
+    bytes: Buffer,
     last: Lsn,
 }
 
@@ -66,7 +73,7 @@ pub struct Batch {
     run: Run,
     place: Place,
     cursor: Cursor,
-    bytes: Vec<u8>,
+    bytes: Buffer,
     last: Lsn,
 }
 
@@ -86,7 +93,7 @@ impl Journal {
             batch_in_flight: false,
             unsealed: false,
             checkpoint: Progress::Idle,
-            spare: Vec::new(),
+            spares: Vec::new(),
         })
     }
 
@@ -145,8 +152,10 @@ impl Journal {
         self.durable = batch.last;
         self.head = self.head.advanced(batch.place, batch.bytes.len() as u64);
         self.history.push_back((self.durable, self.head));
-        if batch.bytes.capacity() as u64 <= 4 * self.run.geometry.batch_bytes {
-            self.spare = batch.bytes;
+        if batch.bytes.capacity() as u64 <= 4 * self.run.geometry.batch_bytes
+            && self.spares.len() < SPARES_MAX
+        {
+            self.spares.push(batch.bytes);
         }
         self.durable
     }
@@ -197,7 +206,7 @@ impl Journal {
     }
 
     fn open_draft(&mut self) {
-        let mut bytes = std::mem::take(&mut self.spare);
+        let mut bytes = self.spares.pop().unwrap_or_else(|| Buffer::new(0));
         bytes.clear();
         bytes.resize(HEADER_LEN, 0);
         self.queue.push_back(Draft { bytes, last: self.appended });
@@ -223,11 +232,28 @@ impl Journal {
 impl Draft {
     fn push(&mut self, lsn: Lsn, record: &impl Serialize) {
         let start = self.bytes.len();
-        self.bytes.extend([0; LENGTH_LEN]);
-        postcard::to_io(record, &mut self.bytes).expect("a record can be encoded");
+        self.bytes.extend_from_slice(&[0; LENGTH_LEN]);
+        postcard::serialize_with_flavor(record, &mut *self).expect("a record can be encoded");
         let len = u32::try_from(self.bytes.len() - start - LENGTH_LEN).expect("records are short");
         self.bytes[start..start + LENGTH_LEN].copy_from_slice(&len.to_le_bytes());
         self.last = lsn;
+    }
+}
+
+impl Flavor for &mut Draft {
+    type Output = ();
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.bytes.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
     }
 }
 
