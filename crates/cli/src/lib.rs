@@ -1,12 +1,15 @@
 //! The administration commands. Each is a call or two to the manager, and a way to show the answer.
 
 mod catalog;
-mod given_up;
+mod confirm;
+mod events;
 mod group;
 mod import;
 pub mod node;
 mod output;
+mod progress;
 mod resync;
+mod sheet;
 mod size;
 mod status;
 mod target;
@@ -17,18 +20,11 @@ use std::time::Duration;
 
 use output::Format;
 pub use target::Target;
-use twinsite_api::Name;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Show how every group is doing.
-    Status {
-        /// Show only this group.
-        #[arg(long)]
-        group: Option<Name>,
-        #[command(flatten)]
-        format: Format,
-    },
+    /// Show who is serving, what is at risk, and what to do.
+    Status(status::Args),
     /// Manage groups: the volumes of a group always fail over together.
     Group(group::Args),
     /// Manage volumes.
@@ -47,13 +43,7 @@ pub enum Command {
     #[command(subcommand)]
     Wait(Wait),
     /// Show the latest arbitrations, warnings and administrative acts, oldest first.
-    Events {
-        /// Show only this group's.
-        #[arg(long)]
-        group: Option<Name>,
-        #[command(flatten)]
-        format: Format,
-    },
+    Events(events::Args),
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -84,7 +74,7 @@ pub enum Wait {
 pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
     let client = target.client()?;
     match command {
-        Command::Status { group, format } => status::status(&client, group.as_ref(), format),
+        Command::Status(args) => status::run(&client, args),
         Command::Group(args) => group::run(&client, args),
         Command::Volume(args) => volume::run(&client, args),
         Command::Resync(args) => resync::run(&client, args),
@@ -97,6 +87,6 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
         Command::Wait(Wait::Settled { timeout, format }) => node::wait(&client, timeout, format),
         Command::Wait(Wait::Witness { timeout, format }) => witness::wait(&client, timeout, format),
         Command::Rebalance { format } => node::rebalance(&client, format),
-        Command::Events { group, format } => status::events(&client, group.as_ref(), format),
+        Command::Events(args) => events::run(&client, args),
     }
 }

@@ -8,7 +8,10 @@ use twinsite_api::Name;
 use twinsite_api::admin::{AddNode, Client, Duty, NodeView, Nodes, Presence};
 use twinsite_protocol::ids::{NodeId, Site};
 
+use crate::confirm::Consent;
 use crate::output::{Format, table};
+use crate::progress::{self, BAR};
+use crate::resync;
 use crate::{Target, size};
 
 const POLL: Duration = Duration::from_millis(250);
@@ -43,7 +46,12 @@ pub enum Command {
     /// Let a drained node take copies again.
     Undrain(Named),
     /// Forget a node that is empty or lost.
-    Remove(Named),
+    Remove {
+        #[command(flatten)]
+        node: Named,
+        #[command(flatten)]
+        consent: Consent,
+    },
 }
 
 #[derive(Debug, clap::Args)]
@@ -70,7 +78,10 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
             .print(&client.undrain_node(&name)?, |_| {
                 format!("{name} takes copies again. `twinsite rebalance` moves some back.")
             }),
-        Command::Remove(Named { name, format }) => {
+        Command::Remove { node: Named { name, format }, consent } => {
+            consent.ask(&name, || {
+                Ok(format!("{name} will be forgotten, and its copies dropped if it returns."))
+            })?;
             format.print(&client.remove_node(&name)?, |_| format!("Removed {name}."))
         }
     }
@@ -82,6 +93,7 @@ pub(crate) fn rebalance(client: &Client, format: Format) -> anyhow::Result<()> {
 
 pub(crate) fn wait(client: &Client, timeout: Duration, format: Format) -> anyhow::Result<()> {
     let began = Instant::now();
+    let bar = progress::bar(format, BAR, 1);
     loop {
         let nodes = client.nodes()?;
         if nodes.is_settled() {
@@ -92,9 +104,17 @@ pub(crate) fn wait(client: &Client, timeout: Duration, format: Format) -> anyhow
             let place = node.map_or(String::new(), |node| format!(" off {}", node.name));
             bail!("timed out with copies still to move{place}; see `twinsite node list`");
         }
+        let left = nodes.nodes.iter().map(NodeView::copies_to_move).sum::<usize>() as u64;
+        let total = bar.length().unwrap_or_default().max(left);
+        bar.set_length(total);
+        bar.set_position(total - left);
+        let bound = if nodes.rebalancing { " for now; rebalancing may move more" } else { "" };
+        bar.set_message(format!("Copies still to move: {left}{bound}."));
         std::thread::sleep(POLL);
     }
-    client.wait_in_sync(timeout.saturating_sub(began.elapsed()))?;
+    drop(bar);
+    let rest = timeout.saturating_sub(began.elapsed());
+    resync::progress::during(client, format, || client.wait_in_sync(rest))?;
     format.print(&json!({"settled": true}), |_| "All copies are in place and in sync.".into())
 }
 

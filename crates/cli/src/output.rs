@@ -1,6 +1,8 @@
 //! Writes answers for people or for scripts.
 
+use std::collections::BTreeSet;
 use std::io::{ErrorKind, Write};
+use std::time::Duration;
 
 use comfy_table::Table;
 use serde::Serialize;
@@ -33,10 +35,15 @@ impl Format {
 }
 
 fn write_line(text: &str) -> anyhow::Result<()> {
-    match writeln!(std::io::stdout(), "{text}") {
-        // The reader, such as `head`, has had enough.
-        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
-        result => Ok(result?),
+    offer(&format!("{text}\n")).map(drop)
+}
+
+/// Returns false if the reader, such as `head`, has had enough.
+pub(crate) fn offer(text: &str) -> anyhow::Result<bool> {
+    let mut out = std::io::stdout().lock();
+    match out.write_all(text.as_bytes()).and_then(|()| out.flush()) {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(false),
+        result => Ok(result.map(|()| true)?),
     }
 }
 
@@ -52,6 +59,31 @@ pub(crate) fn table<const COLUMNS: usize>(
 
 pub(crate) fn count(number: u64, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+/// The first few names, and how many others there are.
+pub(crate) fn some_of<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
+    const SHOWN: usize = 3;
+    let names = Vec::from_iter(BTreeSet::from_iter(names));
+    match names.split_at_checked(SHOWN) {
+        Some((shown, rest @ [_, ..])) => format!("{} and {} more", shown.join(", "), rest.len()),
+        _ => names.join(", "),
+    }
+}
+
+/// To two units at most, because an estimate has no more to say.
+pub(crate) fn roughly(seconds: u64) -> String {
+    let exact = humantime::format_duration(Duration::from_secs(seconds)).to_string();
+    exact.split(' ').take(2).collect::<Vec<_>>().join(" ")
+}
+
+/// A time from the manager, and how long ago that was by this machine's clock.
+pub(crate) fn moment(rfc3339: &str) -> String {
+    let Ok(time) = humantime::parse_rfc3339(rfc3339) else { return rfc3339.to_owned() };
+    let age = time.elapsed().unwrap_or_default().as_secs();
+    let full = humantime::format_rfc3339_seconds(time).to_string();
+    let time_of_day = full.split_once('T').filter(|_| age < 24 * 3600).map(|(_, time)| time);
+    format!("{} ({} ago)", time_of_day.unwrap_or(&full), roughly(age))
 }
 
 pub(crate) fn sites(sites: &[Site]) -> String {

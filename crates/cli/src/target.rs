@@ -15,14 +15,18 @@ pub struct Target {
 
 impl Target {
     pub(crate) fn client(&self) -> anyhow::Result<Client> {
-        match (&self.lab, &self.api) {
+        // Not left to the parser, for which the variable would be in conflict with --lab.
+        let api = self.api.clone().or_else(|| std::env::var("TWINSITE_API").ok());
+        match (&self.lab, &api) {
             (Some(dir), _) => lab_client(dir),
             (None, Some(url)) => {
                 let missing =
                     "the API needs a credential: give --credential FILE or set TWINSITE_CREDENTIAL";
                 Ok(Client::open(url, self.credential.as_ref().context(missing)?)?)
             }
-            (None, None) => bail!("say which deployment, with --lab DIR or --api URL"),
+            (None, None) => {
+                bail!("say which deployment, with --lab DIR or --api URL, or set TWINSITE_API")
+            }
         }
     }
 }

@@ -1,14 +1,18 @@
 //! `twinsite volume`.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use indicatif::ProgressBar;
 use serde_json::json;
 use twinsite_api::Name;
 use twinsite_api::admin::{Client, CreateVolume, Import, Imported, VolumeView};
 
-use crate::output::{Format, count, table};
+use crate::confirm::Consent;
+use crate::output::{Format, count, some_of, table};
+use crate::progress::{self, BAR};
 use crate::{group, import, size};
 
 #[derive(Debug, clap::Args)]
@@ -57,9 +61,15 @@ enum Command {
         name: Name,
         #[arg(long)]
         host: Name,
+        #[command(flatten)]
+        consent: Consent,
     },
     /// Delete a volume and all its data, at both sites.
-    Delete { name: Name },
+    Delete {
+        name: Name,
+        #[command(flatten)]
+        consent: Consent,
+    },
     /// Create many volumes, and any groups that they lack. Nothing is done if any row is bad.
     Import {
         /// A header and rows of group,volume,size_bytes,prefer_site.
@@ -85,26 +95,55 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         Command::Grow { name, size } => format.print(&client.grow_volume(&name, size)?, |volume| {
             format!("Volume {name} now has {}.", size::show(volume.size_bytes))
         }),
-        Command::Attach { name, host } => format.print(&client.attach(&name, &host)?, |_| {
-            format!("Attached volume {name} to {host}.")
-        }),
-        Command::Detach { name, host } => format.print(&client.detach(&name, &host)?, |_| {
-            format!("Detached volume {name} from {host}. A gateway that is out of reach obeys when it returns.")
-        }),
-        Command::Delete { name } => {
+        Command::Attach { name, host } => format
+            .print(&client.attach(&name, &host)?, |_| format!("Attached volume {name} to {host}.")),
+        Command::Detach { name, host, consent } => {
+            consent.ask(&name, || {
+                Ok(format!("Whatever uses volume {name} on {host} will get I/O errors at once."))
+            })?;
+            format.print(&client.detach(&name, &host)?, |_| {
+                format!(
+                    "Detached volume {name} from {host}. A gateway that is out of reach obeys \
+                     when it returns."
+                )
+            })
+        }
+        Command::Delete { name, consent } => {
+            consent.ask(&name, || Ok(stakes(&client.volume(&name)?)))?;
             client.delete_volume(&name)?;
             format.print(&json!({"deleted": name}), |_| format!("Deleted volume {name}."))
         }
         Command::Import { file, options } => {
             let rows = File::open(&file).map_err(Into::into).and_then(import::read_rows);
             let rows = rows.with_context(|| format!("cannot import {}", file.display()))?;
-            let imported = client.import(&Import { rows, options: options.into() })?;
+            let imported = create_all(client, &Import { rows, options: options.into() }, format)?;
             format.print(&imported, |&Imported { groups, volumes }| {
                 let (volumes, groups) = (volumes as u64, groups as u64);
                 format!("Created {} and {}.", count(volumes, "volume"), count(groups, "group"))
             })
         }
     }
+}
+
+fn stakes(VolumeView { name, group, size_bytes, hosts, .. }: &VolumeView) -> String {
+    let users = match some_of(hosts.iter().map(Name::as_str)) {
+        hosts if hosts.is_empty() => hosts,
+        hosts => format!(" It is attached to {hosts}."),
+    };
+    let size = size::show(*size_bytes);
+    format!("Volume {name} ({size}, in group {group}) will be erased at both sites.{users}")
+}
+
+fn create_all(client: &Client, request: &Import, format: Format) -> anyhow::Result<Imported> {
+    let names: HashSet<_> = request.rows.iter().map(|row| &row.volume).collect();
+    let look = |bar: &ProgressBar| {
+        let Ok(mut volumes) = client.volumes(None) else { return };
+        volumes.retain(|volume| names.contains(&volume.name));
+        bar.set_position(volumes.iter().filter(|volume| !volume.pending).count() as u64);
+        bar.set_message(if volumes.is_empty() { "Creating groups." } else { "Creating volumes." });
+    };
+    let bar = progress::bar(format, BAR, names.len() as u64);
+    Ok(progress::during(bar, look, || client.import(request))?)
 }
 
 fn list(volumes: &[VolumeView]) -> String {

@@ -23,6 +23,7 @@ struct Cli {
     #[arg(long, global = true, value_name = "DIR", conflicts_with = "api")]
     lab: Option<PathBuf>,
     /// Administer the deployment whose manager is at this address. Put commas between several.
+    /// The default is TWINSITE_API.
     #[arg(long, global = true, value_name = "URL")]
     api: Option<String>,
     /// For --api: an admin's or a viewer's credential, or for a plain URL on loopback the file with its token.

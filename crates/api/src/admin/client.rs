@@ -107,6 +107,10 @@ impl Client {
         self.post(&format!("groups/{group}/verify"), &(), None)
     }
 
+    pub fn verified_so_far(&self, group: &Name) -> Result<Verification, Error> {
+        self.get(&format!("groups/{group}/verify"))
+    }
+
     pub fn set_group(&self, group: &Name, request: SetGroup) -> Result<Ordered, Error> {
         self.post(&format!("groups/{group}/set"), &request, Some(CHANGE_TIMEOUT))
     }
@@ -163,6 +167,10 @@ impl Client {
 
     pub fn volumes(&self, group: Option<&Name>) -> Result<Vec<VolumeView>, Error> {
         self.get(&filtered("volumes", group))
+    }
+
+    pub fn volume(&self, volume: &Name) -> Result<VolumeView, Error> {
+        self.get(&format!("volumes/{volume}"))
     }
 
     pub fn create_volume(&self, request: &CreateVolume) -> Result<VolumeView, Error> {

@@ -71,7 +71,11 @@ impl Nodes {
 
 impl NodeView {
     pub fn is_settled(&self) -> bool {
+        self.copies_to_move() == 0
+    }
+
+    pub fn copies_to_move(&self) -> usize {
         let stays = self.duty == Duty::InService && self.presence != Presence::Lost;
-        self.leaving_copies == 0 && (stays || self.copies == 0)
+        self.leaving_copies + if stays { 0 } else { self.copies }
     }
 }

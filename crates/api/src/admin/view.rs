@@ -42,6 +42,8 @@ pub struct Restored {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoleView {
     pub name: String,
+    /// None for a witness.
+    pub site: Option<Site>,
     /// Whether it has reported just now.
     pub reachable: bool,
 }
@@ -108,6 +110,9 @@ pub struct CopyView {
     pub shard: u16,
     /// A member of the newest configuration that has just said that it serves.
     pub in_sync: bool,
+    pub condition: Condition,
+    /// The witness in charge hears it as a member, whether or not the manager does.
+    pub heard_by_witness: bool,
     /// It is being replaced, and goes once its replacement is in sync.
     pub leaving: bool,
     /// Bytes that failed their checksum and were mended from another copy, since the node started.
@@ -116,6 +121,27 @@ pub struct CopyView {
     pub possible_loss: bool,
     /// From the last background scrub that it finished.
     pub scrub: Option<Scrub>,
+}
+
+/// Why a copy is in sync or is not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Condition {
+    Serving,
+    /// Its node does not report it to the manager.
+    Silent,
+    /// Its disk does not answer.
+    Stalled,
+    /// Current, and waiting for the witness or for other copies.
+    Waiting,
+    /// Its disk is older than the witness remembers, and nobody has more.
+    OldDisk,
+    /// Behind, and in touch with a current copy.
+    CatchingUp,
+    /// Behind. It reports, and so does a current copy, which cannot reach it.
+    CutOff,
+    /// Behind, and no current copy offers to bring it up to date.
+    Behind,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

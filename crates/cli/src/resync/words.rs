@@ -1,12 +1,10 @@
 //! Resync, in words.
 
-use std::time::Duration;
-
 use twinsite_api::Name;
 use twinsite_api::admin::{Resync, ResyncControl, ResyncPhase, Shortage};
 use twinsite_protocol::ids::Site;
 
-use crate::output::count;
+use crate::output::{count, roughly};
 use crate::size::{show, show_rate};
 
 /// What one group's resync is doing, and what it needs from the operator, if anything.
@@ -90,12 +88,6 @@ fn pace(bytes_per_second: Option<u64>, seconds_left: Option<u64>) -> String {
     let rate = bytes_per_second.map(|rate| format!(", {}/s", show(rate)));
     let time = seconds_left.map(|seconds| format!(", about {} to go", roughly(seconds)));
     rate.into_iter().chain(time).collect()
-}
-
-/// To two units at most, because an estimate has no more to say.
-fn roughly(seconds: u64) -> String {
-    let exact = humantime::format_duration(Duration::from_secs(seconds)).to_string();
-    exact.split(' ').take(2).collect::<Vec<_>>().join(" ")
 }
 
 #[cfg(test)]

@@ -37,7 +37,7 @@ pub(super) fn routes(manager: &Manager) -> Router<Manager> {
         .route("/groups/{group}/loss", get(loss))
         .route("/groups/{group}/promote", post(promote))
         .route("/groups/{group}/resume", post(resume))
-        .route("/groups/{group}/verify", post(verify))
+        .route("/groups/{group}/verify", get(verified_so_far).post(verify))
         .route("/groups/{group}/set", post(set_group))
         .route("/groups/{group}/given-up", get(list_given_up).delete(discard_given_up))
         .route("/given-up/read", post(read_given_up))
@@ -48,7 +48,7 @@ pub(super) fn routes(manager: &Manager) -> Router<Manager> {
         .route("/rebalance", post(rebalance))
         .route("/resync", get(resyncs).post(control_resync))
         .route("/volumes", get(volumes).post(create_volume))
-        .route("/volumes/{volume}", delete(delete_volume))
+        .route("/volumes/{volume}", get(volume).delete(delete_volume))
         .route("/volumes/{volume}/grow", post(grow_volume))
         .route("/volumes/{volume}/hosts/{host}", post(attach).delete(detach))
         .route("/catalog", get(back_up).post(restore))
@@ -113,6 +113,10 @@ async fn resume(Acting(manager): Acting, name: Named, body: Body<ResumeSite>) ->
     to_the_end(recovery::resume(manager, name?.0, body?.site)).await
 }
 
+async fn verified_so_far(State(manager): State<Manager>, name: Named) -> Answer<Verification> {
+    verify::so_far(&manager.state(), &name?.0).map(Json)
+}
+
 async fn verify(Acting(manager): Acting, name: Named) -> Answer<Verification> {
     to_the_end(verify::verify(manager, name?.0)).await
 }
@@ -168,6 +172,10 @@ async fn discard_given_up(Acting(manager): Acting, name: Named) -> Answer<GivenU
 
 async fn volumes(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<VolumeView>> {
     inspect::volumes(&manager.state(), filter?.group.as_ref()).map(Json)
+}
+
+async fn volume(State(manager): State<Manager>, name: Named) -> Answer<VolumeView> {
+    inspect::volume(&manager.state(), &name?.0).map(Json)
 }
 
 async fn create_volume(Acting(manager): Acting, body: Body<CreateVolume>) -> Answer<VolumeView> {

@@ -30,7 +30,7 @@ const TOKEN_HOLDER: &str = "(token)";
 
 /// What the certificate of a connection says.
 #[derive(Clone, Debug)]
-pub(crate) struct Caller(Identity);
+pub(crate) struct Caller(pub(super) Identity);
 
 impl Caller {
     pub(super) fn must_be(&self, peer: Peer) -> Result<(), Error> {

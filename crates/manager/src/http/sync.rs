@@ -49,6 +49,7 @@ async fn exchange<R: Role>(
 ) -> Result<Vec<u8>, Error> {
     let mut call: Call<R::Id, R::News> = decode(&body)?;
     caller.must_be(R::PEER(call.id))?;
+    manager.state().reports.identities.insert(R::PEER(call.id), caller.0);
     let arrived = Instant::now();
     let (id, obeyed, is_greeting) = (call.id, call.obeyed, call.report.is_none());
     let (run, vitals) = (call.run, call.vitals.take());

@@ -37,13 +37,17 @@ pub(crate) fn status(state: &State) -> Status {
 
 pub(crate) fn roles(state: &State) -> Roles {
     let (reports, now) = (&state.reports, state.now);
-    let role = |name, reachable| RoleView { name, reachable };
+    let role = |peer, reachable| RoleView {
+        name: state.name_of(peer),
+        site: state.site_of(peer),
+        reachable,
+    };
     let nodes = state.fleet.present();
     let (gateways, witnesses) = (reports.gateways(now), reports.witnesses(now));
     Roles {
-        nodes: nodes.map(|node| role(node.name.clone(), reports.hears(node.id, now))).collect(),
-        gateways: gateways.map(|(id, heard)| role(format!("gateway {}", id.0), heard)).collect(),
-        witnesses: witnesses.map(|(id, heard)| role(format!("witness {}", id.0), heard)).collect(),
+        nodes: nodes.map(|node| role(Peer::Node(node.id), reports.hears(node.id, now))).collect(),
+        gateways: gateways.map(|(id, heard)| role(Peer::Gateway(id), heard)).collect(),
+        witnesses: witnesses.map(|(id, heard)| role(Peer::Witness(id), heard)).collect(),
         catalog: state.catalog,
     }
 }
@@ -55,14 +59,14 @@ pub(crate) fn vitals(state: &State) -> Vec<VitalsView> {
         round_trip_seconds: reach.round_trip.map(|it| it.as_secs_f64()),
     };
     let view = |(peer, process): (Peer, &Measured)| {
-        let (role, name) = match peer {
-            Peer::Node(id) => (RoleKind::Node, state.fleet.name(id)),
-            Peer::Gateway(id) => (RoleKind::Gateway, format!("gateway {}", id.0)),
-            Peer::Witness(id) => (RoleKind::Witness, format!("witness {}", id.0)),
+        let role = match peer {
+            Peer::Node(_) => RoleKind::Node,
+            Peer::Gateway(_) => RoleKind::Gateway,
+            Peer::Witness(_) => RoleKind::Witness,
         };
         let (vitals, syncs) = (&process.latest, process.recent_syncs());
         VitalsView {
-            name,
+            name: state.name_of(peer),
             role,
             site: vitals.site,
             reachable: process.is_fresh(state.now),

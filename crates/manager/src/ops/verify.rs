@@ -49,6 +49,12 @@ pub(crate) async fn verify(manager: Manager, name: Name) -> Result<Verification,
     }
 }
 
+/// What the latest comparison has found so far.
+pub(crate) fn so_far(state: &State, name: &Name) -> Result<Verification, Error> {
+    let group = state.wanted.group(name)?;
+    Ok(progress(state, group, group.verify).sum)
+}
+
 fn progress(state: &State, group: &Group, request: u64) -> Progress {
     let copies_wanted = 2 * u32::from(group.options.copies_per_site);
     let mut sum =

@@ -25,7 +25,7 @@ pub(crate) use resync::{is_moving, reading};
 use twinsite_api::Name;
 use twinsite_api::admin::{CatalogState, Event, EventKind, ResyncControl};
 use twinsite_api::sync::wire::Run;
-use twinsite_protocol::ids::GroupId;
+use twinsite_protocol::ids::{GroupId, Peer, Site};
 use twinsite_protocol::status::Exposure;
 use twinsite_settings::NodeEntry;
 pub(crate) use vitals::Measured;
@@ -116,6 +116,23 @@ impl State {
                 self.memories.remove(&group);
             }
             Edit::Remove(Key::Event(number)) => self.history.mark_removed(number),
+        }
+    }
+
+    /// Nodes go by the settings. The others are known only by their certificates.
+    pub(crate) fn name_of(&self, peer: Peer) -> String {
+        match (peer, self.reports.identities.get(&peer)) {
+            (Peer::Node(id), _) => self.fleet.name(id),
+            (_, Some(identity)) => identity.name().to_owned(),
+            (Peer::Gateway(id), None) => format!("gateway {}", id.0),
+            (Peer::Witness(id), None) => format!("witness {}", id.0),
+        }
+    }
+
+    pub(crate) fn site_of(&self, peer: Peer) -> Option<Site> {
+        match peer {
+            Peer::Node(id) => self.fleet.get(id).map(|node| node.site),
+            _ => self.reports.identities.get(&peer)?.role().site(),
         }
     }
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use twinsite_api::sync::wire::{Changes, Report, Run};
 use twinsite_api::sync::{DiskUse, GivenUpStatus};
-use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, WitnessId};
+use twinsite_identity::Identity;
+use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::status::{CopyStatus, GroupStatus};
 
 use crate::catalog::Group;
@@ -28,6 +29,8 @@ pub(crate) struct Reports {
     pub(super) obeyed: HashMap<NodeId, u64>,
     pub(super) witnesses: BTreeMap<WitnessId, Account<GroupStatus>>,
     pub(super) gateways: BTreeMap<GatewayId, Visit>,
+    /// What the certificate of each said when it last called.
+    pub identities: HashMap<Peer, Identity>,
     /// For each witness, its run and the last notice taken from it.
     pub(super) notices_taken: HashMap<WitnessId, (Run, u64)>,
 }

@@ -8,6 +8,7 @@ mod documents;
 mod guests;
 mod harness;
 mod lab_commands;
+mod on_call;
 mod operators;
 mod overload;
 mod placement;

@@ -114,7 +114,7 @@ fn groups_that_went_to_different_sites_resync_in_both_directions_at_once() {
             lab.wait_for_resync(name, |resync| copied(resync) >= least && resync["to_site"] == to);
         }
     }
-    lab.expect_status_says(&["Resync of 1 group to site a", "Resync of 1 group to site b"]);
+    lab.expect_status_says(&["1 group to site a", "1 group to site b"]);
     lab.admin("resync cap none").succeeds();
     groups.iter().zip(&data).for_each(|((name, _), data)| lab.expect_mirrored(name, name, data));
 }

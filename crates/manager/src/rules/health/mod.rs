@@ -7,7 +7,7 @@ mod resync;
 #[cfg(test)]
 mod tests;
 
-use twinsite_api::admin::{AtRisk, CopyView, GroupState, GroupView, ResumeMode, Scrub};
+use twinsite_api::admin::{AtRisk, Condition, CopyView, GroupState, GroupView, ResumeMode, Scrub};
 use twinsite_api::sync::GivenUpStatus;
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
@@ -163,7 +163,7 @@ impl<'a> Evidence<'a> {
     pub(crate) fn reason(&self) -> String {
         let seats = self.group.seats.iter().filter(|seat| !self.is_in_sync(**seat));
         let complaint =
-            |seat: &Seat| format!("{} {}", self.fleet.name(seat.node), self.complaint(seat.node));
+            |seat: &Seat| format!("{} {}", self.fleet.name(seat.node), self.complaint(*seat));
         let founding = (!self.group.founded).then(|| "it is being created".to_owned());
         let leaving = self.group.vacating.iter();
         let leaving =
@@ -199,6 +199,8 @@ impl<'a> Evidence<'a> {
             site: seat.site,
             shard: seat.shard.0,
             in_sync: self.is_in_sync(seat),
+            condition: self.condition(seat),
+            heard_by_witness: self.is_heard_by_witness(seat.node),
             leaving: !self.group.wants(seat.node),
             repaired_bytes: copy.map_or(0, |copy| copy.repaired_bytes),
             possible_loss: copy.is_some_and(|copy| copy.unvouched),
@@ -237,21 +239,42 @@ impl<'a> Evidence<'a> {
         Site::BOTH.into_iter().filter(is_held).collect()
     }
 
-    fn complaint(&self, node: NodeId) -> String {
-        let Some(copy) = self.copy(node) else { return "is not reporting".to_owned() };
-        if let Some(progress) = self.progress_of(node) {
-            return progress.to_owned();
+    fn is_heard_by_witness(&self, node: NodeId) -> bool {
+        self.docket.is_some_and(|docket| docket.heard.contains(&node))
+    }
+
+    fn condition(&self, seat: Seat) -> Condition {
+        let Some(copy) = self.copy(seat.node) else { return Condition::Silent };
+        let is_member = self.is_member(seat.node);
+        match copy.state {
+            _ if self.is_in_sync(seat) => Condition::Serving,
+            CopyState::Waiting(Wait::Disk) => Condition::Stalled,
+            _ if self.progress_of(seat.node).is_some() => Condition::CatchingUp,
+            CopyState::Waiting(Wait::Promotion) if is_member => Condition::OldDisk,
+            CopyState::Waiting(_) if is_member => Condition::Waiting,
+            _ if self.may_have_begun_to_catch_up(seat.node) => Condition::CutOff,
+            _ => Condition::Behind,
         }
-        match &copy.state {
-            _ if !self.is_member(node) => "is not current",
-            CopyState::Out | CopyState::Serving => "is not current",
-            CopyState::Waiting(Wait::Witness) => "waits for the witness",
-            CopyState::Waiting(Wait::Disk) => "waits for its disk",
-            CopyState::Waiting(Wait::Promotion) => "has an old disk, and waits for `group promote`",
-            CopyState::Waiting(Wait::Members(members)) => {
+    }
+
+    fn complaint(&self, seat: Seat) -> String {
+        let node = seat.node;
+        match (self.condition(seat), self.copy(node).map(|copy| &copy.state)) {
+            (Condition::Serving, _) => "serves",
+            (Condition::Silent, _) if self.is_heard_by_witness(node) => {
+                "is not reporting, though the witness hears it"
+            }
+            (Condition::Silent, _) => "is not reporting",
+            (Condition::Stalled, _) => "waits for its disk",
+            (Condition::OldDisk, _) => "has an old disk, and waits for `group promote`",
+            (Condition::CatchingUp, _) => self.progress_of(node).unwrap_or("is catching up"),
+            (Condition::CutOff, _) => "is behind, and cut off from the current copy",
+            (Condition::Behind, _) => "is not current",
+            (Condition::Waiting, Some(CopyState::Waiting(Wait::Members(members)))) => {
                 let names: Vec<_> = members.iter().map(|node| self.fleet.name(*node)).collect();
                 return format!("waits for {}", names.join(" and "));
             }
+            (Condition::Waiting, _) => "waits for the witness",
         }
         .to_owned()
     }

@@ -5,6 +5,7 @@ mod lab;
 mod load;
 pub(crate) mod nbd;
 mod shell;
+mod terminal;
 
 use std::time::{Duration, Instant};
 

@@ -4,12 +4,15 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use indicatif::ProgressBar;
 use serde::Serialize;
 use twinsite_api::Name;
 use twinsite_api::admin::{Client, GivenUp, GivenUpVolume, ReadGivenUp};
 use twinsite_extents::{Place, Writer, sync_folder};
 
+use crate::confirm::Consent;
 use crate::output::{Format, table};
+use crate::progress::{self, BAR};
 use crate::size;
 
 #[derive(Debug, clap::Args)]
@@ -22,6 +25,8 @@ pub(crate) struct Args {
     /// Delete them from the nodes, for good.
     #[arg(long, conflicts_with = "export")]
     discard: bool,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 #[derive(Serialize)]
@@ -32,6 +37,10 @@ struct Discarded {
 pub(crate) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result<()> {
     let name = &args.name;
     if args.discard {
+        args.consent.ask(name, || {
+            let bytes = size::show(client.given_up(name)?.bytes);
+            Ok(format!("The {bytes} that group {name} gave up will be erased from the nodes."))
+        })?;
         let discarded = client.discard_given_up(name)?;
         return format.print(&Discarded { discarded }, |Discarded { discarded }| {
             format!("Discarded the {} that group {name} gave up.", size::show(discarded.bytes))
@@ -42,13 +51,19 @@ pub(crate) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result
         ensure!(!given_up.volumes.is_empty(), "nothing was exported: {}", nothing(name, &given_up));
         let is_unused = fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none());
         ensure!(is_unused, "{} is not empty; name a new folder", dir.display());
-        given_up.volumes.iter_mut().try_for_each(|volume| export(client, volume, dir))?;
+        let bar = progress::bar(format, BAR, given_up.volumes.iter().map(|it| it.bytes).sum());
+        given_up.volumes.iter_mut().try_for_each(|volume| export(client, volume, dir, &bar))?;
     }
     format.print(&given_up, |given_up| describe(name, given_up, args.export.is_some()))
 }
 
 /// Afterwards `volume` describes the exported files.
-fn export(client: &Client, volume: &mut GivenUpVolume, dir: &Path) -> anyhow::Result<()> {
+fn export(
+    client: &Client,
+    volume: &mut GivenUpVolume,
+    dir: &Path,
+    bar: &ProgressBar,
+) -> anyhow::Result<()> {
     let folder = std::path::absolute(dir)?.join(&volume.node).join(volume.era.as_str());
     let cannot_write = || format!("cannot write to {}", folder.display());
     let place = Place { folder: folder.clone(), name: volume.volume.to_string() };
@@ -59,11 +74,14 @@ fn export(client: &Client, volume: &mut GivenUpVolume, dir: &Path) -> anyhow::Re
         Writer::open(place)
     };
     let mut writer = create().with_context(cannot_write)?;
+    bar.set_message(format!("Exporting volume {}.", volume.volume));
+    let before = bar.position();
     let mut position = Some(0);
     while let Some(from) = position {
         let excerpt = client.read_given_up(ReadGivenUp { handle: volume.handle, from });
         let excerpt = excerpt.with_context(|| format!("{} is incomplete", dir.display()))?;
         writer.add(&excerpt.pieces).with_context(cannot_write)?;
+        bar.set_position(before + writer.totals().bytes);
         position = excerpt.next;
     }
     (volume.bytes, volume.extents) = (writer.totals().bytes, writer.totals().extents);

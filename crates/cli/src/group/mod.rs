@@ -1,16 +1,24 @@
 //! `twinsite group`.
 
+mod given_up;
+mod show;
+
 use anyhow::{bail, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use indicatif::ProgressBar;
 use serde_json::json;
 use twinsite_api::Name;
 use twinsite_api::admin::{
-    AtRisk, Client, CreateGroup, GroupOptions, GroupView, Loss, ResumeMode, SetGroup, Verification,
+    AtRisk, Client, CreateGroup, GroupOptions, GroupState, GroupView, Loss, ResumeMode, SetGroup,
+    Verification,
 };
 use twinsite_protocol::ids::Site;
 use twinsite_protocol::layout::WhenStale;
 
+use crate::confirm::Consent;
 use crate::output::{Format, count, sites, table};
-use crate::{given_up, resync, size};
+use crate::progress::{self, SPINNER};
+use crate::{resync, size};
 
 pub(crate) const NO_GROUPS: &str = "No groups. Make one with `twinsite group create G --prefer a`.";
 
@@ -34,7 +42,13 @@ enum Command {
         options: Options,
     },
     /// List the groups.
-    List,
+    List {
+        /// Only those in this state. May be repeated.
+        #[arg(long, value_parser = state_parser())]
+        state: Vec<GroupState>,
+    },
+    /// Show a group, why it is in its state, and what to do about it.
+    Show { name: Name },
     /// Change a group.
     #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
     Set {
@@ -47,7 +61,11 @@ enum Command {
         priority: Option<i32>,
     },
     /// Delete a group that has no volumes.
-    Delete { name: Name },
+    Delete {
+        name: Name,
+        #[command(flatten)]
+        consent: Consent,
+    },
     /// Carry on from a site's old copy after the survivor has been lost.
     Promote {
         name: Name,
@@ -117,6 +135,11 @@ impl From<Options> for GroupOptions {
     }
 }
 
+fn state_parser() -> impl TypedValueParser<Value = GroupState> {
+    let names = ["in-sync", "degraded", "resyncing", "single-site", "unavailable"];
+    PossibleValuesParser::new(names).try_map(|name| serde_json::from_value(name.into()))
+}
+
 pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Result<()> {
     match command {
         Command::Create { name, prefer, options } => {
@@ -125,10 +148,15 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
                 format!("Created group {} on {}.", group.name, nodes(group))
             })
         }
-        Command::List => {
-            let groups = client.status()?.groups;
-            format.print(&json!({"groups": groups}), |_| list(&groups))
+        Command::List { state } => {
+            let mut groups = client.status()?.groups;
+            let none = if groups.is_empty() { NO_GROUPS } else { "No group is in that state." };
+            groups.retain(|group| state.is_empty() || state.contains(&group.state));
+            format.print(&json!({"groups": groups}), |_| {
+                if groups.is_empty() { none.to_owned() } else { list(&groups) }
+            })
         }
+        Command::Show { name } => show::run(client, &name, format),
         Command::Set { name, prefer, priority } => {
             let request = SetGroup { prefer, priority, ..SetGroup::default() };
             let prefer = prefer.map(|site| format!("prefers site {site}"));
@@ -139,7 +167,11 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
             })
         }
         Command::GivenUp(args) => given_up::run(client, args, format),
-        Command::Delete { name } => {
+        Command::Delete { name, consent } => {
+            consent.ask(&name, || {
+                let bytes = size::show(client.group(&name)?.given_up_bytes);
+                Ok(format!("Group {name} will be deleted, with {bytes} of given-up extents."))
+            })?;
             client.delete_group(&name)?;
             format.print(&json!({"deleted": name}), |_| format!("Deleted group {name}."))
         }
@@ -150,7 +182,11 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
             format!("Site {site} is no longer held for group {name}, which is {}.", group.state)
         }),
         Command::Verify { name } => {
-            let verification = client.verify(&name)?;
+            let look = |bar: &ProgressBar| {
+                client.verified_so_far(&name).iter().for_each(|it| bar.set_message(so_far(it)));
+            };
+            let spinner = progress::bar(format, SPINNER, 0);
+            let verification = progress::during(spinner, look, || client.verify(&name))?;
             format.print(&verification, findings)?;
             judge(&name, &verification)
         }
@@ -200,6 +236,10 @@ fn stakes(name: &Name, loss: &Loss) -> String {
     }
 }
 
+fn so_far(found: &Verification) -> String {
+    format!("Compared {} so far.", count(found.blocks_compared, "block"))
+}
+
 fn findings(found: &Verification) -> String {
     format!(
         "Compared {} on {} of {} copies: {} damaged and mended, {} lost, {} different.",
@@ -232,13 +272,11 @@ fn judge(name: &Name, found: &Verification) -> anyhow::Result<()> {
 }
 
 fn list(groups: &[GroupView]) -> String {
-    if groups.is_empty() {
-        return NO_GROUPS.to_owned();
-    }
     let rows = groups.iter().map(|group| {
         [
             group.name.to_string(),
             group.state.to_string(),
+            sites(&group.serving_sites),
             group.prefer.to_string(),
             group.priority.to_string(),
             group.volumes.to_string(),
@@ -246,7 +284,7 @@ fn list(groups: &[GroupView]) -> String {
             nodes(group),
         ]
     });
-    table(["GROUP", "STATE", "PREFERS", "PRIORITY", "VOLUMES", "SIZE", "NODES"], rows)
+    table(["GROUP", "STATE", "SERVING", "PREFERS", "PRIORITY", "VOLUMES", "SIZE", "NODES"], rows)
 }
 
 fn nodes(group: &GroupView) -> String {

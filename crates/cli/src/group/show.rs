@@ -1,0 +1,104 @@
+//! `twinsite group show`.
+
+use serde::Serialize;
+use twinsite_api::Name;
+use twinsite_api::admin::{
+    Client, Condition, CopyView, Event, GroupState, GroupView, ResumeMode, Status,
+};
+use twinsite_protocol::layout::WhenStale;
+
+use crate::output::{Format, count, moment, sites, table};
+use crate::resync::words;
+use crate::sheet::{Page, Sheet};
+use crate::status;
+use crate::{events, size};
+
+const EVENTS_SHOWN: usize = 5;
+
+#[derive(Serialize)]
+struct Report<'a> {
+    #[serde(flatten)]
+    group: &'a GroupView,
+    advice: Vec<String>,
+    events: &'a [Event],
+}
+
+pub(super) fn run(client: &Client, name: &Name, format: Format) -> anyhow::Result<()> {
+    let status::Report { summary, status } = status::Report::fetch(client, Some(name))?;
+    let events = client.events(Some(name))?;
+    let events = &events[events.len().saturating_sub(EVENTS_SHOWN)..];
+    let report = Report { group: &status.groups[0], advice: summary.advice, events };
+    format.print(&report, |report| describe(report, &status))
+}
+
+fn describe(Report { group, advice, events }: &Report, status: &Status) -> String {
+    let mut sheet = Sheet::new(Page::of_stdout());
+    sheet.field("group", [group.name.to_string()]);
+    sheet.field("state", [format!("{}: {}", group.state, meaning(group.state))]);
+    sheet.field("reason", group.reason.clone());
+    sheet.field("serving", [sites(&group.serving_sites)]);
+    sheet.field(
+        "at risk",
+        group.at_risk.as_ref().map(|it| {
+            let (writes, bytes) = (count(it.writes, "write"), size::show(it.bytes));
+            format!(
+                "{writes} ({bytes}) or more only at site {}, since {}",
+                it.site,
+                moment(&it.since)
+            )
+        }),
+    );
+    let resync = group.resync.as_ref();
+    sheet.field("resync", resync.map(|it| words::describe(&group.name, it, status.resync.paused)));
+    sheet.field("warning", group.warnings.clone());
+    sheet.list("to do", advice);
+    let witness = if group.witness_ready { "ready" } else { "none could arbitrate now" };
+    sheet.field("witness", [witness.to_owned()]);
+    sheet.field("volumes", [format!("{}, of {}", group.volumes, size::show(group.size_bytes))]);
+    sheet.field("policy", [policy(group)]);
+    let copies = table(["NODE", "SITE", "SHARD", "CONDITION"], group.copies.iter().map(row));
+    [sheet.lines().join("\n"), copies, events::listing(events)].join("\n\n")
+}
+
+fn meaning(state: GroupState) -> &'static str {
+    match state {
+        GroupState::InSync => "every copy is current",
+        GroupState::Degraded => "both sites are current, but a copy is missing",
+        GroupState::Resyncing => "one site is current, and the other is catching up",
+        GroupState::SingleSite => "only one site is current",
+        GroupState::Unavailable => "no site is known to serve it",
+    }
+}
+
+fn policy(group: &GroupView) -> String {
+    let when_stale = match group.options.when_stale {
+        WhenStale::Forward => "forward",
+        WhenStale::Refuse => "refuse",
+    };
+    let resume = match group.options.resume {
+        ResumeMode::Auto => "auto",
+        ResumeMode::Manual => "manual",
+    };
+    format!(
+        "prefer={} copies-per-site={} when-stale={when_stale} resume={resume} priority={}",
+        group.prefer, group.options.copies_per_site, group.priority
+    )
+}
+
+fn row(copy: &CopyView) -> [String; 4] {
+    let condition = match copy.condition {
+        Condition::Serving => "in sync",
+        Condition::Silent => "not reporting",
+        Condition::Stalled => "its disk does not answer",
+        Condition::Waiting => "current, but waiting",
+        Condition::OldDisk => "its disk is old",
+        Condition::CatchingUp => "catching up",
+        Condition::CutOff => "behind, and cut off",
+        Condition::Behind => "behind",
+    };
+    let mut notes = vec![condition.to_owned()];
+    notes.extend(copy.leaving.then(|| "being replaced".to_owned()));
+    let mended = copy.repaired_bytes;
+    notes.extend((mended > 0).then(|| format!("{} of rot mended", size::show(mended))));
+    [copy.node.clone(), copy.site.to_string(), copy.shard.to_string(), notes.join("; ")]
+}

@@ -1,0 +1,86 @@
+//! `twinsite status`: who is serving, what is at risk, and what to do.
+
+mod advice;
+mod screen;
+mod summary;
+#[cfg(test)]
+mod tests;
+
+use std::time::{Duration, SystemTime};
+
+use serde::Serialize;
+use serde_json::json;
+use twinsite_api::Name;
+use twinsite_api::admin::{Client, GroupView, Status};
+
+use self::advice::Surroundings;
+use self::summary::Summary;
+use crate::output::{Format, offer};
+use crate::sheet::Page;
+
+const WATCH_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Show only this group.
+    #[arg(long)]
+    group: Option<Name>,
+    /// Show it anew every second, until interrupted.
+    #[arg(long, short)]
+    watch: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Serialize)]
+pub(crate) struct Report {
+    pub summary: Summary,
+    #[serde(flatten)]
+    pub status: Status,
+}
+
+impl Report {
+    /// Even one group's trouble is diagnosed from how all are doing.
+    pub(crate) fn fetch(client: &Client, only: Option<&Name>) -> anyhow::Result<Report> {
+        let only = only.map(|name| client.group(name)).transpose()?;
+        Ok(Report::new(client.status()?, only))
+    }
+
+    fn new(mut status: Status, only: Option<GroupView>) -> Report {
+        let surroundings = Surroundings::of(&status);
+        status.groups = only.map_or(status.groups, |group| vec![group]);
+        Report { summary: Summary::of(&status, surroundings), status }
+    }
+}
+
+pub(crate) fn run(client: &Client, Args { group, watch, format }: Args) -> anyhow::Result<()> {
+    let look = || Report::fetch(client, group.as_ref());
+    if !watch {
+        return format.print(&look()?, |report| screen::draw(report, Page::of_stdout()));
+    }
+    // A mistake in the command ends it. A manager that goes away later does not.
+    let mut latest = Ok(look()?);
+    while offer(&frame(&latest, format)?)? {
+        std::thread::sleep(WATCH_PERIOD);
+        latest = look();
+    }
+    Ok(())
+}
+
+/// An error takes the place of the last answer, which must not pass for the present.
+fn frame(latest: &anyhow::Result<Report>, format: Format) -> anyhow::Result<String> {
+    let page = Page::of_stdout();
+    let body = match latest {
+        Ok(report) if format.is_json() => return Ok(serde_json::to_string(report)? + "\n"),
+        Err(error) if format.is_json() => {
+            return Ok(format!("{}\n", json!({"error": error.to_string()})));
+        }
+        Ok(report) => screen::draw(report, Page { rows: page.rows.saturating_sub(1), ..page }),
+        Err(error) => page.wrap(" health: ", &format!("UNKNOWN: {error}")).join("\n"),
+    };
+    let text =
+        format!("  as of: {}\n{body}\n", humantime::format_rfc3339_seconds(SystemTime::now()));
+    // Drawing over the old lines, and erasing only what is left of them, does not flicker.
+    let in_place = || format!("\x1b[H{}\x1b[J", text.replace('\n', "\x1b[K\n"));
+    Ok(if page.columns.is_some() { in_place() } else { format!("{text}\n") })
+}

@@ -1,0 +1,158 @@
+//! Fits the status on one screen. The sums and the advice come first, and groups fill what is left.
+
+use std::cmp::Reverse;
+
+use console::style;
+use twinsite_api::admin::{AtRisk, GroupState, GroupView, RoleView, Roles, Status};
+use twinsite_protocol::ids::Site;
+
+use super::Report;
+use super::summary::{Health, Serving, Summary};
+use crate::group::NO_GROUPS;
+use crate::output::{count, moment, sites, table};
+use crate::resync::words::{self, Direction};
+use crate::sheet::{Page, Sheet};
+use crate::size;
+
+pub(super) fn draw(Report { summary, status }: &Report, page: Page) -> String {
+    let mut sheet = Sheet::new(page);
+    sheet.field("health", [health(summary)]);
+    sheet.field("serving", serving(&summary.serving));
+    sheet.field("at risk", at_risk(summary));
+    sheet.field("up", [attendance(&status.roles)]);
+    sheet.field("resync", resync(status));
+    sheet.list("to do", &summary.advice);
+    let mut lines = sheet.lines();
+
+    // The last row is the prompt's.
+    let rows = page.rows.saturating_sub(1);
+    if lines.len() > rows {
+        lines.truncate(rows.saturating_sub(1));
+        lines.push(page.clip("... and more, which `twinsite status | less` shows."));
+    }
+    let groups = groups(status, rows.saturating_sub(lines.len()));
+    lines.extend(groups.iter().map(|line| page.clip(line)));
+    lines.join("\n")
+}
+
+fn health(Summary { health, states, .. }: &Summary) -> String {
+    let verdict = match health {
+        Health::Ok => style("OK").green(),
+        Health::Warning => style("WARNING").yellow(),
+        Health::AtRisk => style("AT RISK").red(),
+        Health::Down => style("DOWN").red().reverse(),
+    };
+    let groups = count(states.values().sum(), "group");
+    let states: Vec<_> = states.iter().rev().map(|(state, n)| format!("{n} {state}")).collect();
+    let detail = if states.is_empty() {
+        NO_GROUPS.into()
+    } else {
+        format!("{groups}: {}", states.join(", "))
+    };
+    format!("{}. {detail}", verdict.bold())
+}
+
+fn serving(&Serving { both, only_a, only_b, neither }: &Serving) -> Option<String> {
+    let all = [
+        (neither, "nobody"),
+        (only_a, "site a alone"),
+        (only_b, "site b alone"),
+        (both, "both sites"),
+    ];
+    let some = all.into_iter().filter(|(groups, _)| *groups > 0);
+    let parts: Vec<_> = some.map(|(n, who)| format!("{who} for {}", count(n, "group"))).collect();
+    (!parts.is_empty()).then(|| parts.join("; "))
+}
+
+fn at_risk(summary: &Summary) -> Vec<String> {
+    let describe = |risk: &AtRisk| {
+        format!("{} only at site {}, since {}", writes(risk), risk.site, moment(&risk.since))
+    };
+    match summary.health {
+        _ if !summary.at_risk.is_empty() => summary.at_risk.iter().map(describe).collect(),
+        Health::Ok | Health::Warning => vec!["nothing".to_owned()],
+        Health::AtRisk | Health::Down => vec!["no write that is known of, so far".to_owned()],
+    }
+}
+
+/// The count is a lower bound.
+fn writes(risk: &AtRisk) -> String {
+    format!("{}+ writes ({})", risk.writes, size::show(risk.bytes))
+}
+
+fn attendance(roles: &Roles) -> String {
+    let up = |all: &[RoleView], site| {
+        let there = || all.iter().filter(|role| role.site == site);
+        format!("{}/{}", there().filter(|role| role.reachable).count(), there().count())
+    };
+    let by_site = |all| format!("a {}, b {}", up(all, Some(Site::A)), up(all, Some(Site::B)));
+    let (nodes, gateways) = (by_site(&roles.nodes), by_site(&roles.gateways));
+    format!("nodes {nodes}; gateways {gateways}; witnesses {}", up(&roles.witnesses, None))
+}
+
+fn resync(status: &Status) -> impl Iterator<Item = String> {
+    let resyncs = || status.groups.iter().filter_map(|group| group.resync.as_ref());
+    let directions = Site::BOTH.into_iter().filter_map(move |site| Direction::of(site, resyncs()));
+    directions.map(|direction| direction.to_string()).chain(words::control(status.resync))
+}
+
+/// The worst groups, in at most `room` lines. Those with nothing to say are shown only if all fit.
+fn groups(status: &Status, room: usize) -> Vec<String> {
+    const BLANK_AND_HEADER: usize = 2;
+    let (paused, room) = (status.resync.paused, room.saturating_sub(BLANK_AND_HEADER));
+    let mut shown: Vec<_> = status.groups.iter().collect();
+    if shown.len() > room {
+        shown.retain(|group| !notes(group, paused).is_empty());
+    }
+    shown.sort_by_key(|group| {
+        let writes = group.at_risk.as_ref().map(|at_risk| at_risk.writes);
+        let (unavailable, warned) = (group.state == GroupState::Unavailable, group.warnings.len());
+        let phase = group.resync.as_ref().map(|resync| resync.state);
+        let leftovers = (group.held_sites.len(), group.given_up_bytes);
+        Reverse((unavailable, warned, group.state, phase, writes, leftovers))
+    });
+    let rest =
+        shown.split_off(if shown.len() > room { room.saturating_sub(1) } else { shown.len() });
+    if shown.is_empty() {
+        return Vec::new();
+    }
+    let rows = shown.into_iter().map(|group| row(group, paused));
+    let table = table(["GROUP", "STATE", "SERVING", "AT RISK", "NOTES"], rows);
+    let more = rest.first().map(|next| {
+        format!("... and {} more; see `twinsite group list --state {}`.", rest.len(), next.state)
+    });
+    std::iter::once("").chain(table.lines()).map(String::from).chain(more).collect()
+}
+
+fn row(group: &GroupView, all_paused: bool) -> [String; 5] {
+    [
+        group.name.to_string(),
+        group.state.to_string(),
+        sites(&group.serving_sites),
+        group.at_risk.as_ref().map_or("-".to_owned(), writes),
+        notes(group, all_paused),
+    ]
+}
+
+fn notes(group: &GroupView, all_paused: bool) -> String {
+    let mut notes = Vec::from_iter(group.reason.clone());
+    match &group.resync {
+        Some(resync) => notes.insert(0, words::describe(&group.name, resync, all_paused)),
+        None if group.resync_paused => {
+            notes.push(format!("will not resync until `resync resume --group {}`", group.name));
+        }
+        None => {}
+    }
+    if !group.waiting_for.is_empty() {
+        notes.insert(0, format!("needs {}", group.waiting_for.join(", ")));
+    }
+    for site in &group.held_sites {
+        notes.push(format!("held until `group resume {} --site {site}`", group.name));
+    }
+    if group.given_up_bytes > 0 {
+        let bytes = size::show(group.given_up_bytes);
+        notes.push(format!("{bytes} given up, see `group given-up {}`", group.name));
+    }
+    notes.extend(group.warnings.iter().cloned());
+    notes.join("; ")
+}

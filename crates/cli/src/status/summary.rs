@@ -1,0 +1,75 @@
+//! The sums at the top of `status`.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use twinsite_api::admin::{AtRisk, GroupState, Status};
+use twinsite_protocol::ids::Site;
+
+use super::advice::{self, Surroundings};
+
+#[derive(Serialize)]
+pub(crate) struct Summary {
+    pub health: Health,
+    pub states: BTreeMap<GroupState, u64>,
+    pub serving: Serving,
+    /// For each site that alone holds writes, since the earliest of its splits.
+    pub at_risk: Vec<AtRisk>,
+    /// The most urgent first.
+    pub advice: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Health {
+    Ok,
+    /// Both sites have every write, but something needs attention.
+    Warning,
+    /// Some group is current at one site only.
+    AtRisk,
+    /// Some group does not serve.
+    Down,
+}
+
+/// Groups, by the sites that serve them.
+#[derive(Default, Serialize)]
+pub(crate) struct Serving {
+    pub both: u64,
+    pub only_a: u64,
+    pub only_b: u64,
+    pub neither: u64,
+}
+
+impl Summary {
+    pub(super) fn of(status: &Status, surroundings: Surroundings) -> Summary {
+        let (mut states, mut serving) = (BTreeMap::new(), Serving::default());
+        for group in &status.groups {
+            *states.entry(group.state).or_default() += 1;
+            *match group.serving_sites[..] {
+                [] => &mut serving.neither,
+                [Site::A] => &mut serving.only_a,
+                [Site::B] => &mut serving.only_b,
+                _ => &mut serving.both,
+            } += 1;
+        }
+        let advice = advice::of(status, surroundings);
+        let health = match states.keys().max() {
+            Some(GroupState::Unavailable) => Health::Down,
+            Some(GroupState::SingleSite | GroupState::Resyncing) => Health::AtRisk,
+            Some(GroupState::InSync) | None if advice.is_empty() => Health::Ok,
+            _ => Health::Warning,
+        };
+        let at_risk = Site::BOTH.into_iter().filter_map(|site| at_risk(status, site)).collect();
+        Summary { health, states, serving, at_risk, advice }
+    }
+}
+
+fn at_risk(status: &Status, site: Site) -> Option<AtRisk> {
+    let all = status.groups.iter().filter_map(|group| group.at_risk.clone());
+    all.filter(|one| one.site == site).reduce(|sum, one| AtRisk {
+        since: sum.since.min(one.since),
+        writes: sum.writes.saturating_add(one.writes),
+        bytes: sum.bytes.saturating_add(one.bytes),
+        site,
+    })
+}

@@ -1,0 +1,133 @@
+use twinsite_api::admin::Condition::{self, *};
+use twinsite_api::admin::GroupState::{self, *};
+use twinsite_api::admin::{AtRisk, CopyView, GroupView, RoleView};
+use twinsite_protocol::ids::Site;
+
+use super::*;
+
+/// A group with one copy at each site, in these conditions.
+fn group(number: usize, state: GroupState, conditions: [Condition; 2]) -> GroupView {
+    let copy = |site: Site| CopyView {
+        node: format!("{site}-node-{}", number % 50),
+        site,
+        shard: 0,
+        in_sync: conditions[site.index()] == Serving,
+        condition: conditions[site.index()],
+        heard_by_witness: matches!(conditions[site.index()], Serving | Waiting),
+        leaving: false,
+        repaired_bytes: 0,
+        possible_loss: false,
+        scrub: None,
+    };
+    let copies = Site::BOTH.map(copy);
+    let serving = Vec::from_iter(copies.iter().filter(|it| it.in_sync).map(|it| it.site));
+    let silent = copies.iter().filter(|it| it.condition == Silent && state == Unavailable);
+    GroupView {
+        name: format!("group-{number}").parse().unwrap(),
+        state,
+        at_risk: (state == SingleSite).then(|| AtRisk {
+            since: "2020-01-01T00:00:00.000Z".into(),
+            writes: 10,
+            bytes: 4096,
+            site: serving[0],
+        }),
+        serving_sites: serving,
+        waiting_for: silent.map(|it| it.node.clone()).collect(),
+        copies: copies.into(),
+        resync: None,
+        reason: (state != InSync).then(|| "a reason that is long ".repeat(9)),
+        witness_ready: true,
+        held_sites: Vec::new(),
+        warnings: Vec::new(),
+        given_up_bytes: 0,
+        priority: 0,
+        resync_paused: false,
+        prefer: Site::A,
+        options: Default::default(),
+        volumes: 1,
+        size_bytes: 1 << 30,
+    }
+}
+
+fn deployment(groups: impl IntoIterator<Item = GroupView>) -> Report {
+    let role = |site| RoleView { name: "process".into(), site, reachable: true };
+    let both = Site::BOTH.map(|site| role(Some(site)));
+    let status = json!({
+        "groups": Vec::from_iter(groups),
+        "resync": {"paused": false},
+        "nodes": both,
+        "gateways": both,
+        "witnesses": [role(None)],
+        "catalog": "up",
+    });
+    Report::new(serde_json::from_value(status).unwrap(), None)
+}
+
+fn split(number: usize) -> GroupView {
+    group(
+        number,
+        SingleSite,
+        if number.is_multiple_of(3) { [CutOff, Serving] } else { [Serving, CutOff] },
+    )
+}
+
+#[test]
+fn a_split_of_every_group_is_summed_up_and_has_one_cause() {
+    let report = deployment((0..12_000).map(split));
+    assert_eq!(report.summary.advice.len(), 1);
+    let screen = screen::draw(&report, Page { rows: 24, columns: None });
+    for words in [
+        "12000 single-site",
+        "site a alone for 8000 groups; site b alone for 4000 groups",
+        "80000+ writes (31.2 MiB) only at site a",
+        "40000+ writes (15.6 MiB) only at site b",
+        "1. Mend the link",
+    ] {
+        assert!(screen.contains(words), "no {words:?} in\n{screen}");
+    }
+}
+
+#[test]
+fn it_fits_any_screen_however_much_is_wrong_and_the_worst_comes_first() {
+    let mut groups = Vec::from_iter((0..12_000).map(split));
+    groups[1].warnings.push("rot".into());
+    groups[2].held_sites.push(Site::B);
+    groups[3].given_up_bytes = 1;
+    groups[4].resync_paused = true;
+    groups[5] = group(5, SingleSite, [Serving, Stalled]);
+    groups[9999] = group(9999, Unavailable, [Silent, Behind]);
+    let report = deployment(groups);
+    for (rows, columns) in [(10, 40), (24, 80), (25, 80), (26, 80), (50, 132)] {
+        let screen = screen::draw(&report, Page { rows, columns: Some(columns) });
+        assert!(screen.lines().count() < rows, "{screen}");
+        assert!(
+            screen.lines().all(|line| console::measure_text_width(line) <= columns),
+            "{screen}"
+        );
+        assert!(rows < 24 || screen.contains("1. Bring back a-node-49"), "{screen}");
+        assert!(rows < 50 || screen.contains("NOTES\ngroup-9999"), "{screen}");
+    }
+}
+
+#[test]
+fn promotion_is_not_suggested_while_the_witness_hears_the_survivor() {
+    let mut lost = group(0, Unavailable, [Silent, Behind]);
+    assert!(deployment([lost.clone()]).summary.advice[0].contains("promote group-0 --site b"));
+    lost.copies[0].heard_by_witness = true;
+    let advice = deployment([lost]).summary.advice;
+    assert!(advice.len() == 1 && advice[0].ends_with("Do not promote."), "{advice:?}");
+}
+
+#[test]
+fn the_link_is_not_blamed_while_other_groups_work_across_it() {
+    let advice = deployment([split(1), group(2, InSync, [Serving; 2])]).summary.advice;
+    assert!(advice.len() == 1 && advice[0].contains("network of b-node-1"), "{advice:?}");
+}
+
+#[test]
+fn an_arbitration_that_is_under_way_is_not_taken_for_a_lost_survivor() {
+    let mut deciding = group(0, Unavailable, [Waiting, Behind]);
+    deciding.waiting_for.push("b-node-0".into());
+    let advice = deployment([deciding]).summary.advice;
+    assert!(advice.len() == 1 && advice[0].starts_with("Wait"), "{advice:?}");
+}
