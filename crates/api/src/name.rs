@@ -1,11 +1,14 @@
 //! What operators call groups and volumes.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 const LEN_MAX: usize = 128;
 
 /// A name that needs no quoting in a URL, a shell or a CSV file.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(try_from = "String")]
 pub struct Name(String);
 

@@ -63,6 +63,7 @@ pub struct VolumeSpec {
 
 /// What a gateway does when only the other site has a current copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(rename_all = "lowercase")]
 pub enum WhenStale {
     Forward,

@@ -151,6 +151,7 @@ pub struct Arbitration {
 
 /// Why the witness chose a configuration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(rename_all = "kebab-case")]
 pub enum Rule {
     /// Both sites answered but could not work together, so the preferred one won.

@@ -1,20 +1,22 @@
 //! The nodes, and the commands that change which there are.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::ids::{NodeId, Site};
 
 use crate::Name;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Nodes {
     /// One that has been removed is listed only while it still has copies.
     pub nodes: Vec<NodeView>,
     pub rebalancing: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct NodeView {
     pub name: String,
+    #[schemars(with = "u32")]
     pub id: NodeId,
     pub site: Site,
     pub rack: Option<String>,
@@ -33,7 +35,7 @@ pub struct NodeView {
 }
 
 /// What the operator wants of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Duty {
     InService,
@@ -42,7 +44,7 @@ pub enum Duty {
     Removed,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Presence {
     Up,
@@ -52,10 +54,11 @@ pub enum Presence {
 }
 
 /// The settings of the other nodes and of the gateways must give its address first.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AddNode {
     pub name: Name,
+    #[schemars(with = "u32")]
     pub id: NodeId,
     pub site: Site,
     pub rack: Option<String>,

@@ -1,12 +1,13 @@
 //! The bodies of requests.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::ids::Site;
 use twinsite_protocol::layout::WhenStale;
 
 use crate::Name;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct CreateGroup {
     pub name: Name,
     pub prefer: Site,
@@ -14,7 +15,7 @@ pub struct CreateGroup {
     pub options: GroupOptions,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default)]
 pub struct GroupOptions {
     pub copies_per_site: u8,
@@ -35,27 +36,27 @@ impl Default for GroupOptions {
 }
 
 /// Whether the hosts of a site that lost need the operator's word to use the group again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum ResumeMode {
     Auto,
     Manual,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct CreateVolume {
     pub name: Name,
     pub group: Name,
     pub size_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct GrowVolume {
     pub size_bytes: u64,
 }
 
 /// Many volumes at once. Nothing is done unless every row is valid.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Import {
     pub rows: Vec<ImportRow>,
     /// For the groups that do not exist yet.
@@ -63,7 +64,7 @@ pub struct Import {
     pub options: GroupOptions,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ImportRow {
     pub group: Name,
     pub volume: Name,
@@ -71,25 +72,25 @@ pub struct ImportRow {
     pub prefer_site: Site,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Promote {
     pub site: Site,
     /// Also the operator's word that the survivor is off.
     pub accept_data_loss: bool,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ResumeSite {
     pub site: Site,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct WaitInSync {
     pub timeout_ms: u64,
 }
 
 /// The query string of a listing.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct GroupFilter {
     pub group: Option<Name>,
 }

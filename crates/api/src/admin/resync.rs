@@ -1,5 +1,6 @@
 //! How resync is going, how it is steered, and what it set aside after a promotion.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::ids::{NodeId, Site};
 
@@ -7,7 +8,7 @@ use crate::Name;
 use crate::sync::Parcel;
 
 /// One group's resync, summed over its copies.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Resync {
     pub state: ResyncPhase,
     /// The site whose copies are catching up.
@@ -24,7 +25,9 @@ pub struct Resync {
 }
 
 /// A group is in the last of these that any of its copies is in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(rename_all = "kebab-case")]
 pub enum ResyncPhase {
     /// Other groups go first.
@@ -42,7 +45,7 @@ impl ResyncPhase {
 }
 
 /// A node that cannot stage what its copy has missed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Shortage {
     pub node: String,
     pub needed_bytes: u64,
@@ -50,14 +53,14 @@ pub struct Shortage {
 }
 
 /// What the operator has said about all resyncs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ResyncControl {
     pub paused: bool,
     /// For each direction of the link.
     pub cap_bytes_per_second: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ControlResync {
     Paused(bool),
@@ -65,7 +68,7 @@ pub enum ControlResync {
 }
 
 /// Changes what is given, and leaves the rest.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct SetGroup {
     pub prefer: Option<Site>,
@@ -74,7 +77,7 @@ pub struct SetGroup {
 }
 
 /// An order is recorded, and the nodes in reach follow it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Ordered {
     /// Nodes that carry on as before until the manager reaches them.
     pub unheard_by: Vec<String>,
@@ -84,7 +87,7 @@ pub struct Ordered {
     pub paused_groups: Vec<Name>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Resyncs {
     #[serde(flatten)]
     pub control: ResyncControl,
@@ -93,7 +96,7 @@ pub struct Resyncs {
     pub groups: Vec<GroupResync>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct GroupResync {
     pub name: Name,
     #[serde(flatten)]
@@ -101,7 +104,7 @@ pub struct GroupResync {
 }
 
 /// The old contents of the blocks in which an ex-survivor differed from the promoted image.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct GivenUp {
     /// What two nodes both keep counts once.
     pub bytes: u64,
@@ -110,7 +113,7 @@ pub struct GivenUp {
     pub volumes: Vec<GivenUpVolume>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct GivenUpVolume {
     pub volume: Name,
     pub node: String,
@@ -124,13 +127,15 @@ pub struct GivenUpVolume {
 }
 
 /// Means nothing to anybody but the manager.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ParcelHandle {
+    #[schemars(with = "u32")]
     pub node: NodeId,
+    #[schemars(with = "serde_json::Value")]
     pub parcel: Parcel,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ReadGivenUp {
     pub handle: ParcelHandle,
     /// 0, or where the last excerpt said to go on.

@@ -1,5 +1,6 @@
 //! The bodies of replies. Times are in RFC 3339.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::ids::Site;
 use twinsite_protocol::status::Rule;
@@ -7,7 +8,7 @@ use twinsite_protocol::status::Rule;
 use super::{GroupOptions, Resync, ResyncControl};
 use crate::Name;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Status {
     pub groups: Vec<GroupView>,
     pub resync: ResyncControl,
@@ -16,7 +17,7 @@ pub struct Status {
 }
 
 /// Every configured node, and the gateways and witnesses that this run of the manager has met.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Roles {
     pub nodes: Vec<RoleView>,
     pub gateways: Vec<RoleView>,
@@ -24,7 +25,7 @@ pub struct Roles {
     pub catalog: CatalogState,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum CatalogState {
     Up,
@@ -33,13 +34,13 @@ pub enum CatalogState {
 }
 
 /// What a backup had that the catalog lacked.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Restored {
     pub groups: usize,
     pub volumes: usize,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct RoleView {
     pub name: String,
     /// None for a witness.
@@ -48,7 +49,7 @@ pub struct RoleView {
     pub reachable: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct GroupView {
     pub name: Name,
     pub state: GroupState,
@@ -80,7 +81,9 @@ pub struct GroupView {
     pub size_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(rename_all = "kebab-case")]
 pub enum GroupState {
     InSync,
@@ -103,7 +106,7 @@ impl std::fmt::Display for GroupState {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct CopyView {
     pub node: String,
     pub site: Site,
@@ -124,7 +127,7 @@ pub struct CopyView {
 }
 
 /// Why a copy is in sync or is not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Condition {
     Serving,
@@ -144,7 +147,7 @@ pub enum Condition {
     Behind,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Scrub {
     pub blocks_compared: u64,
     pub blocks_damaged: u64,
@@ -153,7 +156,7 @@ pub struct Scrub {
 }
 
 /// Acknowledged writes that only one site holds; a lower bound.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct AtRisk {
     pub since: String,
     pub writes: u64,
@@ -162,7 +165,7 @@ pub struct AtRisk {
     pub site: Site,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct VolumeView {
     pub name: Name,
     pub group: Name,
@@ -174,21 +177,21 @@ pub struct VolumeView {
     pub pending: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Imported {
     pub groups: usize,
     pub volumes: usize,
 }
 
 /// What a promotion would give up.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Loss {
     /// None if no site is known to have run alone. The counts may be zero, as a lower bound.
     pub exposure: Option<AtRisk>,
 }
 
 /// A comparison of a group's copies, summed over its shards.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Verification {
     /// The fewest copies that took part in any shard.
     pub copies_compared: u32,
@@ -202,7 +205,7 @@ pub struct Verification {
     pub blocks_different: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Event {
     pub at: String,
     pub kind: EventKind,
@@ -216,7 +219,7 @@ pub struct Event {
     pub message: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum EventKind {
     Arbitration,
@@ -228,7 +231,7 @@ pub enum EventKind {
 }
 
 /// The body of every reply whose status is not a success.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ErrorBody {
     pub error: String,
 }

@@ -1,9 +1,10 @@
 //! What each process has measured of its disk and its peers.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::ids::Site;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct VitalsView {
     pub name: String,
     pub role: RoleKind,
@@ -21,7 +22,7 @@ pub struct VitalsView {
     pub disk_stalled: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum RoleKind {
     Node,
@@ -30,7 +31,7 @@ pub enum RoleKind {
 }
 
 /// A process connects only to the peers that it has work with.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct ReachView {
     pub up: u32,
     /// Those that it dials in vain.

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
+use aide::axum::ApiRouter;
 use axum::body::Bytes;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{Path, Query, Request, State};
 use axum::middleware::map_request_with_state;
-use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use twinsite_api::Name;
 use twinsite_api::admin::*;
 
+use super::openapi::{described_routes, document};
 use super::operator::Acting;
 use crate::error::Error;
 use crate::manager::{Manager, joined};
@@ -27,34 +28,55 @@ type Filter = Result<Query<GroupFilter>, QueryRejection>;
 type Answer<T> = Result<Json<T>, Error>;
 
 pub(super) fn routes(manager: &Manager) -> Router<Manager> {
-    Router::new()
-        .route("/status", get(status))
-        .route("/vitals", get(vitals))
-        .route("/events", get(events))
-        .route("/wait/in-sync", post(wait_in_sync))
-        .route("/groups", post(create_group))
-        .route("/groups/{group}", get(group).delete(delete_group))
-        .route("/groups/{group}/loss", get(loss))
-        .route("/groups/{group}/promote", post(promote))
-        .route("/groups/{group}/resume", post(resume))
-        .route("/groups/{group}/verify", get(verified_so_far).post(verify))
-        .route("/groups/{group}/set", post(set_group))
-        .route("/groups/{group}/given-up", get(list_given_up).delete(discard_given_up))
-        .route("/given-up/read", post(read_given_up))
-        .route("/nodes", get(list_nodes).post(add_node))
-        .route("/nodes/{node}", delete(remove_node))
-        .route("/nodes/{node}/drain", post(drain_node))
-        .route("/nodes/{node}/undrain", post(undrain_node))
-        .route("/rebalance", post(rebalance))
-        .route("/resync", get(resyncs).post(control_resync))
-        .route("/volumes", get(volumes).post(create_volume))
-        .route("/volumes/{volume}", get(volume).delete(delete_volume))
-        .route("/volumes/{volume}/grow", post(grow_volume))
-        .route("/volumes/{volume}/hosts/{host}", post(attach).delete(detach))
-        .route("/catalog", get(back_up).post(restore))
-        .route("/import", post(import))
-        .route_layer(map_request_with_state(manager.clone(), once_introduced))
-        .route("/roles", get(roles))
+    let patient = map_request_with_state(manager.clone(), once_introduced);
+    patient_routes().route_layer(patient).merge(prompt_routes()).into()
+}
+
+/// Those that wait until a manager that has just started knows who is there.
+pub(super) fn patient_routes() -> ApiRouter<Manager> {
+    described_routes! {
+        get_with "/status" status: "How every group is doing, and who is reporting",
+        get_with "/vitals" vitals: "What each process has measured of its disk and its peers",
+        get_with "/events" events: "The history, oldest first",
+        post_with "/wait/in-sync" wait_in_sync: "Wait until every copy of every group is current",
+        post_with "/groups" create_group: "Create a group",
+        get_with "/groups/{group}" group: "How a group is doing",
+        delete_with "/groups/{group}" delete_group: "Delete a group that has no volumes",
+        get_with "/groups/{group}/loss" loss: "What a promotion would give up",
+        post_with "/groups/{group}/promote" promote: "Carry on from a site's old copy",
+        post_with "/groups/{group}/resume" resume: "Let a held site's hosts back in",
+        get_with "/groups/{group}/verify" verified_so_far: "How far the latest comparison has got",
+        post_with "/groups/{group}/verify" verify: "Compare a group's copies, and mend rot",
+        post_with "/groups/{group}/set" set_group: "Change a group",
+        get_with "/groups/{group}/given-up" list_given_up: "What an ex-survivor gave up",
+        delete_with "/groups/{group}/given-up" discard_given_up: "Erase what an ex-survivor gave up",
+        post_with "/given-up/read" read_given_up: "Read given-up data, as `group given-up --export` does",
+        get_with "/nodes" list_nodes: "List the nodes",
+        post_with "/nodes" add_node: "Let a new node take copies",
+        delete_with "/nodes/{node}" remove_node: "Forget a node that is empty or lost",
+        post_with "/nodes/{node}/drain" drain_node: "Begin to move all copies off a node",
+        post_with "/nodes/{node}/undrain" undrain_node: "Let a drained node take copies again",
+        post_with "/rebalance" rebalance: "Begin to even out the nodes' loads",
+        get_with "/resync" resyncs: "How every resync is going",
+        post_with "/resync" control_resync: "Pause, resume or cap all resyncs",
+        get_with "/volumes" volumes: "List the volumes",
+        post_with "/volumes" create_volume: "Create a volume",
+        get_with "/volumes/{volume}" volume: "Show a volume",
+        delete_with "/volumes/{volume}" delete_volume: "Delete a volume and all its data",
+        post_with "/volumes/{volume}/grow" grow_volume: "Make a volume larger",
+        post_with "/volumes/{volume}/hosts/{host}" attach: "Let a host use a volume",
+        delete_with "/volumes/{volume}/hosts/{host}" detach: "Stop a host from using a volume",
+        get_with "/catalog" back_up: "Take a backup of the catalog",
+        post_with "/catalog" restore: "Bring back what a backup has and the catalog lacks",
+        post_with "/import" import: "Create many volumes, and the groups that they lack",
+    }
+}
+
+pub(super) fn prompt_routes() -> ApiRouter<Manager> {
+    described_routes! {
+        get_with "/roles" roles: "Who is reporting",
+        get_with "/openapi.json" document: "This document",
+    }
 }
 
 async fn once_introduced(State(manager): State<Manager>, request: Request) -> Request {

@@ -1,13 +1,14 @@
 //! What a listener serves whether or not this manager is the active one.
 
+use aide::axum::ApiRouter;
 use axum::extract::{Request, State};
 use axum::http::HeaderValue;
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
 use axum::{Json, Router};
 use tower_service::Service;
 use twinsite_api::Standing;
 
+use super::openapi::described_routes;
 use crate::error::Error;
 use crate::office::{Incumbent, Office};
 
@@ -16,9 +17,19 @@ type Pick = fn(&Incumbent) -> &Router;
 /// Says how this manager stands, and passes all else to those routes of the incumbent.
 pub(super) fn routes(office: Office, pick: Pick) -> Router {
     Router::new()
-        .route(Standing::PATH, get(async |State(office): State<Office>| Json(office.standing())))
+        .nest("/v1", own_routes().into())
         .fallback(async move |State(office), request| pass_on(office, pick, request).await)
         .with_state(office)
+}
+
+pub(super) fn own_routes() -> ApiRouter<Office> {
+    described_routes! {
+        get_with "/standing" standing: "Whether this manager is the one to ask",
+    }
+}
+
+async fn standing(State(office): State<Office>) -> Json<Standing> {
+    Json(office.standing())
 }
 
 async fn pass_on(office: Office, pick: Pick, request: Request) -> Response {

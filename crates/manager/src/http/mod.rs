@@ -3,6 +3,7 @@
 mod admin;
 mod door;
 mod lobby;
+mod openapi;
 mod operator;
 mod sync;
 

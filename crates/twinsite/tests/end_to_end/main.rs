@@ -9,6 +9,7 @@ mod guests;
 mod harness;
 mod lab_commands;
 mod on_call;
+mod openapi;
 mod operators;
 mod overload;
 mod placement;

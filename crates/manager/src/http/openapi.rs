@@ -1,0 +1,84 @@
+//! The OpenAPI document. It is made from the routes and the types of their handlers, and from the
+//! rule that admits viewers, so it cannot say otherwise than they do.
+
+use std::borrow::Cow;
+
+use aide::axum::ApiRouter;
+use aide::openapi::OpenApi;
+use aide::{OperationInput, OperationOutput};
+use axum::Json;
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
+use serde_json::{Value, json};
+use twinsite_api::admin::ErrorBody;
+
+use super::operator::{Acting, is_open_to_viewers};
+use super::{admin, lobby};
+use crate::error::Error;
+use crate::office::Office;
+use crate::ops::backup::Backup;
+
+/// A router from rows of `method "/path" handler: "summary"`. The handler names the operation.
+macro_rules! described_routes {
+    ($($method:ident $path:literal $handler:ident: $summary:literal,)*) => {
+        aide::axum::ApiRouter::new()$(.api_route(
+            $path,
+            aide::axum::routing::$method($handler, |it| {
+                it.id(stringify!($handler)).summary($summary)
+            }),
+        ))*
+    };
+}
+pub(super) use described_routes;
+
+pub(super) async fn document() -> Json<Value> {
+    aide::generate::reset_context();
+    let routes = admin::patient_routes().merge(admin::prompt_routes());
+    let routes = routes.merge(lobby::own_routes().with_state(Office::vacant()));
+    let mut api = OpenApi::default();
+    let _ = ApiRouter::new().nest("/v1", routes).finish_api_with(&mut api, |api| {
+        api.title("twinsite")
+            .version(env!("CARGO_PKG_VERSION"))
+            .description("Times are in RFC 3339. Replies may gain fields.")
+            .default_response::<Json<ErrorBody>>()
+    });
+    let mut document = serde_json::to_value(api).expect("the document is plain data");
+    document["components"]["securitySchemes"] = json!({
+        "certificate": {"type": "mutualTLS", "description": "From `twinsite certificates`."},
+        "token": {"type": "http", "scheme": "bearer", "description": "On the local listener."},
+    });
+    for (path, item) in document["paths"].as_object_mut().expect("there are paths") {
+        for (method, operation) in item.as_object_mut().expect("a path has operations") {
+            let method = method.to_uppercase().parse().expect("it is a method");
+            let role = if is_open_to_viewers(&method, path) { "viewer" } else { "admin" };
+            operation["security"] = json!([{"certificate": [role]}, {"token": [role]}]);
+        }
+        let names = path.split('/').filter_map(|it| it.strip_prefix('{')?.strip_suffix('}'));
+        let parameters: Vec<_> = names.map(path_parameter).collect();
+        if !parameters.is_empty() {
+            item["parameters"] = parameters.into();
+        }
+    }
+    Json(document)
+}
+
+fn path_parameter(name: &str) -> Value {
+    let schema = json!({"$ref": "#/components/schemas/Name"});
+    json!({"name": name, "in": "path", "required": true, "schema": schema})
+}
+
+impl OperationInput for Acting {}
+
+/// All errors look alike, so they are each operation's default response.
+impl OperationOutput for Error {
+    type Inner = ErrorBody;
+}
+
+impl JsonSchema for Backup {
+    fn schema_name() -> Cow<'static, str> {
+        "Backup".into()
+    }
+
+    fn json_schema(_: &mut SchemaGenerator) -> Schema {
+        json_schema!({"type": "object", "description": "To be kept as it is, for a restore."})
+    }
+}
