@@ -2,6 +2,7 @@
 
 mod catalog;
 mod confirm;
+mod doctor;
 mod events;
 mod group;
 mod import;
@@ -25,6 +26,13 @@ pub use target::Target;
 pub enum Command {
     /// Show who is serving, what is at risk, and what to do.
     Status(status::Args),
+    /// Check the network, disks and certificates, and whether each site could be lost now.
+    ///
+    /// It changes nothing, and exits with 1 if a check fails.
+    Doctor {
+        #[command(flatten)]
+        format: Format,
+    },
     /// Manage groups: the volumes of a group always fail over together.
     Group(group::Args),
     /// Manage volumes.
@@ -75,6 +83,7 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
     let client = target.client()?;
     match command {
         Command::Status(args) => status::run(&client, args),
+        Command::Doctor { format } => doctor::run(&client, format),
         Command::Group(args) => group::run(&client, args),
         Command::Volume(args) => volume::run(&client, args),
         Command::Resync(args) => resync::run(&client, args),

@@ -8,7 +8,11 @@ use twinsite_protocol::time::WallTime;
 const WALL_TIME_MAX: WallTime = WallTime(253_402_300_799_999);
 
 pub(crate) fn wall_time() -> WallTime {
-    WallTime(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
+    wall_time_of(SystemTime::now())
+}
+
+pub(crate) fn wall_time_of(time: SystemTime) -> WallTime {
+    WallTime(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
 }
 
 pub(crate) fn rfc3339(time: WallTime) -> String {

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::{Notify, watch};
 use twinsite_api::admin::CatalogState;
+use twinsite_identity::Credential;
 use twinsite_settings::NodeEntry;
 
 use crate::catalog::{Catalog, CatalogError, Edit, Record};
@@ -29,6 +30,7 @@ pub(crate) struct Manager {
 struct Shared {
     started: Instant,
     patience: Duration,
+    credential: Credential,
     /// Held for the whole of an edit, so that edits go one at a time. Taken before `state`.
     catalog: Mutex<Box<dyn Catalog>>,
     /// Never held across I/O, so that a slow catalog delays neither reports nor `status`.
@@ -49,11 +51,13 @@ impl Manager {
         mut catalog: Box<dyn Catalog>,
         nodes: Vec<NodeEntry>,
         patience: Duration,
+        credential: Credential,
     ) -> Result<Manager, CatalogError> {
         let state = State::new(nodes, catalog.load()?);
         let shared = Arc::new(Shared {
             started: Instant::now(),
             patience,
+            credential,
             catalog: Mutex::new(catalog),
             state: Mutex::new(state),
             hurries: watch::Sender::new(0),
@@ -79,6 +83,10 @@ impl Manager {
     /// How long a command waits for work that makes no progress.
     pub(crate) fn patience(&self) -> Duration {
         self.shared.patience
+    }
+
+    pub(crate) fn credential(&self) -> &Credential {
+        &self.shared.credential
     }
 
     pub(crate) fn state(&self) -> MutexGuard<'_, State> {

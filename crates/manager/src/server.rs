@@ -42,8 +42,8 @@ impl Server {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let office = Office::vacant();
-        let (handle, own) = (runtime.handle().clone(), settings.clone());
-        let appoint = move |catalog| appoint(&handle, catalog, &own, patience);
+        let (handle, own, held) = (runtime.handle().clone(), settings.clone(), credential.clone());
+        let appoint = move |catalog| appoint(&handle, catalog, &own, patience, held.clone());
         let candidacy = match &settings.etcd {
             Some(etcd) => {
                 let folder = Folder::claim(&settings.dir, Owner::Manager)?;
@@ -89,8 +89,9 @@ fn appoint(
     catalog: Box<dyn Catalog>,
     settings: &ManagerSettings,
     patience: Duration,
+    credential: Credential,
 ) -> Result<Incumbent, CatalogError> {
-    let manager = Manager::load(catalog, settings.nodes.clone(), patience)?;
+    let manager = Manager::load(catalog, settings.nodes.clone(), patience, credential)?;
     let mut tasks = JoinSet::new();
     tasks.spawn_on(manager.clone().keep_reconciling(), runtime);
     let repair_after = settings.repair_after_seconds.map_or(REPAIR_AFTER, Duration::from_secs);

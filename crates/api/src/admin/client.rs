@@ -71,6 +71,11 @@ impl Client {
         self.get("roles")
     }
 
+    /// Those of this manager, and of the processes that have reported to it.
+    pub fn certificates(&self) -> Result<Vec<CertificateView>, Error> {
+        self.get("certificates")
+    }
+
     pub fn vitals(&self) -> Result<Vec<VitalsView>, Error> {
         self.get("vitals")
     }

@@ -75,6 +75,7 @@ struct Exchange<R: Role> {
     id: R::Id,
     run: Run,
     chart: Chart,
+    credential: Credential,
     agent: ureq::Agent,
     compass: Compass,
     /// Each stamp dates one report. Without one, the next call is a greeting.
@@ -89,6 +90,7 @@ pub(super) fn spawn<R: Role>(manager: &Contact, id: R::Id, role: R) -> SyncThrea
         id,
         run: Run(rand::random()),
         chart: manager.chart.clone(),
+        credential: manager.credential.clone(),
         agent: manager.agent(),
         compass: Compass::new(manager),
         stamp: None,
@@ -136,8 +138,14 @@ impl<R: Role> Exchange<R> {
         let reported = report.is_some();
         let period = if reported || greeting { began.elapsed() * REST_FACTOR } else { HOLD };
 
-        let vitals = self.chart.latest();
-        let call = Call { id: self.id, run: self.run, obeyed: self.obeyed, report, vitals };
+        let call = Call {
+            id: self.id,
+            run: self.run,
+            obeyed: self.obeyed,
+            report,
+            vitals: self.chart.latest(),
+            certificate_expires: self.credential.expires(),
+        };
         let (reply, from_caretaker) = post::<Reply<R::Order>>(&self.agent, url, &call)?;
         if from_caretaker {
             self.compass.look_soon();

@@ -1,7 +1,7 @@
 //! The one exchange that every role repeats: a [`Call`] with its news, and a [`Reply`] with the
 //! manager's. The manager holds the reply until it has orders or wants the next report.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Site, VolumeId, WitnessId};
@@ -14,10 +14,10 @@ use super::{Errand, GivenUpStatus, Listing, Parcel, Vitals};
 use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
-pub const NODE_PATH: &str = "/sync/4/node";
+pub const NODE_PATH: &str = "/sync/5/node";
 pub const EXCERPT_PATH: &str = "/sync/1/excerpt";
-pub const GATEWAY_PATH: &str = "/sync/4/gateway";
-pub const WITNESS_PATH: &str = "/sync/2/witness";
+pub const GATEWAY_PATH: &str = "/sync/5/gateway";
+pub const WITNESS_PATH: &str = "/sync/3/witness";
 
 /// The longest that the manager holds a reply.
 pub const HOLD: Duration = Duration::from_millis(400);
@@ -52,6 +52,8 @@ pub struct Call<Id, News> {
     /// None in a greeting, which is answered at once.
     pub report: Option<Report<News>>,
     pub vitals: Option<Vitals>,
+    /// Of the certificate that it would use now. The connection may be older than a renewal.
+    pub certificate_expires: SystemTime,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -37,6 +37,7 @@ pub(super) fn patient_routes() -> ApiRouter<Manager> {
     described_routes! {
         get_with "/status" status: "How every group is doing, and who is reporting",
         get_with "/vitals" vitals: "What each process has measured of its disk and its peers",
+        get_with "/certificates" certificates: "When the certificates that are in use end",
         get_with "/events" events: "The history, oldest first",
         post_with "/wait/in-sync" wait_in_sync: "Wait until every copy of every group is current",
         post_with "/groups" create_group: "Create a group",
@@ -97,6 +98,10 @@ async fn status(State(manager): State<Manager>) -> Json<Status> {
 
 async fn roles(State(manager): State<Manager>) -> Json<Roles> {
     Json(inspect::roles(&manager.state()))
+}
+
+async fn certificates(State(manager): State<Manager>) -> Json<Vec<CertificateView>> {
+    Json(inspect::certificates(&manager.state(), manager.credential()))
 }
 
 async fn vitals(State(manager): State<Manager>) -> Json<Vec<VitalsView>> {

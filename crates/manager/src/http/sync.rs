@@ -13,7 +13,7 @@ use twinsite_api::sync::wire::{self, Call, Cursor, HOLD, Reply, Stamp};
 use super::Caller;
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::state::{Gateways, Nodes, Role, Witnesses};
+use crate::state::{Certificate, Gateways, Nodes, Role, Witnesses};
 
 /// How long a reply is held while a command waits for reports.
 const HURRIED_HOLD: Duration = Duration::from_millis(10);
@@ -49,12 +49,13 @@ async fn exchange<R: Role>(
 ) -> Result<Vec<u8>, Error> {
     let mut call: Call<R::Id, R::News> = decode(&body)?;
     caller.must_be(R::PEER(call.id))?;
-    manager.state().reports.identities.insert(R::PEER(call.id), caller.0);
+    let certificate = Certificate { holder: caller.0, expires: call.certificate_expires };
     let arrived = Instant::now();
     let (id, obeyed, is_greeting) = (call.id, call.obeyed, call.report.is_none());
     let (run, vitals) = (call.run, call.vitals.take());
     let heard = {
         let mut state = manager.state();
+        state.reports.certificates.insert(R::PEER(id), certificate);
         let (heard, now) = (R::hear(&mut state, call)?, state.now);
         if let Some(vitals) = vitals {
             state.vitals.hear(now, R::PEER(id), run, vitals);

@@ -4,13 +4,16 @@ use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{
-    Event, GroupView, Loss, ReachView, RoleKind, RoleView, Roles, Status, VitalsView, VolumeView,
+    CertificateView, Duty, Event, GroupView, Loss, ReachView, RoleKind, RoleView, Roles, Status,
+    VitalsView, VolumeView,
 };
 use twinsite_api::sync::Reach;
+use twinsite_identity::{Credential, Identity};
 use twinsite_protocol::ids::{Peer, Site};
 use twinsite_protocol::time::{LEASE, with_drift};
 
 use crate::catalog::{Group, Volume};
+use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::{self, Evidence};
@@ -50,6 +53,17 @@ pub(crate) fn roles(state: &State) -> Roles {
         witnesses: witnesses.map(|(id, heard)| role(Peer::Witness(id), heard)).collect(),
         catalog: state.catalog,
     }
+}
+
+pub(crate) fn certificates(state: &State, own: &Credential) -> Vec<CertificateView> {
+    let view = |holder: &Identity, expires| CertificateView {
+        name: holder.name().to_owned(),
+        expires: clock::rfc3339(clock::wall_time_of(expires)),
+    };
+    let is_removed = |peer| matches!(peer, Peer::Node(id) if state.fleet.duty(id) == Duty::Removed);
+    let others = state.reports.certificates.iter().filter(|(peer, _)| !is_removed(**peer));
+    let others = others.map(|(_, it)| view(&it.holder, it.expires));
+    others.chain([view(own.identity(), own.expires())]).collect()
 }
 
 pub(crate) fn vitals(state: &State) -> Vec<VitalsView> {

@@ -20,7 +20,7 @@ use std::time::Duration;
 pub(crate) use exchange::{Gateways, Nodes, Role, Witnesses};
 pub(crate) use fleet::Fleet;
 pub(crate) use meter::Meter;
-pub(crate) use reports::{Moment, Reports, SILENCE};
+pub(crate) use reports::{Certificate, Moment, Reports, SILENCE};
 pub(crate) use resync::{is_moving, reading};
 use twinsite_api::Name;
 use twinsite_api::admin::{CatalogState, Event, EventKind, ResyncControl};
@@ -121,9 +121,9 @@ impl State {
 
     /// Nodes go by the settings. The others are known only by their certificates.
     pub(crate) fn name_of(&self, peer: Peer) -> String {
-        match (peer, self.reports.identities.get(&peer)) {
+        match (peer, self.reports.certificates.get(&peer)) {
             (Peer::Node(id), _) => self.fleet.name(id),
-            (_, Some(identity)) => identity.name().to_owned(),
+            (_, Some(certificate)) => certificate.holder.name().to_owned(),
             (Peer::Gateway(id), None) => format!("gateway {}", id.0),
             (Peer::Witness(id), None) => format!("witness {}", id.0),
         }
@@ -132,7 +132,7 @@ impl State {
     pub(crate) fn site_of(&self, peer: Peer) -> Option<Site> {
         match peer {
             Peer::Node(id) => self.fleet.get(id).map(|node| node.site),
-            _ => self.reports.identities.get(&peer)?.role().site(),
+            _ => self.reports.certificates.get(&peer)?.holder.role().site(),
         }
     }
 

@@ -1,7 +1,7 @@
 //! The latest word from each role, and how old it is.
 
 use std::collections::{BTreeMap, HashMap};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use twinsite_api::sync::wire::{Changes, Report, Run};
 use twinsite_api::sync::{DiskUse, GivenUpStatus};
@@ -29,8 +29,8 @@ pub(crate) struct Reports {
     pub(super) obeyed: HashMap<NodeId, u64>,
     pub(super) witnesses: BTreeMap<WitnessId, Account<GroupStatus>>,
     pub(super) gateways: BTreeMap<GatewayId, Visit>,
-    /// What the certificate of each said when it last called.
-    pub identities: HashMap<Peer, Identity>,
+    /// As of each one's latest call.
+    pub certificates: BTreeMap<Peer, Certificate>,
     /// For each witness, its run and the last notice taken from it.
     pub(super) notices_taken: HashMap<WitnessId, (Run, u64)>,
 }
@@ -41,6 +41,11 @@ pub(super) struct Account<Status> {
     run: Option<Run>,
     gathered_after: Moment,
     groups: HashMap<GroupId, Status>,
+}
+
+pub(crate) struct Certificate {
+    pub holder: Identity,
+    pub expires: SystemTime,
 }
 
 /// A gateway's latest call.

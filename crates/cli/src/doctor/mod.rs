@@ -1,0 +1,105 @@
+//! `twinsite doctor`. It judges what the processes have measured anyway, so it disturbs nothing.
+
+mod equipment;
+mod network;
+mod survival;
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use console::style;
+use serde::Serialize;
+use serde_json::json;
+use twinsite_api::admin::Client;
+use twinsite_protocol::ids::Site;
+
+use crate::output::{Format, count};
+use crate::sheet::Page;
+
+/// One heartbeat may have waited for a busy machine, so round trips are the best of several.
+const SAMPLES: usize = 3;
+/// Longer than a process takes to report again.
+const SAMPLE_GAP: Duration = Duration::from_millis(500);
+
+#[derive(Serialize)]
+struct Check {
+    name: &'static str,
+    #[serde(flatten)]
+    finding: Finding,
+}
+
+#[derive(Debug, Serialize)]
+struct Finding {
+    verdict: Verdict,
+    detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Verdict {
+    Ok,
+    /// Nothing has been measured.
+    Unknown,
+    Warning,
+    Failed,
+}
+
+impl Verdict {
+    fn because(self, detail: impl Into<String>) -> Finding {
+        Finding { verdict: self, detail: detail.into() }
+    }
+}
+
+pub(crate) fn run(client: &Client, format: Format) -> anyhow::Result<()> {
+    let checks = examine(client)?;
+    format.print(&json!({"checks": checks}), |_| {
+        let page = Page::of_stdout();
+        Vec::from_iter(checks.iter().flat_map(|check| lines(check, page))).join("\n")
+    })?;
+    let failed = checks.iter().filter(|check| check.finding.verdict == Verdict::Failed).count();
+    ensure!(
+        failed == 0,
+        "{} failed; `twinsite status` says what to do first",
+        count(failed as u64, "check")
+    );
+    Ok(())
+}
+
+fn examine(client: &Client) -> anyhow::Result<Vec<Check>> {
+    let mut samples = Vec::new();
+    for sample in 0..SAMPLES {
+        if sample > 0 {
+            std::thread::sleep(SAMPLE_GAP);
+        }
+        samples.push(client.vitals()?);
+        samples[sample].retain(|process| process.reachable);
+    }
+    let (status, latest) = (client.status()?, &samples[SAMPLES - 1]);
+    let checks = [
+        ("reporting", network::reporting(&status.roles)),
+        ("reachability", network::reachability(latest)),
+        ("link", network::link(&samples)),
+        ("witness-path", network::witness_path(&samples)),
+        ("sync-latency", equipment::sync_latency(latest)),
+        ("staging-space", equipment::staging_space(&client.nodes()?.nodes, &status.groups)),
+        ("certificates", equipment::certificates(&client.certificates()?)),
+        ("losing-a", survival::losing_site(Site::A, &status)),
+        ("losing-b", survival::losing_site(Site::B, &status)),
+        ("losing-witness", survival::losing_witness(&status.groups)),
+    ];
+    Ok(checks.into_iter().map(|(name, finding)| Check { name, finding }).collect())
+}
+
+fn lines(Check { name, finding }: &Check, page: Page) -> Vec<String> {
+    let verdict = match finding.verdict {
+        Verdict::Ok => style("ok  ").green(),
+        Verdict::Unknown => style("?   "),
+        Verdict::Warning => style("WARN").yellow(),
+        Verdict::Failed => style("FAIL").red(),
+    };
+    page.wrap(&format!("{verdict}  {name:<14}  "), &finding.detail)
+}
+
+fn milliseconds(seconds: f64) -> String {
+    format!("{:.1} ms", seconds * 1e3)
+}

@@ -1,0 +1,92 @@
+//! Who reaches whom, and how soon.
+
+use std::collections::BTreeMap;
+
+use twinsite_api::admin::{CatalogState, ReachView, RoleKind, Roles, VitalsView};
+use twinsite_protocol::ids::Site;
+use twinsite_protocol::time::LEASE;
+
+use super::Verdict::{Failed, Ok, Unknown, Warning};
+use super::{Finding, milliseconds};
+use crate::output::some_of;
+
+/// That of 1,000 km of fibre. Beyond it something is queueing, or the sites are too far apart.
+const LINK_SECONDS_MAX: f64 = 0.010;
+
+/// A lease must be renewed, with room for a lost packet or two, before it runs out.
+const ROUND_TRIPS_PER_LEASE: u32 = 5;
+
+const UNMEASURED: &str = "Not measured: no such connection is up.";
+
+pub(super) fn reporting(roles: &Roles) -> Finding {
+    let all = || roles.nodes.iter().chain(&roles.gateways).chain(&roles.witnesses);
+    let silent = all().filter(|role| !role.reachable).map(|role| &*role.name);
+    let silent = some_of(silent.chain(roles.witnesses.is_empty().then_some("the witness")));
+    if !silent.is_empty() {
+        Failed.because(format!("No word from {silent}. See `twinsite status`."))
+    } else if roles.catalog == CatalogState::Down {
+        Failed.because("The catalog is down. Bring a majority of etcd's members within reach.")
+    } else {
+        Ok.because(format!("All {} processes report to the manager.", all().count()))
+    }
+}
+
+pub(super) fn reachability(processes: &[VitalsView]) -> Finding {
+    let mut complaints = Vec::new();
+    let mut complain = |whom: &str, of: fn(&VitalsView) -> ReachView| {
+        let names = some_of(processes.iter().filter(|it| of(it).down > 0).map(|it| &*it.name));
+        complaints.extend((!names.is_empty()).then(|| format!("{names} cannot reach {whom}.")));
+    };
+    complain("a node of site a", |it| it.to_a);
+    complain("a node of site b", |it| it.to_b);
+    complain("a witness", |it| it.to_witnesses);
+    if !complaints.is_empty() {
+        Failed.because(
+            complaints.join(" ") + " Check the network, and the addresses in the settings.",
+        )
+    } else if processes.iter().any(|it| it.to_a.up + it.to_b.up > 0) {
+        Ok.because("Every connection that a process needs is up.")
+    } else {
+        Unknown.because(UNMEASURED)
+    }
+}
+
+pub(super) fn link(samples: &[Vec<VitalsView>]) -> Finding {
+    let across = |node: &VitalsView| if node.site == Some(Site::A) { node.to_b } else { node.to_a };
+    let Some((node, seconds)) = slowest(samples, across) else {
+        return Unknown.because(UNMEASURED);
+    };
+    let found = format!("A round trip takes up to {}, from {node}.", milliseconds(seconds));
+    if seconds > LINK_SECONDS_MAX {
+        Warning.because(found + " Every write waits for one. See whether the link is full.")
+    } else {
+        Ok.because(found)
+    }
+}
+
+pub(super) fn witness_path(samples: &[Vec<VitalsView>]) -> Finding {
+    let Some((node, seconds)) = slowest(samples, |node| node.to_witnesses) else {
+        return Unknown.because(UNMEASURED);
+    };
+    let found = format!("A round trip takes up to {}, from {node}.", milliseconds(seconds));
+    if seconds > (LEASE / ROUND_TRIPS_PER_LEASE).as_secs_f64() {
+        Warning.because(found + " A survivor could lose its lease. Bring the witness nearer.")
+    } else {
+        Ok.because(found)
+    }
+}
+
+/// The node whose best round trip is the worst.
+fn slowest(
+    samples: &[Vec<VitalsView>],
+    towards: impl Fn(&VitalsView) -> ReachView,
+) -> Option<(&str, f64)> {
+    let mut best = BTreeMap::new();
+    for node in samples.iter().flatten().filter(|it| it.role == RoleKind::Node) {
+        if let Some(seconds) = towards(node).round_trip_seconds {
+            let least = best.entry(&*node.name).or_insert(seconds);
+            *least = seconds.min(*least);
+        }
+    }
+    best.into_iter().max_by(|one, other| one.1.total_cmp(&other.1))
+}

@@ -1,0 +1,100 @@
+//! `doctor` finds what has been broken, and what it predicts comes true.
+
+use serde_json::Value;
+
+use crate::harness::{Expect, KIB, Lab, TWINSITE, eventually};
+
+/// These judge speed, which on a busy machine may be anything.
+const TIMINGS: [&str; 3] = ["link", "witness-path", "sync-latency"];
+
+/// Waits until just these checks fail, and returns all.
+#[track_caller]
+fn expect_failures(lab: &Lab, expected: &[&str]) -> Vec<Value> {
+    let mut checks = Vec::new();
+    eventually(&format!("just {expected:?} fail"), || {
+        let output = lab.admin("doctor --json").output().unwrap();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        checks = report["checks"].as_array().unwrap().clone();
+        let failed = checks.iter().filter(|check| check["verdict"] == "failed");
+        let failed = Vec::from_iter(failed.map(|check| check["name"].as_str().unwrap()));
+        assert_eq!(output.status.success(), failed.is_empty());
+        failed == expected
+    });
+    checks
+}
+
+#[track_caller]
+fn finding(checks: &[Value], name: &str) -> String {
+    let check = checks.iter().find(|check| check["name"] == name).unwrap();
+    format!("{}: {}", check["verdict"].as_str().unwrap(), check["detail"].as_str().unwrap())
+}
+
+#[test]
+fn it_measures_the_paths_and_finds_bad_disks_and_certificates() {
+    let lab = Lab::up("--rtt 30ms");
+    lab.add_volume("v", "g", "a", "16MiB");
+    lab.fill("a", "v", 0, 4 * KIB);
+    let checks = expect_failures(&lab, &[]);
+    assert!(finding(&checks, "link").starts_with("warning: A round trip"), "{checks:?}");
+    assert!(TIMINGS.iter().all(|name| finding(&checks, name).contains(" ms")), "{checks:?}");
+
+    lab.control("disk-fault b-node-0 low-space").succeeds();
+    eventually("the space is short", || {
+        finding(&expect_failures(&lab, &[]), "staging-space").starts_with("warning: b-node-0")
+    });
+    lab.control("disk-fault b-node-0 none").succeeds();
+
+    let renew = |name_and_role: &str, span: &str| {
+        let args = format!("certificates --dir lab/credentials --renew --valid-for {span}");
+        lab.run(TWINSITE, &args).arg(name_and_role).succeeds();
+    };
+    renew("witness-0=witness/0", "2days");
+    let found = finding(&expect_failures(&lab, &["certificates"]), "certificates");
+    assert!(found.ends_with("--renew` for witness-0."), "{found}");
+    renew("witness-0=witness/0", "1year");
+    expect_failures(&lab, &[]);
+
+    lab.control("disk-fault b-node-0 hang").succeeds();
+    lab.fill("a", "v", 0, 4 * KIB);
+    expect_failures(&lab, &["reachability", "sync-latency", "losing-a", "losing-witness"]);
+}
+
+/// Nothing else shows this fault: every group is in sync.
+#[test]
+fn a_site_that_cannot_reach_the_witness_would_not_survive_the_other() {
+    let lab = Lab::with_volume("1MiB");
+    let mut host = lab.connect("b", "v");
+    lab.control("cut b-node-0 witness-0").succeeds();
+    let checks = expect_failures(&lab, &["reachability", "losing-a"]);
+    assert!(finding(&checks, "reachability").contains("b-node-0 cannot reach a witness"));
+    assert_eq!(lab.group("g")["state"], "in-sync");
+
+    lab.control("kill a-node-0").succeeds();
+    assert!(host.write(0, &[1; 512]).is_err(), "it survived after all");
+
+    lab.control("start a-node-0").succeeds();
+    lab.control("heal").succeeds();
+    lab.wait_in_sync();
+    expect_failures(&lab, &[]);
+    lab.control("kill a-node-0").succeeds();
+    lab.fill("b", "v", 0, 4 * KIB);
+}
+
+#[test]
+fn a_survivor_needs_the_witness_only_while_the_sites_are_out_of_touch() {
+    let lab = Lab::with_volume("1MiB");
+    lab.admin("resync pause").succeeds();
+    lab.split(&[("g", "a")]);
+    lab.fill("a", "v", 0, 4 * KIB);
+    expect_failures(&lab, &["reachability", "losing-a", "losing-witness"]);
+    lab.control("heal").succeeds();
+    let checks = expect_failures(&lab, &["losing-a"]);
+    assert!(finding(&checks, "losing-a").contains("would be lost"), "{checks:?}");
+
+    lab.control("kill witness-0").succeeds();
+    // By now the witness's last lease has run out.
+    expect_failures(&lab, &["reporting", "reachability", "losing-a", "losing-b"]);
+    lab.fill("a", "v", 0, 4 * KIB);
+    lab.control("cut a b").succeeds();
+    eventually("it stops", || lab.connect("a", "v").write(0, &[1; 512]).is_err());
+}
