@@ -25,7 +25,7 @@ const SUCCESSION_POLL: Duration = Duration::from_millis(100);
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(
-        "no answer from the manager at {url}: {reason}; check that it is running, and that the credential is of its cluster"
+        "no answer from the manager at {url}: {reason}; check that it is running, and that the credential is of its cluster (I/O and failover go on without it)"
     )]
     Unreachable { url: String, reason: ureq::Error },
     #[error("{message}")]

@@ -35,6 +35,9 @@ enum Trouble {
 
 /// The most urgent first.
 pub(super) fn of(status: &Status, surroundings: Surroundings) -> Vec<String> {
+    if is_blind(status) {
+        return vec![BLIND.to_owned()];
+    }
     let mut troubled = BTreeMap::<_, Vec<_>>::new();
     for group in &status.groups {
         troubles(group, surroundings).for_each(|it| troubled.entry(it).or_default().push(group));
@@ -49,6 +52,11 @@ pub(super) fn of(status: &Status, surroundings: Surroundings) -> Vec<String> {
     }));
     advice.extend(lesser.into_iter().map(advise));
     advice
+}
+
+/// With no word from any node, every group looks unavailable whether or not it is.
+pub(super) fn is_blind(status: &Status) -> bool {
+    status.roles.nodes.iter().all(|node| !node.reachable)
 }
 
 /// What other groups say of a group's trouble.
@@ -199,11 +207,7 @@ fn silences(status: &Status) -> Vec<String> {
         let is_missed = |role: &&RoleView| role.site == Some(site) && !role.reachable;
         let mut gateways = roles.gateways.iter().filter(|it| it.site == Some(site));
         if is_dark(site) && !gateways.any(|gateway| gateway.reachable) {
-            advice.push(format!(
-                "Bring back site {site}, or the network to it: nothing there reports. Meanwhile \
-                 its hosts can be started at site {}, for the groups that serve there.",
-                site.other()
-            ));
+            advice.push(dark_site(site, &status.groups));
         } else {
             silent.extend(roles.nodes.iter().chain(&roles.gateways).filter(is_missed));
         }
@@ -219,6 +223,28 @@ fn silences(status: &Status) -> Vec<String> {
     }
     advice
 }
+
+/// A host that runs at both sites at once ruins its file systems, so silence is not taken for death.
+fn dark_site(site: Site, groups: &[GroupView]) -> String {
+    // The other site serves these, which it could not without leases from this one.
+    let still_counts_on_it = |group: &GroupView| group.state == GroupState::Degraded;
+    if groups.iter().any(still_counts_on_it) {
+        format!(
+            "Mend the manager's path to site {site}. Nothing there reports, but its copies have not \
+             been voted out. Unless that changes in seconds it is serving, so leave its hosts be."
+        )
+    } else {
+        format!(
+            "Bring back site {site}, or the network to it: nothing there reports. Once its hosts are \
+             surely off, they can be started at site {}, for the groups that serve there.",
+            site.other()
+        )
+    }
+}
+
+const BLIND: &str = "No node reports to this manager. If hosts still have I/O, it is the manager's \
+    site that is cut off: mend the network to it, and restart nothing meanwhile. If not, start the \
+    nodes of both sites.";
 
 const CATALOG_DOWN: &str = "The catalog is down: bring a majority of etcd's members within reach. \
     I/O, failover, resync and `group promote` work, but nothing can be created or changed.";

@@ -17,7 +17,9 @@ use crate::size;
 pub(super) fn draw(Report { summary, status }: &Report, page: Page) -> String {
     let mut sheet = Sheet::new(page);
     sheet.field("health", [health(summary)]);
-    sheet.field("serving", serving(&summary.serving));
+    if summary.health != Health::Unknown {
+        sheet.field("serving", serving(&summary.serving));
+    }
     sheet.field("at risk", at_risk(summary));
     sheet.field("up", [attendance(&status.roles)]);
     sheet.field("resync", resync(status));
@@ -41,9 +43,13 @@ fn health(Summary { health, states, .. }: &Summary) -> String {
         Health::Warning => style("WARNING").yellow(),
         Health::AtRisk => style("AT RISK").red(),
         Health::Down => style("DOWN").red().reverse(),
+        Health::Unknown => style("UNKNOWN").red(),
     };
     let groups = count(states.values().sum(), "group");
     let states: Vec<_> = states.iter().rev().map(|(state, n)| format!("{n} {state}")).collect();
+    if *health == Health::Unknown {
+        return format!("{}. {groups}, of which nothing is heard", verdict.bold());
+    }
     let detail = if states.is_empty() {
         NO_GROUPS.into()
     } else {
@@ -71,7 +77,7 @@ fn at_risk(summary: &Summary) -> Vec<String> {
     match summary.health {
         _ if !summary.at_risk.is_empty() => summary.at_risk.iter().map(describe).collect(),
         Health::Ok | Health::Warning => vec!["nothing".to_owned()],
-        Health::AtRisk | Health::Down => vec!["no write that is known of, so far".to_owned()],
+        _ => vec!["no write that is known of, so far".to_owned()],
     }
 }
 

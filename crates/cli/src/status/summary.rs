@@ -29,9 +29,11 @@ pub(crate) enum Health {
     AtRisk,
     /// Some group does not serve.
     Down,
+    /// No node reports.
+    Unknown,
 }
 
-/// Groups, by the sites that serve them.
+/// Groups, by the sites that are known to serve them.
 #[derive(Default, Serialize)]
 pub(crate) struct Serving {
     pub both: u64,
@@ -54,6 +56,7 @@ impl Summary {
         }
         let advice = advice::of(status, surroundings);
         let health = match states.keys().max() {
+            _ if advice::is_blind(status) => Health::Unknown,
             Some(GroupState::Unavailable) => Health::Down,
             Some(GroupState::SingleSite | GroupState::Resyncing) => Health::AtRisk,
             Some(GroupState::InSync) | None if advice.is_empty() => Health::Ok,

@@ -4,7 +4,14 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::harness::{CRAWL, Expect, Lab, MIB, eventually};
+use crate::harness::{CRAWL, Expect, Lab, MIB, TWINSITE, eventually};
+
+/// Several managers would stand in for each other.
+fn lab_with_one_manager() -> Lab {
+    let lab = Lab::up("--catalog embedded");
+    lab.add_volume("v", "g", "a", "1MiB");
+    lab
+}
 
 #[test]
 fn twelve_thousand_volumes_and_a_cut_link_fit_one_screen() {
@@ -38,7 +45,7 @@ fn twelve_thousand_volumes_and_a_cut_link_fit_one_screen() {
 
 #[test]
 fn the_advice_follows_the_failure() {
-    let lab = Lab::with_volume("1MiB");
+    let lab = lab_with_one_manager();
     let advises = |words: &[&str]| {
         eventually(&format!("the advice is {words:?}"), || {
             let advice = lab.report("status")["summary"]["advice"].take();
@@ -60,6 +67,17 @@ fn the_advice_follows_the_failure() {
         advises(&[]);
     }
 
+    // Hosts notice neither of these.
+    lab.control("cut a witness").succeeds();
+    advises(&["leave its hosts be"]);
+    lab.control("cut b witness").succeeds();
+    advises(&["the manager's site that is cut off"]);
+    lab.expect_status_says(&["UNKNOWN"]);
+    lab.fill("a", "v", 0, MIB);
+    lab.control("heal").succeeds();
+    lab.wait_in_sync();
+    advises(&[]);
+
     lab.split(&[("g", "a")]);
     advises(&["Mend the link"]);
     lab.control("cut a-node-0 manager-0").succeeds();
@@ -70,7 +88,7 @@ fn the_advice_follows_the_failure() {
 
 #[test]
 fn watching_follows_changes_and_never_passes_off_an_old_answer() {
-    let lab = Lab::with_volume("1MiB");
+    let lab = lab_with_one_manager();
     let terminal = lab.at_terminal("status --watch");
     terminal.expect("health: OK");
     lab.control("cut a b").succeeds();
@@ -81,7 +99,7 @@ fn watching_follows_changes_and_never_passes_off_an_old_answer() {
     lab.control("heal").succeeds();
     terminal.expect("health: OK");
 
-    let piped = format!("{} --lab lab status --watch --json | head -2", crate::harness::TWINSITE);
+    let piped = format!("{} --lab lab status --watch --json | head -2", TWINSITE);
     let lines = lab.run("sh", "-c").arg(piped).succeeds();
     assert_eq!(lines.lines().flat_map(serde_json::from_str::<serde_json::Value>).count(), 2);
 }
