@@ -1,4 +1,4 @@
-//! The commands in the README, the tour and the runbook work as they are written.
+//! The commands in the README and the guides work as they are written.
 //!
 //! All the `sh` blocks of a page run in one shell, in a folder that stands in for the repository.
 //! A command that ends in `# fails` has to fail. One that ends in `# shows WORDS` is repeated until
@@ -54,6 +54,11 @@ fn the_readme_works() {
 #[test]
 fn the_tour_works() {
     follow("docs/tour.md", 20);
+}
+
+#[test]
+fn the_page_on_operating_works() {
+    follow("docs/operating.md", 12);
 }
 
 #[test]
