@@ -12,7 +12,7 @@ use crate::ops::resync::CAP_MIN;
 pub(crate) enum Error {
     #[error("this listener wants the header `Authorization: Bearer TOKEN`, with the right token")]
     NoToken,
-    #[error("volume {volume} is not attached to {host}")]
+    #[error("volume {volume} is not attached to {host}; `twinsite volume list` shows its hosts")]
     NotAttached { volume: Name, host: Name },
     #[error("{caller} may not {act}")]
     Forbidden { caller: twinsite_identity::Identity, act: &'static str },
@@ -30,7 +30,8 @@ pub(crate) enum Error {
     BadShape,
     #[error("volume {0} is listed twice; give each volume one row")]
     RepeatedRow(Name),
-    #[error("a row says that group {group} prefers site {}, but it prefers site {prefer}", prefer.other())]
+    #[error("a row says that group {group} prefers site {}, but it prefers site {prefer}; \
+         correct the row", prefer.other())]
     MixedPreference { group: Name, prefer: Site },
     #[error("promotion loses acknowledged writes, so it needs --accept-data-loss")]
     LossNotAccepted,
@@ -50,7 +51,7 @@ pub(crate) enum Error {
     VolumeExists { volume: Name, group: Name },
     #[error("group {0} is still being created; try again in a moment")]
     StillFounding(Name),
-    #[error("volume {0} is being deleted")]
+    #[error("volume {0} is being deleted; `twinsite volume list` shows when it has gone")]
     BeingDeleted(Name),
     #[error(
         "group {group} still has {volumes} volume(s); delete them first \
@@ -116,7 +117,10 @@ pub(crate) enum Error {
         "no witness answered the promotion of group {0}; start one, then see `twinsite status`"
     )]
     NoWitness(Name),
-    #[error("group {group} has been promoted, but does not serve at site {site} yet ({reason})")]
+    #[error(
+        "group {group} has been promoted, but does not serve at site {site} yet ({reason}); \
+         see `twinsite group show {group}`"
+    )]
     PromotionUnfinished { group: Name, site: Site, reason: String },
     #[error(
         "group {0} will resume, but its nodes have not all heard so yet; see `twinsite status`"
@@ -129,11 +133,14 @@ pub(crate) enum Error {
     PreferencePending { group: Name, reason: String },
     #[error("the copies of group {group} could not be compared ({reason}); see `twinsite status`")]
     NotCompared { group: Name, reason: String },
-    #[error("timed out with {count} of {total} group(s) not in sync, such as {group} ({reason})")]
+    #[error(
+        "timed out with {count} of {total} group(s) not in sync, such as {group} ({reason}); \
+         `twinsite status` says what to do"
+    )]
     NotInSync { count: usize, total: usize, group: Name, reason: String },
     #[error("{0} keeps the given-up extents, and does not answer; try again once it does")]
     KeeperSilent(String),
-    #[error("{node} cannot read the extents that it gave up: {reason}")]
+    #[error("{node} cannot read the extents that it gave up: {reason}; check its disk")]
     GivenUpUnreadable { node: String, reason: String },
 
     #[error("nothing was restored: another {kind} is now called {name}; delete it and try again")]
