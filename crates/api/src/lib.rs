@@ -2,13 +2,15 @@
 //!
 //! Operators use [`admin`], which speaks JSON. Nodes, gateways and witnesses use [`sync`], which
 //! speaks a compact encoding and sends only what changed. Everybody dials the manager, and no I/O
-//! or failover waits for it.
+//! or failover waits for it. [`advice`] is what the command line and the console make of a status.
 
 pub mod admin;
+pub mod advice;
 mod name;
 mod standing;
 pub mod sync;
 pub mod transport;
+pub mod words;
 
 pub use name::{BadName, Name};
 pub use standing::Standing;

@@ -1,11 +1,11 @@
 //! Writes answers for people or for scripts.
 
-use std::collections::BTreeSet;
 use std::io::{ErrorKind, Write};
 use std::time::Duration;
 
 use comfy_table::Table;
 use serde::Serialize;
+pub(crate) use twinsite_api::words::{count, some_of};
 use twinsite_protocol::ids::Site;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -55,20 +55,6 @@ pub(crate) fn table<const COLUMNS: usize>(
     table.load_preset(comfy_table::presets::NOTHING).set_header(header).add_rows(rows);
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
     table.trim_fmt()
-}
-
-pub(crate) fn count(number: u64, noun: &str) -> String {
-    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
-}
-
-/// The first few names, and how many others there are.
-pub(crate) fn some_of<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
-    const SHOWN: usize = 3;
-    let names = Vec::from_iter(BTreeSet::from_iter(names));
-    match names.split_at_checked(SHOWN) {
-        Some((shown, rest @ [_, ..])) => format!("{} and {} more", shown.join(", "), rest.len()),
-        _ => names.join(", "),
-    }
 }
 
 /// To two units at most, because an estimate has no more to say.

@@ -1,15 +1,12 @@
 //! Sizes as operators write them.
 
 use bytesize::ByteSize;
+pub(crate) use twinsite_api::words::size as show;
 
 /// Takes a number of bytes, or one with a unit such as `512MiB`. The manager judges the result.
 pub(crate) fn parse(text: &str) -> Result<u64, String> {
     let size = text.parse::<ByteSize>().map_err(|_| "write a size such as 512MiB or 67GiB")?;
     Ok(size.as_u64())
-}
-
-pub(crate) fn show(bytes: u64) -> String {
-    ByteSize(bytes).display().iec().to_string()
 }
 
 /// Takes bytes a second, as in `200MiB/s` or just `200MiB`, or a link's speed, as in `2Gbit`.

@@ -1,7 +1,8 @@
 //! Resync, in words.
 
 use twinsite_api::Name;
-use twinsite_api::admin::{Resync, ResyncControl, ResyncPhase, Shortage};
+use twinsite_api::admin::{Resync, ResyncControl, ResyncPhase};
+pub(crate) use twinsite_api::words::shortage;
 use twinsite_protocol::ids::Site;
 
 use crate::output::{count, roughly};
@@ -23,15 +24,6 @@ pub(crate) fn describe(group: &Name, resync: &Resync, all_paused: bool) -> Strin
     };
     let pace = pace(resync.bytes_per_second, resync.seconds_left);
     format!("{state}: {copied} copied, {bound}{left} left{pace}")
-}
-
-pub(crate) fn shortage(Shortage { node, needed_bytes, free_bytes }: &Shortage) -> String {
-    format!(
-        "{node} needs {} for staging and has {}, so free {} there and it goes on by itself",
-        show(*needed_bytes),
-        show(*free_bytes),
-        show(needed_bytes.saturating_sub(*free_bytes))
-    )
 }
 
 pub(crate) fn control(control: ResyncControl) -> Option<String> {

@@ -1,6 +1,5 @@
 //! `twinsite status`: who is serving, what is at risk, and what to do.
 
-mod advice;
 mod screen;
 mod summary;
 #[cfg(test)]
@@ -12,8 +11,8 @@ use serde::Serialize;
 use serde_json::json;
 use twinsite_api::Name;
 use twinsite_api::admin::{Client, GroupView, Status};
+use twinsite_api::advice::Surroundings;
 
-use self::advice::Surroundings;
 use self::summary::Summary;
 use crate::output::{Format, offer};
 use crate::sheet::Page;

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use twinsite_api::admin::{AtRisk, GroupState, Status};
+use twinsite_api::advice::{self, Surroundings};
 use twinsite_protocol::ids::Site;
-
-use super::advice::{self, Surroundings};
 
 #[derive(Serialize)]
 pub(crate) struct Summary {
@@ -54,7 +53,7 @@ impl Summary {
                 _ => &mut serving.both,
             } += 1;
         }
-        let advice = advice::of(status, surroundings);
+        let advice = Vec::from_iter(advice::of(status, surroundings).into_iter().map(|it| it.text));
         let health = match states.keys().max() {
             _ if advice::is_blind(status) => Health::Unknown,
             Some(GroupState::Unavailable) => Health::Down,

@@ -2,13 +2,32 @@
 
 use std::collections::BTreeMap;
 
-use twinsite_api::admin::{
-    CatalogState, Condition, CopyView, GroupState, GroupView, ResyncPhase, RoleView, Status,
-};
 use twinsite_protocol::ids::Site;
 
-use crate::output::{count, some_of};
-use crate::resync::words;
+use crate::admin::{
+    CatalogState, Condition, CopyView, GroupState, GroupView, ResyncPhase, RoleView, Status,
+};
+use crate::words::{self, count, some_of};
+
+#[derive(Clone, Debug)]
+pub struct Advice {
+    /// The cause, in a few words.
+    pub headline: String,
+    /// Stands without the headline. Commands are between backticks.
+    pub text: String,
+    /// Whether it cannot wait for the morning.
+    pub urgent: bool,
+}
+
+impl Advice {
+    pub fn urgent(headline: impl Into<String>, text: impl Into<String>) -> Advice {
+        Advice { headline: headline.into(), text: text.into(), urgent: true }
+    }
+
+    pub fn lesser(headline: impl Into<String>, text: impl Into<String>) -> Advice {
+        Advice { urgent: false, ..Advice::urgent(headline, text) }
+    }
+}
 
 /// What may be wrong with a group, the most urgent first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,9 +53,9 @@ enum Trouble {
 }
 
 /// The most urgent first.
-pub(super) fn of(status: &Status, surroundings: Surroundings) -> Vec<String> {
+pub fn of(status: &Status, surroundings: Surroundings) -> Vec<Advice> {
     if is_blind(status) {
-        return vec![BLIND.to_owned()];
+        return vec![Advice::urgent("The manager hears from neither site", BLIND)];
     }
     let mut troubled = BTreeMap::<_, Vec<_>>::new();
     for group in &status.groups {
@@ -46,29 +65,29 @@ pub(super) fn of(status: &Status, surroundings: Surroundings) -> Vec<String> {
     let advise = |(trouble, groups): (_, Vec<_>)| advise(trouble, &groups);
     let mut advice: Vec<_> = troubled.into_iter().map(advise).collect();
     advice.extend(silences(status));
-    advice.extend((status.roles.catalog == CatalogState::Down).then(|| CATALOG_DOWN.to_owned()));
-    advice.extend(status.resync.paused.then(|| {
-        "Resync is paused, so no group regains its second site: `twinsite resync resume`.".into()
-    }));
+    if status.roles.catalog == CatalogState::Down {
+        advice.push(Advice::lesser("The catalog is down", CATALOG_DOWN));
+    }
+    advice.extend(status.resync.paused.then(|| Advice::lesser("Resync is paused", ALL_PAUSED)));
     advice.extend(lesser.into_iter().map(advise));
     advice
 }
 
 /// With no word from any node, every group looks unavailable whether or not it is.
-pub(super) fn is_blind(status: &Status) -> bool {
+pub fn is_blind(status: &Status) -> bool {
     status.roles.nodes.iter().all(|node| !node.reachable)
 }
 
 /// What other groups say of a group's trouble.
 #[derive(Clone, Copy)]
-pub(super) struct Surroundings {
+pub struct Surroundings {
     a_witness_reports: bool,
     /// Some group is working across it.
     link_works: bool,
 }
 
 impl Surroundings {
-    pub(super) fn of(status: &Status) -> Surroundings {
+    pub fn of(status: &Status) -> Surroundings {
         use GroupState::{Degraded, InSync, Resyncing};
         Surroundings {
             a_witness_reports: status.roles.witnesses.iter().any(|witness| witness.reachable),
@@ -122,7 +141,28 @@ fn outage(group: &GroupView) -> Trouble {
     }
 }
 
-fn advise(trouble: Trouble, groups: &[&GroupView]) -> String {
+fn advise(trouble: Trouble, groups: &[&GroupView]) -> Advice {
+    let (text, them) = (remedy(trouble, groups), count(groups.len() as u64, "group"));
+    match trouble {
+        Trouble::Unseen => Advice::urgent(format!("The manager has lost sight of {them}"), text),
+        Trouble::SurvivorLost(_)
+        | Trouble::NoCurrentCopy
+        | Trouble::NeedsWitness
+        | Trouble::NeedsNodes => Advice::urgent(format!("Unavailable: {them}"), text),
+        Trouble::Arbitrating => Advice::urgent(format!("In arbitration: {them}"), text),
+        Trouble::CutLink => Advice::urgent("The link between the sites is down", text),
+        Trouble::CutNode => Advice::urgent("A node is cut off", text),
+        Trouble::Stalled => Advice::urgent("A disk is full or has hung", text),
+        Trouble::NoRoom => Advice::urgent("No room to resync", text),
+        Trouble::Paused => Advice::lesser("A resync is paused", text),
+        Trouble::Held(_) => Advice::lesser("Hosts are kept out", text),
+        Trouble::Warned => Advice::urgent("Data may have been lost", text),
+        Trouble::NoWitness => Advice::lesser("The witness is not ready", text),
+        Trouble::GivenUp => Advice::lesser("Writes were given up", text),
+    }
+}
+
+fn remedy(trouble: Trouble, groups: &[&GroupView]) -> String {
     let (first, name) = (groups[0], &groups[0].name);
     let them = match groups.len() {
         1 => format!("group {name}"),
@@ -199,7 +239,7 @@ fn advise(trouble: Trouble, groups: &[&GroupView]) -> String {
 }
 
 /// Processes that do not report. If that is all of a site, the site is named instead.
-fn silences(status: &Status) -> Vec<String> {
+fn silences(status: &Status) -> Vec<Advice> {
     let roles = &status.roles;
     let is_dark = |site| roles.nodes.iter().all(|it| it.site != Some(site) || !it.reachable);
     let (mut advice, mut silent) = (Vec::new(), Vec::new());
@@ -215,30 +255,33 @@ fn silences(status: &Status) -> Vec<String> {
     if roles.witnesses.iter().any(|witness| witness.reachable) {
         silent.extend(roles.witnesses.iter().filter(|witness| !witness.reachable));
     } else {
-        advice.insert(0, NO_WITNESS.to_owned());
+        advice.insert(0, Advice::urgent("No witness", NO_WITNESS));
     }
     if !silent.is_empty() {
         let names = some_of(silent.iter().map(|role| &*role.name));
-        advice.push(format!("Start {names}, or mend the network: not reporting."));
+        let text = format!("Start {names}, or mend the network: not reporting.");
+        advice.push(Advice::lesser(format!("Silent: {names}"), text));
     }
     advice
 }
 
 /// A host that runs at both sites at once ruins its file systems, so silence is not taken for death.
-fn dark_site(site: Site, groups: &[GroupView]) -> String {
+fn dark_site(site: Site, groups: &[GroupView]) -> Advice {
     // The other site serves these, which it could not without leases from this one.
     let still_counts_on_it = |group: &GroupView| group.state == GroupState::Degraded;
     if groups.iter().any(still_counts_on_it) {
-        format!(
+        let text = format!(
             "Mend the manager's path to site {site}. Nothing there reports, but its copies have not \
              been voted out. Unless that changes in seconds it is serving, so leave its hosts be."
-        )
+        );
+        Advice::lesser(format!("The manager does not hear from site {site}"), text)
     } else {
-        format!(
+        let text = format!(
             "Bring back site {site}, or the network to it: nothing there reports. Once its hosts are \
              surely off, they can be started at site {}, for the groups that serve there.",
             site.other()
-        )
+        );
+        Advice::urgent(format!("Site {site} is down or cut off"), text)
     }
 }
 
@@ -248,6 +291,9 @@ const BLIND: &str = "No node reports to this manager. If hosts still have I/O, i
 
 const CATALOG_DOWN: &str = "The catalog is down: bring a majority of etcd's members within reach. \
     I/O, failover, resync and `group promote` work, but nothing can be created or changed.";
+
+const ALL_PAUSED: &str =
+    "Resync is paused, so no group regains its second site: `twinsite resync resume`.";
 
 const NO_WITNESS: &str = "Start the witness, or mend the network to it, and restart nothing else: \
     without it no group survives another failure.";

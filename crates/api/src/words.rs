@@ -1,0 +1,34 @@
+//! Phrases that the command line and the console share.
+
+use std::collections::BTreeSet;
+
+use bytesize::ByteSize;
+
+use crate::admin::Shortage;
+
+pub fn count(number: u64, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+/// The first few names, and how many others there are.
+pub fn some_of<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
+    const SHOWN: usize = 3;
+    let names = Vec::from_iter(BTreeSet::from_iter(names));
+    match names.split_at_checked(SHOWN) {
+        Some((shown, rest @ [_, ..])) => format!("{} and {} more", shown.join(", "), rest.len()),
+        _ => names.join(", "),
+    }
+}
+
+pub fn shortage(Shortage { node, needed_bytes, free_bytes }: &Shortage) -> String {
+    format!(
+        "{node} needs {} for staging and has {}, so free {} there and it goes on by itself",
+        size(*needed_bytes),
+        size(*free_bytes),
+        size(needed_bytes.saturating_sub(*free_bytes))
+    )
+}
+
+pub fn size(bytes: u64) -> String {
+    ByteSize(bytes).display().iec().to_string()
+}
