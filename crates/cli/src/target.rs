@@ -14,7 +14,7 @@ pub struct Target {
 }
 
 impl Target {
-    pub(crate) fn client(&self) -> anyhow::Result<Client> {
+    pub fn client(&self) -> anyhow::Result<Client> {
         // Not left to the parser, for which the variable would be in conflict with --lab.
         let api = self.api.clone().or_else(|| std::env::var("TWINSITE_API").ok());
         match (&self.lab, &api) {

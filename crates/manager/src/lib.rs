@@ -10,6 +10,7 @@
 //! - `office` says whether this process is the active manager, of several that share an etcd.
 //! - `watch` sums everything up, for Prometheus and the console.
 //! - `http` puts those, and the roles' exchange, on the network.
+//! - [`relay`] is the console again, for an operator's own machine.
 
 mod catalog;
 mod clock;
@@ -18,6 +19,7 @@ mod http;
 mod manager;
 mod office;
 mod ops;
+pub mod relay;
 mod rules;
 mod server;
 mod state;

@@ -47,6 +47,8 @@ enum Command {
     Manager(twinsite_manager::Args),
     #[command(flatten)]
     Admin(twinsite_cli::Command),
+    /// Show the web console, by way of an address on this machine.
+    Console(twinsite_manager::relay::Args),
     /// Issue credentials for processes, operators and hosts, and make the cluster's authority.
     Certificates(twinsite_identity::command::Args),
     /// Run the lab's emulated link between the sites.
@@ -97,6 +99,10 @@ fn run(cli: Cli) -> anyhow::Result<()> {
             &Target { lab: cli.lab, api: cli.api, credential: cli.credential },
             command,
         ),
+        Command::Console(args) => {
+            let target = Target { lab: cli.lab, api: cli.api, credential: cli.credential };
+            twinsite_manager::relay::run(target.client()?, &args)
+        }
         Command::Certificates(args) => twinsite_identity::command::run(&args),
         Command::Link(args) => twinsite_link::run(args),
         Command::Lab(args) => twinsite_lab::run(args),

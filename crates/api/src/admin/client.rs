@@ -14,6 +14,9 @@ use crate::standing::{Standing, canvass, listed};
 use crate::sync::Excerpt;
 use crate::{Name, transport};
 
+/// What the console polls. It is no part of the stable API.
+pub const OVERVIEW_PATH: &str = "/console/overview";
+
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
 /// Longer than the manager works on any change that makes no progress.
@@ -269,11 +272,26 @@ impl Client {
         serde_json::from_slice(&reply).map_err(|reason| self.garbled(reason))
     }
 
+    /// What the console shows, as the manager sent it.
+    pub fn overview(&self, query: &str) -> Result<Vec<u8>, Error> {
+        self.exchange_at(Method::GET, &format!("{OVERVIEW_PATH}?{query}"), (), Some(READ_TIMEOUT))
+    }
+
     fn garbled(&self, reason: impl ToString) -> Error {
         Error::Garbled { url: self.urls.join(","), reason: reason.to_string() }
     }
 
     fn exchange(
+        &self,
+        method: Method,
+        path: &str,
+        body: impl ureq::AsSendBody,
+        timeout: Option<Duration>,
+    ) -> Result<Vec<u8>, Error> {
+        self.exchange_at(method, &format!("/v1/{path}"), body, timeout)
+    }
+
+    fn exchange_at(
         &self,
         method: Method,
         path: &str,
@@ -288,7 +306,7 @@ impl Client {
         }
         let request = request
             .method(method)
-            .uri(format!("{url}/v1/{path}"))
+            .uri(format!("{url}{path}"))
             .header("content-type", "application/json")
             .body(body)
             .map_err(|reason| unreachable(reason.into()))?;

@@ -9,7 +9,7 @@ mod view;
 mod vitals;
 
 pub use access::{Access, AccessError};
-pub use client::{Client, Error};
+pub use client::{Client, Error, OVERVIEW_PATH};
 pub use nodes::*;
 pub use request::*;
 pub use resync::*;

@@ -174,6 +174,10 @@ fn awaited_by(launch: &Launch, manager: &Client, all: &[Member]) -> anyhow::Resu
 
 fn summary(folder: &Folder, manifest: &Manifest) -> String {
     let mut text = format!("The lab in {folder} is up.\n  {:<14}{}\n", "manager", manifest.api);
+    if let Ok(token) = twinsite_identity::secret::read(&folder.viewer_token()) {
+        let address = format!("{}/#token={}", manifest.api, token.trim());
+        writeln!(text, "  {:<14}{address}", "console").expect("a string takes anything");
+    }
     for process in &manifest.processes {
         if let Some(nbd) = process.nbd {
             writeln!(text, "  {:<14}nbd://{nbd}", process.name).expect("a string takes anything");

@@ -1,6 +1,7 @@
 //! The routes, and how errors look on the wire.
 
 mod admin;
+mod console;
 mod door;
 mod lobby;
 mod openapi;
@@ -13,7 +14,7 @@ use axum::middleware::{map_request, map_request_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 pub(crate) use door::{Caller, TlsListener, Tokens};
-use twinsite_api::admin::ErrorBody;
+use twinsite_api::admin::{Client, ErrorBody};
 
 use crate::error::Error;
 use crate::manager::Manager;
@@ -28,10 +29,11 @@ pub(crate) fn entrance(office: Office) -> Router {
 pub(crate) fn local_entrance(office: Office, tokens: Tokens) -> Router {
     lobby::routes(office, |incumbent| &incumbent.local_routes)
         .layer(map_request_with_state(tokens, door::token_holders_only))
+        .merge(console::files())
 }
 
 pub(crate) fn router(manager: Manager) -> Router {
-    Router::new()
+    console::routes()
         .nest("/v1", admin::routes(&manager))
         .layer(map_request(door::operators_only))
         .merge(sync::routes().route_layer(map_request(door::peers_only)))
@@ -40,10 +42,18 @@ pub(crate) fn router(manager: Manager) -> Router {
 }
 
 pub(crate) fn local_router(manager: Manager) -> Router {
-    Router::new()
+    console::routes()
         .nest("/v1", admin::routes(&manager))
         .layer(DefaultBodyLimit::max(twinsite_api::BODY_BYTES_MAX))
         .with_state(manager)
+}
+
+/// For a plain listener on an operator's own machine.
+pub(crate) fn relay(manager: Client, token: &str) -> Router {
+    let tokens = Tokens { admin: token.into(), viewer: None };
+    console::relayed_routes(manager)
+        .layer(map_request_with_state(tokens, door::token_holders_only))
+        .merge(console::files())
 }
 
 impl IntoResponse for Error {

@@ -19,7 +19,7 @@ pub(crate) struct History {
 
 impl History {
     /// Oldest first.
-    pub(crate) fn events(&self) -> impl Iterator<Item = &Event> {
+    pub(crate) fn events(&self) -> impl DoubleEndedIterator<Item = &Event> {
         self.events.iter().map(|(_, event)| event)
     }
 

@@ -11,6 +11,7 @@ mod orders;
 mod reports;
 mod resync;
 mod seats;
+mod timeline;
 mod vitals;
 mod wanted;
 
@@ -22,6 +23,7 @@ pub(crate) use fleet::Fleet;
 pub(crate) use meter::Meter;
 pub(crate) use reports::{Certificate, Moment, Reports, SILENCE};
 pub(crate) use resync::{is_moving, reading};
+pub(crate) use timeline::Point;
 use twinsite_api::Name;
 use twinsite_api::admin::{CatalogState, Event, EventKind, ResyncControl};
 use twinsite_api::sync::wire::Run;

@@ -8,18 +8,25 @@ use twinsite_api::sync::wire::Run;
 use twinsite_metrics::Histogram;
 use twinsite_protocol::ids::Peer;
 
+use super::timeline::Timeline;
 use super::{Moment, SILENCE};
+use crate::clock;
 
+const POINT_PERIOD: Duration = Duration::from_secs(1);
 const SYNC_WINDOW: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Measurements {
     processes: BTreeMap<Peer, Measured>,
+    pub timeline: Timeline,
+    plotted_at: Moment,
 }
 
 /// One run of one process.
 pub(crate) struct Measured {
     pub latest: Vitals,
+    /// As they stood at the timeline's last point.
+    plotted: Vitals,
     run: Run,
     heard_at: Moment,
     /// Its syncs as they stood when the last window and this one began.
@@ -33,6 +40,12 @@ impl Measurements {
             Some(known) => known.hear(now, vitals),
             None => drop(self.processes.insert(peer, Measured::new(now, run, vitals))),
         }
+        if now - self.plotted_at >= POINT_PERIOD {
+            self.plotted_at = now;
+            let steps = self.processes.values().map(|it| (&it.plotted, &it.latest));
+            self.timeline.add(clock::wall_time(), steps);
+            self.processes.values_mut().for_each(|it| it.plotted.clone_from(&it.latest));
+        }
     }
 
     pub(crate) fn processes(&self) -> impl Iterator<Item = (Peer, &Measured)> {
@@ -42,8 +55,8 @@ impl Measurements {
 
 impl Measured {
     fn new(now: Moment, run: Run, latest: Vitals) -> Measured {
-        let earlier_syncs = Default::default();
-        Measured { latest, run, heard_at: now, earlier_syncs, window_began: now }
+        let (plotted, earlier_syncs) = (latest.clone(), Default::default());
+        Measured { latest, plotted, run, heard_at: now, earlier_syncs, window_began: now }
     }
 
     /// A call that was overtaken, or that repeats a stuck process's last vitals, says nothing.

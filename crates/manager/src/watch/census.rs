@@ -1,5 +1,6 @@
 //! One look at everything, which all who watch share.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -7,26 +8,33 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use twinsite_api::admin::{GroupState, GroupView, NodeView, ResyncPhase, Status};
 
+use super::map::Map;
+use super::{digest, notices};
 use crate::manager::Manager;
 use crate::ops::{inspect, nodes};
 
 /// Taking a census holds up reports, so however many watch, there is at most one in this time.
 const SHELF_LIFE: Duration = Duration::from_millis(900);
 
-pub(crate) const STATES: [GroupState; 5] = {
+const STATES: [GroupState; 5] = {
     use GroupState::*;
     [Unavailable, SingleSite, Resyncing, Degraded, InSync]
 };
 
 pub(crate) struct Census {
+    /// With the worst groups first.
     pub status: Status,
     pub totals: Totals,
     pub nodes: Vec<NodeView>,
+    pub map: Map,
+    pub notices: Vec<notices::Notice>,
+    pub events: Vec<digest::Entry>,
 }
 
 /// Sums over the groups. Pairs are by site.
 #[derive(Debug, Default, Serialize)]
 pub(crate) struct Totals {
+    pub groups: usize,
     pub states: BTreeMap<GroupState, usize>,
     pub serving: [usize; 2],
     /// By the site that alone holds the writes.
@@ -54,6 +62,7 @@ pub(crate) struct Resyncs {
     pub remaining_bytes: u64,
     pub copied_bytes: u64,
     pub bytes_per_second: u64,
+    pub seconds_left: Option<u64>,
 }
 
 /// Holds the latest census.
@@ -71,19 +80,36 @@ impl Shelf {
 impl Census {
     fn take(manager: &Manager) -> Census {
         let state = manager.state();
-        let status = inspect::status(&state);
+        let (mut status, vitals) = (inspect::status(&state), inspect::vitals(&state));
         let nodes = nodes::list(&state).nodes;
+        let events = digest::of(state.history.events().rev());
         drop(state);
+        let rank = |group: &GroupView| {
+            Reverse((group.state, !group.warnings.is_empty(), group.at_risk.is_some()))
+        };
+        status.groups.sort_by(|one, other| (rank(one), &one.name).cmp(&(rank(other), &other.name)));
         let mut totals = Totals::default();
         totals.states.extend(STATES.map(|state| (state, 0)));
         status.groups.iter().for_each(|group| totals.add(group));
-        Census { status, totals, nodes }
+        totals.resync.seconds_left = seconds_left(&totals.resync, &status.groups);
+        let map = Map::draw(&nodes, &vitals);
+        let census = Census { status, totals, nodes, map, notices: Vec::new(), events };
+        Census { notices: notices::of(&census), ..census }
     }
+}
+
+/// Until all are done: not before the slowest, nor before the queue has had its turn at this pace.
+fn seconds_left(all: &Resyncs, groups: &[GroupView]) -> Option<u64> {
+    let slowest = groups.iter().filter_map(|group| group.resync.as_ref()?.seconds_left).max()?;
+    let at_this_pace = all.remaining_bytes.checked_div(all.bytes_per_second)?;
+    let all_can_finish = !all.phases.keys().any(|phase| phase.needs_the_operator());
+    all_can_finish.then_some(slowest.max(at_this_pace))
 }
 
 impl Totals {
     fn add(&mut self, group: &GroupView) {
         let grow = |sum: &mut u64, by| *sum = sum.saturating_add(by);
+        self.groups += 1;
         *self.states.entry(group.state).or_default() += 1;
         group.serving_sites.iter().for_each(|site| self.serving[site.index()] += 1);
         self.with_warnings += usize::from(!group.warnings.is_empty());

@@ -4,6 +4,7 @@ mod bad_input;
 mod catalog;
 mod clients;
 mod compression;
+mod console;
 mod doctor;
 mod documents;
 mod guests;

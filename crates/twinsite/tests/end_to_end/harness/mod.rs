@@ -1,15 +1,18 @@
 //! A lab that cleans up after itself, and ways to drive it.
 
 mod behind;
+mod browser;
 mod lab;
 mod load;
 pub(crate) mod nbd;
 mod shell;
 mod terminal;
+pub(crate) mod web;
 
 use std::time::{Duration, Instant};
 
 pub(crate) use behind::{CRAWL, copied};
+pub(crate) use browser::Browser;
 pub(crate) use lab::{Lab, SMALL_JOURNAL, TWINSITE};
 pub(crate) use load::Load;
 pub(crate) use shell::{Expect, command};

@@ -1,0 +1,109 @@
+// What is wrong, who is serving, what is at risk, and what has happened.
+
+import { byId, html, prose, show, withAttributes } from "./dom.js";
+import { byteRate, bytes, count, latency, plural, span, time } from "./format.js";
+
+/** A site with more processes than this lists only those in trouble. */
+const PROCESSES_LISTED = 10;
+
+const TONES = { up: "good", partial: "warning", down: "critical", idle: "idle" };
+const LINK_WORDS = { up: "Link up", partial: "Link up, some nodes apart", down: "Link down", idle: "Link unused" };
+
+export function render(overview) {
+  const [a, b] = overview.map.sites.map((it, index) => site(it, overview.totals.serving[index], overview.totals.groups));
+  show(byId("notices"), overview.notices.map(notice));
+  show(byId("sites"), a, between(overview.map), b);
+  show(byId("risk"), html("h2", "Data at risk"), risk(overview));
+  show(byId("resync"), html("h2", "Resync"), resync(overview));
+  show(byId("events"), overview.events.map(event));
+}
+
+const notice = ({ severity, title, advice }) => html(`div.notice.${severity}`, html("strong", title), prose(advice));
+
+function site({ site, nodes, gateways }, serving, groups) {
+  const heard = (processes) => processes.filter((it) => it.condition !== "silent").length;
+  const tone = heard(nodes) === 0 || (serving === 0 && groups > 0) ? "critical" : serving < groups ? "warning" : "good";
+  const all = [...nodes, ...gateways];
+  const listed = all.filter((it) => it.condition !== "up" || all.length <= PROCESSES_LISTED);
+  const card = html(
+    "div.card.site",
+    html(`h2.${site}`, `Site ${site}`),
+    html(`div.figure.${tone}`, heard(all) ? `Serves ${count(serving)} of ${plural(groups, "group")}` : "Silent"),
+    html(
+      "div.muted",
+      `${heard(nodes)} of ${plural(nodes.length, "node")} and `,
+      `${heard(gateways)} of ${plural(gateways.length, "gateway")} heard from`,
+    ),
+    html("div.processes", listed.map(process)),
+  );
+  return withAttributes(card, { id: `site-${site}` });
+}
+
+function process({ name, condition }) {
+  if (condition === "up") return html("span.pill.good", name);
+  return html("span.pill.critical", `${name}: ${condition.replace("-", " ")}`);
+}
+
+function between({ link, sites, witnesses }) {
+  const roundTrip = (path) => path.round_trip_seconds !== null && latency(path.round_trip_seconds);
+  const tone = TONES[link.state];
+  const cable = html(
+    "div",
+    html(`div.figure.${tone}`, LINK_WORDS[link.state]),
+    html(`div.wire.${tone}`),
+    html("div.muted", roundTrip(link) ? `${roundTrip(link)} round trip` : "no round trip"),
+  );
+  const [toA, toB] = sites.map(({ to_witness: path }) =>
+    html(`div.wire.${TONES[path.state]}`, roundTrip(path) || (path.state === "down" ? "down" : "")),
+  );
+  const up = witnesses.filter((it) => it.condition === "up").length;
+  const words = up === 0 ? "Silent" : witnesses.length > 1 ? `${up} of ${witnesses.length} up` : "Up";
+  const witness = html("div.card", html("h2", "Witness"), html(`div.figure.${up ? "good" : "critical"}`, words));
+  return html("div.between", withAttributes(cable, { id: "link" }), toA, withAttributes(witness, { id: "witness" }), toB);
+}
+
+function risk({ totals, now }) {
+  const exposed = ["a", "b"].map((site, index) => ({ site, ...totals.at_risk[index] })).filter((it) => it.groups);
+  if (exposed.length === 0) {
+    return [html("div.figure.good", "None"), html("p.muted", "No acknowledged write is known to be at one site only.")];
+  }
+  const detail = ({ site, groups, writes, bytes: size, since }) =>
+    html(
+      "p",
+      html(`span.pill.${site}`, `only at ${site}`),
+      ` ${bytes(size)} in ${plural(writes, "write")} to ${plural(groups, "group")}, `,
+      `since ${time(since)} (${span((now - Date.parse(since)) / 1000)})`,
+    );
+  const sum = exposed.reduce((sum, it) => sum + it.bytes, 0);
+  return [html("div.figure.critical", `At least ${bytes(sum)}`), ...exposed.map(detail)];
+}
+
+function resync({ totals, resync_control: control }) {
+  const { phases, remaining_bytes: left, copied_bytes: copied, bytes_per_second: pace, seconds_left } = totals.resync;
+  const orders = [
+    control.paused && "paused by the operator",
+    control.cap_bytes_per_second && `capped at ${byteRate(control.cap_bytes_per_second)}`,
+  ];
+  const remarks = (...parts) => html("p.muted", [...parts, ...orders].filter(Boolean).join(" · "));
+  if (Object.keys(phases).length === 0) {
+    const behind = totals.groups - totals.states["in-sync"];
+    if (behind === 0) return [html("div.figure.good", "Nothing to copy"), remarks("Every copy is current")];
+    return [html("div.figure.warning", "Waiting"), remarks(`${plural(behind, "group")} will catch up once their nodes are in reach`)];
+  }
+  const outlook = seconds_left === null ? "time left unknown" : `about ${span(seconds_left)} left`;
+  return [
+    html("div.figure.warning", `${phases.comparing ? "At least " : ""}${bytes(left)} to go, ${outlook}`),
+    withAttributes(html("progress"), { value: copied, max: copied + left || 1 }),
+    remarks(
+      `${bytes(copied)} copied`,
+      byteRate(pace),
+      ...Object.entries(phases).map(([phase, groups]) => `${count(groups)} ${phase.replace("-", " ")}`),
+    ),
+  ];
+}
+
+function event({ at, kind, group, winner, by, message, others }) {
+  const tone = kind === "warning" ? ".critical" : winner ? ".warning" : "";
+  const whom = (group ?? kind) + (others ? ` and ${count(others)} more` : "");
+  return html("li", html("time", time(at)), html(`strong${tone}`, whom), html("p", prose(message), by && `, by ${by}`));
+}

@@ -1,0 +1,87 @@
+//! The web console: its files, which are in the binary, and the one route that it polls.
+
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, RawQuery, State};
+use axum::http::StatusCode;
+use axum::http::header::{
+    CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
+};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use twinsite_api::admin::{Client, ErrorBody, OVERVIEW_PATH};
+
+use crate::error::Error;
+use crate::manager::{Manager, joined};
+use crate::ops::inspect;
+use crate::watch::{Overview, Wish};
+
+/// The browser itself then refuses any outside request, inline script or framing.
+const POLICY: &str =
+    "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+
+macro_rules! file_at {
+    ($name:literal, $kind:expr) => {
+        (concat!("/console/", $name), $kind, include_str!(concat!("../../console/", $name)))
+    };
+}
+
+const FILES: [(&str, &str, &str); 9] = [
+    ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
+    file_at!("icon.svg", "image/svg+xml"),
+    file_at!("style.css", "text/css; charset=utf-8"),
+    file_at!("dom.js", SCRIPT),
+    file_at!("format.js", SCRIPT),
+    file_at!("groups.js", SCRIPT),
+    file_at!("main.js", SCRIPT),
+    file_at!("panels.js", SCRIPT),
+    file_at!("plots.js", SCRIPT),
+];
+
+/// They say nothing of the deployment, and a browser cannot show a token until it has them.
+pub(super) fn files() -> Router {
+    FILES.into_iter().fold(Router::new(), |router, (path, kind, contents)| {
+        let headers = [
+            (CONTENT_TYPE, kind),
+            (CONTENT_SECURITY_POLICY, POLICY),
+            (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            (CACHE_CONTROL, "no-cache"),
+        ];
+        router.route(path, get((headers, contents)))
+    })
+}
+
+pub(super) fn routes() -> Router<Manager> {
+    Router::new().route(OVERVIEW_PATH, get(overview))
+}
+
+/// Passes on that one route, and so lends the operator's credential to nothing else.
+pub(super) fn relayed_routes(manager: Client) -> Router {
+    let pass_on = async move |RawQuery(query)| {
+        let ask = move || manager.overview(&query.unwrap_or_default());
+        match joined(tokio::task::spawn_blocking(ask)).await {
+            Ok(body) => ([(CONTENT_TYPE, "application/json")], body).into_response(),
+            Err(error) => {
+                let body = Json(ErrorBody { error: error.to_string() });
+                (StatusCode::BAD_GATEWAY, body).into_response()
+            }
+        }
+    };
+    Router::new().route(OVERVIEW_PATH, get(pass_on))
+}
+
+async fn overview(
+    State(manager): State<Manager>,
+    wish: Result<Query<Wish>, QueryRejection>,
+) -> Result<Response, Error> {
+    let Query(wish) = wish?;
+    inspect::await_introductions(&manager).await;
+    // A census takes a while, and the roles' reports must not wait for a thread.
+    let look = move || {
+        let points = manager.state().vitals.timeline.after(wish.after);
+        Json(Overview::new(&manager.census(), points, &wish)).into_response()
+    };
+    Ok(joined(tokio::task::spawn_blocking(look)).await)
+}

@@ -1,0 +1,117 @@
+//! The last quarter of an hour of each site's traffic, for the console's plots.
+
+use std::collections::VecDeque;
+
+use serde::Serialize;
+use twinsite_api::sync::Vitals;
+use twinsite_metrics::Histogram;
+use twinsite_protocol::time::WallTime;
+
+/// There is about one a second.
+const POINTS_MAX: usize = 900;
+
+#[derive(Default)]
+pub(crate) struct Timeline(VecDeque<Point>);
+
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Point {
+    at: WallTime,
+    /// None for a site from which nothing was heard.
+    sites: [Option<Traffic>; 2],
+}
+
+/// Counts are per second.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+struct Traffic {
+    served: f32,
+    failed: f32,
+    written_bytes: f32,
+    read_bytes: f32,
+    /// Sent to the other site.
+    link_bytes: f32,
+    write_p50_seconds: Option<f32>,
+    write_p99_seconds: Option<f32>,
+}
+
+impl Timeline {
+    /// Takes each process's earlier and later vitals. Rates go by its own clock, since reports
+    /// come at no fixed times.
+    pub(super) fn add<'a>(
+        &mut self,
+        at: WallTime,
+        steps: impl Iterator<Item = (&'a Vitals, &'a Vitals)>,
+    ) {
+        let mut sites: [Option<(Traffic, Histogram)>; 2] = Default::default();
+        for (earlier, later) in steps.filter(|(earlier, later)| earlier.taken_at < later.taken_at) {
+            let Some(site) = later.site else { continue };
+            let seconds = later.taken_at.since(earlier.taken_at).as_secs_f32();
+            let rate = |count: &dyn Fn(&Vitals) -> u64| {
+                count(later).saturating_sub(count(earlier)) as f32 / seconds
+            };
+            let (traffic, writes) = sites[site.index()].get_or_insert_default();
+            let failed = rate(&|it| it.reads.errors) + rate(&|it| it.writes.errors);
+            let all = rate(&|it| it.reads.latency.count()) + rate(&|it| it.writes.latency.count());
+            traffic.served += all - failed;
+            traffic.failed += failed;
+            traffic.written_bytes += rate(&|it| it.writes.bytes);
+            traffic.read_bytes += rate(&|it| it.reads.bytes);
+            traffic.link_bytes += rate(&|it| it.nodes[site.other().index()].sent_bytes);
+            *writes = writes.plus(&later.writes.latency.since(&earlier.writes.latency));
+        }
+        let finish = |(traffic, writes): (Traffic, Histogram)| Traffic {
+            write_p50_seconds: writes.quantile(0.5).map(|it| it.as_secs_f32()),
+            write_p99_seconds: writes.quantile(0.99).map(|it| it.as_secs_f32()),
+            ..traffic
+        };
+        // The time of day may have been set back.
+        self.0.retain(|point| point.at < at);
+        if self.0.len() == POINTS_MAX {
+            self.0.pop_front();
+        }
+        self.0.push_back(Point { at, sites: sites.map(|site| site.map(finish)) });
+    }
+
+    pub(crate) fn after(&self, time: WallTime) -> Vec<Point> {
+        self.0.range(self.0.partition_point(|point| point.at <= time)..).cloned().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use twinsite_protocol::ids::Site;
+    use twinsite_protocol::time::Instant;
+
+    use super::*;
+
+    fn gateway(millis: u64, writes: u64, errors: u64) -> Vitals {
+        let mut vitals =
+            Vitals { taken_at: Instant(millis * 1000), site: Some(Site::A), ..Vitals::default() };
+        (0..writes).for_each(|_| vitals.writes.latency.record(Duration::from_micros(2048)));
+        vitals.writes.errors = errors;
+        vitals
+    }
+
+    #[test]
+    fn each_process_counts_by_its_own_clock() {
+        let steps = [
+            (gateway(0, 7, 0), gateway(500, 57, 0)),
+            (gateway(9000, 0, 0), gateway(11_000, 30, 10)),
+            (gateway(100, 5, 5), gateway(100, 5, 5)),
+        ];
+        let mut timeline = Timeline::default();
+        timeline.add(WallTime(1), steps.iter().map(|(earlier, later)| (earlier, later)));
+        let [Some(a), None] = &timeline.after(WallTime(0))[0].sites else { panic!() };
+        assert_eq!((a.served, a.failed), (110.0, 5.0));
+        assert!((0.0018..=0.0021).contains(&a.write_p99_seconds.unwrap()));
+    }
+
+    #[test]
+    fn only_the_latest_points_are_kept() {
+        let mut timeline = Timeline::default();
+        (1..=2000).for_each(|at| timeline.add(WallTime(at), std::iter::empty()));
+        assert_eq!(timeline.after(WallTime(0)).len(), POINTS_MAX);
+        assert_eq!(timeline.after(WallTime(1998)).len(), 2);
+    }
+}

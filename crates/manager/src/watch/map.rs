@@ -1,0 +1,121 @@
+//! The sites, their processes, and the paths between them.
+
+use serde::Serialize;
+use twinsite_api::admin::{NodeView, Presence, ReachView, RoleKind, VitalsView};
+use twinsite_protocol::ids::Site;
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Map {
+    pub sites: [SiteMap; 2],
+    pub link: Path,
+    pub witnesses: Vec<Process>,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct SiteMap {
+    pub site: Site,
+    pub nodes: Vec<Process>,
+    pub gateways: Vec<Process>,
+    pub to_witness: Path,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Process {
+    pub name: String,
+    pub condition: Condition,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Condition {
+    Up,
+    /// The manager does not hear it.
+    Silent,
+    DiskStalled,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Path {
+    pub state: PathState,
+    pub round_trip_seconds: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum PathState {
+    Up,
+    /// Some heartbeats get through, and some do not.
+    Partial,
+    Down,
+    /// Nobody who is heard has a use for it.
+    Idle,
+}
+
+impl Map {
+    pub(super) fn draw(nodes: &[NodeView], vitals: &[VitalsView]) -> Map {
+        let of = |role, site| vitals.iter().filter(move |it| (it.role, it.site) == (role, site));
+        // A node whose disk has stalled talks to nobody, which says nothing of the network.
+        let heard = |site| of(RoleKind::Node, Some(site)).filter(|it| is_well(it));
+        let node = |node: &NodeView| Process {
+            name: node.name.clone(),
+            condition: match node.presence {
+                Presence::Away | Presence::Lost => Condition::Silent,
+                Presence::Up if vitals.iter().any(|it| it.disk_stalled && it.name == node.name) => {
+                    Condition::DiskStalled
+                }
+                Presence::Up => Condition::Up,
+            },
+        };
+        let sites = Site::BOTH.map(|site| SiteMap {
+            site,
+            nodes: nodes.iter().filter(|it| it.site == site).map(node).collect(),
+            gateways: of(RoleKind::Gateway, Some(site)).map(process).collect(),
+            to_witness: Path::of(heard(site).map(|it| it.to_witnesses)),
+        });
+        // Nor does a node that is dialled in vain because it has failed.
+        let failed = sites.each_ref().map(|site| {
+            site.nodes.iter().filter(|node| node.condition != Condition::Up).count() as u32
+        });
+        let towards = |site: Site, reach: ReachView| ReachView {
+            down: reach.down.saturating_sub(failed[site.index()]),
+            ..reach
+        };
+        let across = heard(Site::A).map(|it| towards(Site::B, it.to_b));
+        let across = across.chain(heard(Site::B).map(|it| towards(Site::A, it.to_a)));
+        let mut link = Path::of(across);
+        if link.state == PathState::Idle && sites.iter().any(SiteMap::is_silent) {
+            link.state = PathState::Down;
+        }
+        Map { sites, link, witnesses: of(RoleKind::Witness, None).map(process).collect() }
+    }
+}
+
+fn is_well(process: &VitalsView) -> bool {
+    process.reachable && !process.disk_stalled
+}
+
+fn process(vitals: &VitalsView) -> Process {
+    let condition = if vitals.reachable { Condition::Up } else { Condition::Silent };
+    Process { name: vitals.name.clone(), condition }
+}
+
+impl SiteMap {
+    fn is_silent(&self) -> bool {
+        self.nodes.iter().chain(&self.gateways).all(|it| it.condition == Condition::Silent)
+    }
+}
+
+impl Path {
+    fn of(reaches: impl Iterator<Item = ReachView>) -> Path {
+        let reaches = Vec::from_iter(reaches);
+        let mut round_trips = Vec::from_iter(reaches.iter().flat_map(|it| it.round_trip_seconds));
+        round_trips.sort_by(f64::total_cmp);
+        let state = match (round_trips.is_empty(), reaches.iter().any(|it| it.down > 0)) {
+            (false, false) => PathState::Up,
+            (false, true) => PathState::Partial,
+            (true, true) => PathState::Down,
+            (true, false) => PathState::Idle,
+        };
+        Path { state, round_trip_seconds: round_trips.get(round_trips.len() / 2).copied() }
+    }
+}

@@ -1,0 +1,74 @@
+//! All that the console shows. Its size does not grow with the number of groups.
+//!
+//! It goes only to the page that the same binary served, so it is no part of the stable API.
+
+use serde::{Deserialize, Serialize};
+use twinsite_api::admin::{GroupState, GroupView, ResyncControl};
+use twinsite_protocol::time::WallTime;
+
+use super::census::{Census, Totals};
+use super::map::Map;
+use super::{digest, notices};
+use crate::clock;
+use crate::state::Point;
+
+const PAGE: usize = 50;
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+pub(crate) struct Wish {
+    state: Option<GroupState>,
+    /// Part of the name of a group, or of a node that has a copy of it.
+    search: String,
+    offset: usize,
+    /// The console has the points up to this time.
+    pub after: WallTime,
+}
+
+#[derive(Serialize)]
+pub(crate) struct Overview<'a> {
+    now: WallTime,
+    notices: &'a [notices::Notice],
+    map: &'a Map,
+    totals: &'a Totals,
+    resync_control: ResyncControl,
+    points: Vec<Point>,
+    page: Page<'a>,
+    events: &'a [digest::Entry],
+}
+
+#[derive(Serialize)]
+struct Page<'a> {
+    groups: Vec<&'a GroupView>,
+    offset: usize,
+    size: usize,
+    matched: usize,
+}
+
+impl<'a> Overview<'a> {
+    pub(crate) fn new(census: &'a Census, points: Vec<Point>, wish: &Wish) -> Overview<'a> {
+        Overview {
+            now: clock::wall_time(),
+            notices: &census.notices,
+            map: &census.map,
+            totals: &census.totals,
+            resync_control: census.status.resync,
+            points,
+            page: page(&census.status.groups, wish),
+            events: &census.events,
+        }
+    }
+}
+
+fn page<'a>(groups: &'a [GroupView], wish: &Wish) -> Page<'a> {
+    let sought = wish.search.to_lowercase();
+    let is_found = |name: &str| sought.is_empty() || name.to_lowercase().contains(&sought);
+    let matches = Vec::from_iter(groups.iter().filter(|group| {
+        wish.state.is_none_or(|state| state == group.state)
+            && (is_found(group.name.as_str()) || group.copies.iter().any(|it| is_found(&it.node)))
+    }));
+    // The list shrinks under a reader who watches a resync from its last page.
+    let offset = wish.offset.min(matches.len().saturating_sub(1)) / PAGE * PAGE;
+    let groups = matches[offset..].iter().copied().take(PAGE).collect();
+    Page { groups, offset, size: PAGE, matched: matches.len() }
+}
