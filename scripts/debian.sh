@@ -17,3 +17,16 @@ install_missing() {
     "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
         apt-get install -q -y --no-install-recommends "${packages[@]}"
 }
+
+# For a package that would start a service: if COMMAND is missing, unpacks PACKAGE in target/tools.
+unpack_missing() {
+    local name=${1%%:*} package=${1#*:} tools=$PWD/target/tools
+    if command -v "$name" >/dev/null || [ -x "$tools/usr/bin/$name" ]; then return 0; fi
+    mkdir -p "$tools"
+    if ! (cd "$tools" && apt-get download -q "$package"); then
+        $([ "$(id -u)" = 0 ] || echo sudo) apt-get update -q
+        (cd "$tools" && apt-get download -q "$package")
+    fi
+    dpkg-deb --extract "$tools/$package"_*.deb "$tools"
+    rm "$tools/$package"_*.deb
+}

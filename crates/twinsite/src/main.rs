@@ -1,14 +1,12 @@
 //! The one binary: every role, the lab, the benchmark and the administration commands.
 
+mod logging;
 mod reference;
 
-use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
-use tracing::level_filters::LevelFilter;
-use tracing_subscriber::EnvFilter;
 use twinsite_cli::Target;
 
 /// The system's allocator took a quarter of a node's time in a stampede.
@@ -29,6 +27,10 @@ struct Cli {
     /// For --api: an admin's or a viewer's credential, or for a plain URL on loopback the file with its token.
     #[arg(long, global = true, value_name = "FILE", env = "TWINSITE_CREDENTIAL")]
     credential: Option<PathBuf>,
+    /// How logs are written to stderr.
+    #[arg(long, global = true, value_name = "FORMAT", env = "TWINSITE_LOG_FORMAT")]
+    #[arg(value_enum, default_value_t)]
+    log_format: logging::Format,
     #[command(subcommand)]
     command: Command,
 }
@@ -71,11 +73,13 @@ struct NodeArgs {
 }
 
 fn main() -> ExitCode {
-    start_logging();
-    match run(Cli::parse()) {
+    let cli = Cli::parse();
+    let logs = cli.log_format;
+    logs.start();
+    match run(cli) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("twinsite: {error:#}");
+            logs.last_words(&error);
             ExitCode::FAILURE
         }
     }
@@ -109,17 +113,4 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Completions { shell } => reference::completions(Cli::command(), shell),
         Command::Man { dir } => reference::manual(Cli::command(), &dir),
     }
-}
-
-/// Logs go to stderr. `TWINSITE_LOG` filters them, as in `TWINSITE_LOG=twinsite_net=debug`.
-fn start_logging() {
-    let filter = EnvFilter::builder()
-        .with_default_directive(LevelFilter::INFO.into())
-        .with_env_var("TWINSITE_LOG")
-        .from_env_lossy();
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_ansi(std::io::stderr().is_terminal())
-        .with_writer(std::io::stderr)
-        .init();
 }

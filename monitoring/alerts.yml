@@ -1,0 +1,118 @@
+# Prometheus alert rules. docs/runbook.md says what to do about each failure.
+groups:
+  - name: twinsite
+    rules:
+      - alert: TwinsiteGroupsUnavailable
+        expr: twinsite_groups{state="unavailable"} > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} group(s) serve at neither site"
+          description: "Hosts get errors. `twinsite status` says whom each waits for."
+      - alert: TwinsiteWritesAtRisk
+        expr: twinsite_at_risk_writes > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Only site {{ $labels.site }} holds at least {{ $value }} acknowledged write(s)"
+          description: "Do no maintenance there or on the witness. Mend the link or the other site."
+      - alert: TwinsiteLinkDown
+        expr: >-
+          sum(twinsite_peers_up{from="a",to="b"} or twinsite_peers_up{from="b",to="a"}) == 0
+          and sum(twinsite_peers_down{from="a",to="b"} or twinsite_peers_down{from="b",to="a"}) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Nothing gets through between the sites"
+          description: "The link is cut, or the other site's nodes are down. Resync starts by itself once it is back."
+      - alert: TwinsiteNoWitness
+        expr: twinsite_groups_without_witness > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} group(s) could not survive another failure"
+          description: "No witness could arbitrate for them. Restart nothing else, and bring back or replace the witness."
+      - alert: TwinsiteDataWarning
+        expr: twinsite_groups_with_warnings > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} group(s) have lost or given up data, or may have"
+          description: "`twinsite status` has the details."
+      - alert: TwinsiteDiskStalled
+        expr: twinsite_disk_stalled == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full or has hung"
+          description: "The node has withdrawn, and its groups go on without it."
+      - alert: TwinsiteNoManager
+        expr: absent(twinsite_groups)
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "No manager is reporting"
+          description: "I/O and failover go on, but the alerts about groups are blind."
+      - alert: TwinsiteCatalogDown
+        expr: max(twinsite_catalog_up) == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "No manager reaches the catalog"
+          description: "I/O and failover go on, but nothing can be changed. Start a majority of etcd's members."
+      - alert: TwinsiteRequestsFail
+        expr: sum by (site) (rate(twinsite_request_errors_total[2m])) > 0
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "Hosts at site {{ $labels.site }} get I/O errors"
+          description: "Their groups do not serve there. See `twinsite status`."
+      - alert: TwinsiteGroupsLackCopies
+        expr: twinsite_groups{state=~"degraded|single-site"} > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} group(s) are {{ $labels.state }}"
+          description: "A copy is missing, and is not catching up."
+      - alert: TwinsiteResyncWaits
+        expr: twinsite_resyncs{phase=~"paused|no-room"} > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} resync(s) wait for you: {{ $labels.phase }}"
+          description: "Resume them, or free some space at the site that is behind."
+      - alert: TwinsiteResyncNotGaining
+        expr: twinsite_resync_remaining_bytes >= (twinsite_resync_remaining_bytes offset 15m > 0)
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Resync is not gaining on new writes"
+          description: "Raise the cap, or have hosts write less."
+      - alert: TwinsiteHostsHeld
+        expr: twinsite_groups_held > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} group(s) keep a site's hosts out"
+          description: "They wait for `twinsite group resume`."
+      - alert: TwinsiteProcessSilent
+        expr: twinsite_reporting == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The manager does not hear from {{ $labels.name }}"
+          description: "It is down, or cut off."
+      - alert: TwinsiteNodeFillingUp
+        expr: twinsite_node_free_bytes / twinsite_node_capacity_bytes < 0.15
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.name }} has under 15% of its disk free"
+          description: "A full node drops out, and a resync needs room. Add a node, and rebalance."
+      - alert: TwinsiteSlowWrites
+        expr: histogram_quantile(0.99, sum by (site, le) (rate(twinsite_request_seconds_bucket{op="write"}[5m]))) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 of writes at site {{ $labels.site }} is over 50 ms"
+          description: "Look at the round trip and at each node's sync latency."
