@@ -1,0 +1,48 @@
+# Making the stampede cheap
+
+## The problem
+With 12,000 groups on one node a site, the audit's `stampede_12000_groups` stalled for 2.5 to 3.2 s. The target is 2 s.
+A peer is suspected after 1 s of silence, so the work has to fit into the other second. `perf`, cut into tenths of a
+second for each thread, showed where it went:
+
+- **The witness** ran flat out for 1.3 s, and each **node** for about as long. No function stood out. A group is visited
+  about a dozen times, 11,999 others come between two visits, and each visit was a string of cache misses and allocations.
+- **Each gateway** burnt half a core doing nothing. Every tick went through all 6,000 waiting shards, and every poll
+  through all those that a full window had crowded out.
+
+## Options
+The rules stayed as they were. The figures are CPU seconds in the 2.5 s after the cut, from one profile each.
+
+| Step | Witness | Each node | Each gateway |
+|---|---|---|---|
+| At first | 1.20 | 1.37 | 1.46 |
+| mimalloc, which also brings huge pages | 0.61 | 0.72 | 0.77 |
+| Hash tables, lists inside their owners, and gateways that leave waiting shards alone | 0.43 | 0.48 | 0.42 |
+
+Two more were not built. Suspecting a peer as soon as its connection is given up would gain 0.2 s, but a link that is
+back by then would cause a split. One decision for all the groups of a pair of nodes would gain most of the rest, but is
+another protocol, with another model check.
+
+## Results
+No run had the machine to itself. With about as many runnable threads as cores, and the lab on a disk that others
+were using, the stall was 1.98, 1.73 and 1.92 s. Two runs with the lab in memory gave 1.64 and 1.47 s, and one before TLS came
+gave 2.05 s. With 600 groups it is 1.15 s. In the best run the witness was still flat out for 0.4 s, so it is what to work on next.
+
+On a machine with two to five times as many runnable threads as cores, taken in turn, the three builds stalled for
+2.65, 4.92 and 2.22 s; 2.13, 2.22 and 1.76 s; and 2.97, 2.09 and 2.21 s. So a starved machine still misses 2 s, and there
+the last step cannot be told from noise. With the whole lab and its clients on two shared cores the scenario passed, with
+a stall of 2.44 s.
+
+## A clean shutdown is a stampede too
+A node that is told to stop offered all its groups at once. With 3,000 copies on it hosts stalled for 278 and 303 ms, where
+the target is 200. It now hands over 256 at a time, and they stalled for 114 and 121 ms.
+
+## What failed, and wrong guesses
+- Huge pages made each NBD connection's untouched 128 KiB buffer real, and faulting them in took a fifth of a gateway's
+  time. The buffers now start small.
+- The heal takes 7 to 35 s, and that is not CPU. On a noisy machine resync takes scheduling delay for a queue and stays near
+  its floor of one block a round trip. No host waits for it, so it was left alone.
+- `two_copies_split` and `standby_witness` once stalled for 14 to 15 s. Twenty more runs of each, with ten seeds, on a disk
+  and in memory, stalled for 1.06 s at most. Stopping every process for 14 s gives 14.2 and 16.0 s, and hanging every node's
+  disk for as long gives 15.0 and 16.2 s. Either would explain it, and neither is proved. The audit's diary now says when the
+  machine or its disk stood still.
