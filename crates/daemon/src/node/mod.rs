@@ -49,15 +49,16 @@ async fn serve(
 ) -> anyhow::Result<Infallible> {
     let site = settings.site().expect("settings are checked as they are loaded");
     let credential = Credential::load_as(&settings.credential, Role::Node(site, settings.id))?;
-    let monitor = Monitor::start(credential.identity().role(), &settings.nodes, settings.metrics)?;
-    let (address, chart) = (settings.manager.clone(), monitor.chart());
-    let manager = Contact { address, credential: credential.clone(), chart };
+    // It answers during recovery. If its port is taken, a folder that is taken too says better why.
+    let monitor = Monitor::start(credential.identity().role(), &settings.nodes, settings.metrics);
     // The engine must not block on it. It is bounded all the same, by what the node has asked for.
     let (deliver, completions) = mpsc::unbounded_channel();
     let options = engine_options(&settings);
     let recover = move || Engine::open(options, move |completion| drop(deliver.send(completion)));
     let (engine, ledger, last) = tokio::task::spawn_blocking(recover).await??;
-    let engine = ManuallyDrop::new(engine);
+    let (engine, monitor) = (ManuallyDrop::new(engine), monitor?);
+    let (address, chart) = (settings.manager.clone(), monitor.chart());
+    let manager = Contact { address, credential: credential.clone(), chart };
 
     let (courier, mailbox) = mailbox();
     let (for_space, for_saves) = (courier.clone(), courier.clone());

@@ -31,10 +31,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
 async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
     let credential = Credential::load_as(&settings.credential, Role::Witness(settings.id))?;
+    let _folder = Folder::claim(&settings.dir, Owner::Witness(settings.id))?;
     let monitor = Monitor::start(Role::Witness(settings.id), &[], settings.metrics)?;
     let (address, chart) = (settings.manager, monitor.chart());
     let manager = Contact { address, credential: credential.clone(), chart };
-    let _folder = Folder::claim(&settings.dir, Owner::Witness(settings.id))?;
     let (dockets, known) = Dockets::open(&settings.dir)
         .with_context(|| format!("cannot read the dockets in {}", settings.dir.display()))?;
     // redb verifies a file only if it was not closed, and otherwise panics on a damaged page.
