@@ -8,7 +8,8 @@ and its sum came last. Nothing said that the link was the cause, or what to do.
 - *The manager writes the advice.* Other clients would get it too, but the words name commands, which are the client's.
 - *The manager says why each copy is out, and the client sorts groups by cause.* **Chosen.** Each cause is named once,
   with a count and an example, and rows of groups get what is left of the screen. The price is that the client fetches
-  every group: with 12,000 of them `status` took 0.16, 0.17 and 0.20 s on a busy machine.
+  every group: with 12,000 of them `status` took 0.16, 0.17 and 0.20 s on a busy machine. The sorting has since moved
+  to `api`, so that the console gives the same advice.
 
 **Wrong guesses.** The first showed in a lab, and the others on reading its advice for a site that was out of sight.
 - *A group that waits for a node, while the other site is behind, has lost its survivor.* 1.5 s into a split of 3,000
