@@ -6,8 +6,14 @@ import { byteRate, bytes, count, latency, plural, span, time } from "./format.js
 /** A site with more processes than this lists only those in trouble. */
 const PROCESSES_LISTED = 10;
 
-const TONES = { up: "good", partial: "warning", down: "critical", idle: "idle" };
-const LINK_WORDS = { up: "Link up", partial: "Link up, some nodes apart", down: "Link down", idle: "Link unused" };
+const TONES = { up: "good", partial: "warning", down: "critical", idle: "idle", unknown: "idle" };
+const LINK_WORDS = {
+  up: "Link up",
+  partial: "Link up, some nodes apart",
+  down: "Link down",
+  idle: "Link unused",
+  unknown: "No news of the link",
+};
 
 export function render(overview) {
   const [a, b] = overview.map.sites.map((it, index) => site(it, overview.totals.serving[index], overview.totals.groups));
@@ -62,8 +68,11 @@ function between({ link, sites, witnesses }) {
   return html("div.between", withAttributes(cable, { id: "link" }), toA, withAttributes(witness, { id: "witness" }), toB);
 }
 
-function risk({ totals, now }) {
+function risk({ totals, map, now }) {
   const exposed = ["a", "b"].map((site, index) => ({ site, ...totals.at_risk[index] })).filter((it) => it.groups);
+  if (exposed.length === 0 && map.link.state === "unknown") {
+    return [html("div.figure.idle", "Unknown"), html("p.muted", "Nothing is heard from either site.")];
+  }
   if (exposed.length === 0) {
     return [html("div.figure.good", "None"), html("p.muted", "No acknowledged write is known to be at one site only.")];
   }

@@ -49,6 +49,8 @@ pub(crate) enum PathState {
     Down,
     /// Nobody who is heard has a use for it.
     Idle,
+    /// Nobody is heard at either end.
+    Unknown,
 }
 
 impl Map {
@@ -83,8 +85,10 @@ impl Map {
         let across = heard(Site::A).map(|it| towards(Site::B, it.to_b));
         let across = across.chain(heard(Site::B).map(|it| towards(Site::A, it.to_a)));
         let mut link = Path::of(across);
-        if link.state == PathState::Idle && sites.iter().any(SiteMap::is_silent) {
-            link.state = PathState::Down;
+        match (link.state, sites.each_ref().map(SiteMap::is_silent)) {
+            (_, [true, true]) => link.state = PathState::Unknown,
+            (PathState::Idle, [true, _] | [_, true]) => link.state = PathState::Down,
+            _ => {}
         }
         Map { sites, link, witnesses: of(RoleKind::Witness, None).map(process).collect() }
     }

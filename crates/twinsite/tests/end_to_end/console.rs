@@ -87,6 +87,14 @@ fn it_names_each_failure_and_never_passes_old_news_for_new() {
         lab.control(remedy).succeeds();
     }
 
+    page.wait_for(HEADLINE, "All is well");
+    lab.control("cut a witness").succeeds();
+    lab.control("cut b witness").succeeds();
+    page.wait_for(HEADLINE, "The manager hears from neither site");
+    page.wait_for("#link", "No news of the link");
+    page.wait_for("#risk", "Unknown");
+    lab.control("heal").succeeds();
+
     lab.wait_in_sync();
     lab.control("disk-fault b-node-0 hang").succeeds();
     lab.fill("a", "v", 0, MIB);
