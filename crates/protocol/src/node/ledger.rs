@@ -217,6 +217,7 @@ impl Copy {
             Step::Probe => {}
             Step::Vouched => self.damaged = false,
             Step::Mend(volume, pieces) => {
+                self.missed.values_mut().for_each(|missed| missed.note_mended(*volume, pieces));
                 let write = |piece| Change::Write { volume: *volume, piece };
                 changes.extend(pieces.iter().cloned().map(write));
             }

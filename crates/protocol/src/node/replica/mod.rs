@@ -311,6 +311,12 @@ impl Replica {
                 }
             }
             Purpose::Source(joiner, attempt, query) => {
+                // Else the joiner would take on the damage, and might outlive the good copy.
+                if let (SourceQuery::Chunk(_, volume), Answer::Read(pieces), Some(view)) =
+                    (&query, &answer, &mut self.view)
+                {
+                    view.mend_lost(cx, *volume, pieces);
+                }
                 self.sources.handle_answer(cx, joiner, attempt, query, answer);
             }
             Purpose::Survey(attempt) | Purpose::Farewell(attempt) => {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::dirty::DirtyMap;
-use crate::extent::Extent;
+use crate::extent::{Extent, Piece};
 use crate::ids::VolumeId;
 use crate::log::{Log, Settled};
 use crate::message::{Basis, ChunkId, StagingId};
@@ -119,6 +119,13 @@ impl Missed {
                 self.dirty.remove_volume(*volume);
                 self.uncompared.as_mut().map(|it| it.remove(volume));
             }
+        }
+    }
+
+    /// The absent copy may have been sent these as lost.
+    pub(in crate::node) fn note_mended(&mut self, volume: VolumeId, pieces: &[Piece]) {
+        if self.staging.is_some() {
+            pieces.iter().for_each(|piece| self.dirty.insert(volume, piece.extent()));
         }
     }
 

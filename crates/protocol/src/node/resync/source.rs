@@ -35,7 +35,7 @@ const ROOM_PERIOD: Duration = Duration::from_millis(500);
 const QUEUED_AFTER: Duration = Duration::from_millis(500);
 
 pub(in crate::node) enum SourceQuery {
-    Chunk(ChunkId),
+    Chunk(ChunkId, VolumeId),
     Survey,
 }
 
@@ -296,7 +296,7 @@ impl Source {
         self.query(
             cx,
             Query::Read { volume, extents: extents.clone(), budget },
-            SourceQuery::Chunk(id),
+            SourceQuery::Chunk(id, volume),
         );
         let began = cx.now;
         self.reading.push_back(Flight {
@@ -313,7 +313,7 @@ impl Source {
     pub(super) fn handle_answer(&mut self, cx: &mut Cx, query: SourceQuery, answer: Answer) {
         match (query, answer, &mut self.survey) {
             (SourceQuery::Survey, Answer::Digest(ours), Some(survey)) => survey.ours = Some(ours),
-            (SourceQuery::Chunk(id), Answer::Read(pieces), _) => {
+            (SourceQuery::Chunk(id, _), Answer::Read(pieces), _) => {
                 let flight = self.reading.iter_mut().find(|flight| flight.id == id);
                 flight.expect("a chunk that nobody reads").pieces = Some(pieces);
             }

@@ -82,6 +82,13 @@ impl OpenView {
         }
     }
 
+    pub(in crate::node) fn mend_lost(&mut self, cx: &mut Cx, volume: VolumeId, pieces: &[Piece]) {
+        let lost: Vec<_> = pieces.iter().filter(|it| it.is_lost()).map(Piece::extent).collect();
+        if !lost.is_empty() {
+            self.mend_for(cx, None, volume, lost);
+        }
+    }
+
     fn fetch_next(&mut self, cx: &mut Cx) {
         while let Some(job) = self.mender.jobs.front_mut() {
             if let Some(member) = self.others.get(job.tried).filter(|_| !job.extents.is_empty()) {
