@@ -49,14 +49,13 @@ pub(super) fn play(scene: &Scene, live: f64) -> anyhow::Result<Vec<Finding>> {
 }
 
 fn judge(paused: &Turns, running: &Turns, link_speed: f64) -> Vec<Finding> {
-    let bytes_per_write = paused.link_bytes as f64 / paused.writes.latency.count() as f64;
-    let capacity = link_speed * running.time.as_secs_f64();
-    let live_bytes = running.writes.latency.count() as f64 * bytes_per_write;
-    let spare_share = (running.link_bytes as f64 - live_bytes) / (capacity - live_bytes);
+    // Live writes fall due at the same rate in every turn. If they fall behind, the p99 shows it.
+    let (live, both) = (paused.link_rate() / link_speed, running.link_rate() / link_speed);
+    let spare_share = (both - live) / (1.0 - live);
     let share = format!(
         "{:.0}% of what is spare beside live writes at {:.0}%",
         100.0 * spare_share,
-        100.0 * live_bytes / capacity
+        100.0 * live
     );
     let (with, without) = (running.quantile(0.99), paused.quantile(0.99));
     let ratio = with.div_duration_f64(without);
@@ -98,6 +97,10 @@ impl Turns {
         self.link_bytes += bytes;
         self.time += time;
         Ok(())
+    }
+
+    fn link_rate(&self) -> f64 {
+        self.link_bytes as f64 / self.time.as_secs_f64()
     }
 
     fn quantile(&self, quantile: f64) -> Duration {
