@@ -1,4 +1,7 @@
 //! When a resync is nearly done, and how it is made to end.
+//!
+//! Live writes **outrun** a resync if a pass fails to halve what remains, or if what remains grows
+//! although copying goes on. From then on they wait whenever more remains than a falling ceiling.
 
 use std::time::Duration;
 
@@ -7,6 +10,12 @@ use crate::time::Instant;
 /// Live writes wait only for a resync that is moving.
 const MOVING: Duration = Duration::from_millis(200);
 
+/// After a gap this long the resync was waiting for its turn, and growth says nothing of its speed.
+const STEADY: Duration = Duration::from_secs(1);
+
+/// Growth is put down to a burst unless it lasts this long, and adds a quarter to what remains.
+const BURST: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(super) struct Pace {
     /// Little enough to send while the shard stands still.
@@ -14,9 +23,12 @@ pub(super) struct Pace {
     /// What remained when the present pass began.
     pass_began_with: u64,
     passes: u32,
-    /// Set once a pass fails to halve what remains. Live writes wait while more than this does.
+    /// The least that has remained in this spell of steady copying, and when.
+    best: Option<(u64, Instant)>,
+    /// Set once the resync is outrun. Live writes wait while more than this remains.
     ceiling: Option<u64>,
     last_staged: Instant,
+    comparing: bool,
     near: bool,
 }
 
@@ -34,18 +46,27 @@ impl Pace {
     }
 
     /// A quarter of what is copied lowers the ceiling, and the rest makes room for live writes.
-    pub(super) fn note_staged(&mut self, now: Instant, bytes: u64) {
+    pub(super) fn note_staged(&mut self, now: Instant, bytes: u64, remaining: u64) {
+        // What a comparison turns up is not the writers' doing.
+        let steady = now.since(self.last_staged) < STEADY && !self.comparing;
         self.last_staged = now;
         self.ceiling = self.ceiling.map(|it| it.saturating_sub(bytes / 4).max(self.little / 2));
+
+        let unbeaten = self.best.filter(|(least, _)| steady && *least < remaining);
+        let (least, at) = *self.best.insert(unbeaten.unwrap_or((remaining, now)));
+        if now.since(at) > BURST && remaining - least > self.little.max(least / 4) {
+            self.ceiling.get_or_insert(remaining);
+        }
     }
 
-    pub(super) fn is_pressing(&self) -> bool {
-        self.ceiling.is_some()
+    /// Whether live writes are at the ceiling, or nearly.
+    pub(super) fn is_pressing(&self, remaining: u64) -> bool {
+        self.ceiling.is_some_and(|ceiling| ceiling.saturating_sub(remaining) < self.little)
     }
 
     /// The operator has slowed the resync, which live writes must not pay for.
     pub(super) fn relent(&mut self) {
-        self.ceiling = None;
+        (self.ceiling, self.best) = (None, None);
     }
 
     /// Until when live writes have to wait, if they do.
@@ -54,7 +75,7 @@ impl Pace {
     }
 
     pub(super) fn update(&mut self, remaining: u64, little: u64, comparing: bool) {
-        self.little = little;
+        (self.little, self.comparing) = (little, comparing);
         // Once the witness has been told, it takes more to call it off.
         let limit = if self.near { (4 * little).max(4 << 20) } else { little };
         self.near = self.passes > 0 && !comparing && remaining <= limit;
@@ -62,5 +83,77 @@ impl Pace {
 
     pub(super) fn is_near(&self) -> bool {
         self.near
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+    const STEP: Duration = Duration::from_millis(100);
+
+    /// One endless pass that copies 1 MiB in each step.
+    struct Race {
+        pace: Pace,
+        now: Instant,
+        remaining: u64,
+        writes_held: u32,
+    }
+
+    impl Race {
+        fn begin(remaining: u64) -> Race {
+            Race { pace: Pace::begin(remaining, MIB), now: Instant(0), remaining, writes_held: 0 }
+        }
+
+        fn run(&mut self, steps: u32, writes_of_a_mib: u32) {
+            for _ in 0..steps {
+                for _ in 0..writes_of_a_mib {
+                    match self.pace.holds_writes_until(self.remaining) {
+                        Some(until) if until > self.now => self.writes_held += 1,
+                        _ => self.remaining += MIB,
+                    }
+                }
+                self.now = self.now + STEP;
+                self.remaining = self.remaining.saturating_sub(MIB);
+                self.pace.note_staged(self.now, MIB, self.remaining);
+            }
+        }
+    }
+
+    #[test]
+    fn writes_that_outrun_a_pass_yield_before_it_ends() {
+        let mut race = Race::begin(100 * MIB);
+        race.run(600, 2);
+        assert!(race.remaining <= MIB, "{} remain", race.remaining);
+    }
+
+    #[test]
+    fn a_burst_that_is_short_or_small_is_not_held_up() {
+        for (remaining, steps) in [(10 * MIB, 15), (1000 * MIB, 200)] {
+            let mut race = Race::begin(remaining);
+            race.run(steps, 2);
+            assert_eq!(race.writes_held, 0);
+        }
+    }
+
+    #[test]
+    fn growth_while_queued_or_comparing_is_not_held_against_writers() {
+        let mut race = Race::begin(100 * MIB);
+        race.run(1, 0);
+        (race.now, race.remaining) = (race.now + 10 * STEADY, 200 * MIB);
+        race.run(30, 1);
+        race.pace.update(race.remaining, MIB, true);
+        race.run(200, 2);
+        assert_eq!(race.writes_held, 0);
+    }
+
+    #[test]
+    fn it_stops_pressing_once_the_writers_ease_off() {
+        let mut race = Race::begin(100 * MIB);
+        race.run(50, 2);
+        assert!(race.pace.is_pressing(race.remaining));
+        race.run(10, 0);
+        assert!(!race.pace.is_pressing(race.remaining));
     }
 }

@@ -14,6 +14,9 @@ use crate::window::Window;
 /// The most that a cap lets build up while nothing is copied.
 const SAVINGS: Duration = Duration::from_millis(50);
 
+/// A cap that has held nothing back for this long is not what limits the resync.
+const SLACK_AFTER: Duration = Duration::from_secs(1);
+
 /// The least goes first. A group keeps its turn until it is done or outranked, so groups regain
 /// protection one after another.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +31,7 @@ pub(in crate::node) struct Scheduler {
     pub(super) limit: ResyncLimit,
     /// The bytes that the cap allows, as of when.
     allowance: (i64, Instant),
+    last_held_by_cap: Option<Instant>,
     /// Bytes read and not yet staged. It follows the disks, as each path follows the link.
     pub(super) window: Window,
     queue: BTreeSet<(Rank, GroupId)>,
@@ -40,6 +44,7 @@ impl Scheduler {
         Scheduler {
             limit,
             allowance: (0, now),
+            last_held_by_cap: None,
             window: Window::new(512 << 10..=16 << 20, Duration::from_millis(25)),
             queue: BTreeSet::new(),
             ranks: BTreeMap::new(),
@@ -74,8 +79,15 @@ impl Scheduler {
             allowed.saturating_add(worth(now.since(*as_of))).min(worth(SAVINGS))
         });
         *as_of = now;
+        if *allowed <= 0 {
+            self.last_held_by_cap = Some(now);
+        }
         let frozen = rank == Rank::Frozen;
         self.window.has_room_for(frozen) && (*allowed > 0 || frozen)
+    }
+
+    pub(super) fn is_held_by_cap(&self, now: Instant) -> bool {
+        self.last_held_by_cap.is_some_and(|at| now.since(at) < SLACK_AFTER)
     }
 
     /// Counts bytes against the cap, or gives them back if negative.

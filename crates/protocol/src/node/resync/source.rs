@@ -189,10 +189,10 @@ impl Source {
         }
         self.pace.update(remaining, little, comparing);
         self.obstacle = self.find_obstacle(cx);
-        if self.obstacle.is_some() || cx.host.resync.limit.bytes_per_second.is_some() {
+        if self.obstacle.is_some() || cx.host.resync.is_held_by_cap(cx.now) {
             self.pace.relent();
         }
-        self.urgency = match self.pace.is_pressing() {
+        self.urgency = match self.pace.is_pressing(self.missed(cx).data_bytes()) {
             _ if frozen && self.is_near() => Urgency::Frozen,
             true => Urgency::Pressing,
             false => Urgency::Background,
@@ -370,8 +370,8 @@ impl Source {
                 let Some(flight) = self.sent.pop_front_if(|flight| flight.id == id) else { return };
                 cx.host.resync.window.complete(flight.cost, cx.now.since(flight.began));
                 cx.host.resync.path(self.joiner).room = room;
-                self.pace.note_staged(cx.now, flight.payload);
                 self.record(cx, MissedStep::Staged { id, payload: flight.payload });
+                self.pace.note_staged(cx.now, flight.payload, self.missed(cx).data_bytes());
             }
             (Phase::Sealing(ours), ResyncNote::Sealed(seal)) if seal == ours => {
                 self.phase = Phase::Sealed(seal);
