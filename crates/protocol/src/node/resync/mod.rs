@@ -16,6 +16,7 @@ mod freezer;
 mod joiner;
 mod missed;
 mod pace;
+mod path;
 mod room;
 mod scheduler;
 mod source;

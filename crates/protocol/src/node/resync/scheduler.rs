@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::throttle::Path;
+use super::path::Path;
 use crate::ids::{GroupId, NodeId, Peer};
 use crate::layout::ResyncLimit;
 use crate::session::Sessions;
@@ -32,7 +32,7 @@ pub(in crate::node) struct Scheduler {
     /// The bytes that the cap allows, as of when.
     allowance: (i64, Instant),
     last_held_by_cap: Option<Instant>,
-    /// Bytes read and not yet staged. It follows the disks, as each path follows the link.
+    /// Bytes read and not yet staged. It follows the disks, as each throttle follows the link.
     pub(super) window: Window,
     queue: BTreeSet<(Rank, GroupId)>,
     ranks: BTreeMap<GroupId, Rank>,
@@ -100,7 +100,7 @@ impl Scheduler {
     }
 
     pub(in crate::node) fn handle_receipt(&mut self, now: Instant, from: NodeId) {
-        self.paths.entry(from).and_modify(|path| path.handle_receipt(now));
+        self.paths.entry(from).and_modify(|path| path.throttle.handle_receipt(now));
     }
 
     pub(in crate::node) fn lose(&mut self, node: NodeId) {

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use super::dirty::Address;
 use super::pace::Pace;
+use super::path::Parcel;
 use super::scheduler::Rank;
 use super::survey::{self, Survey};
-use super::throttle::{Parcel, Urgency};
+use super::throttle::Urgency;
 use super::{Missed, MissedStep, beyond};
 use crate::config::Seal;
 use crate::extent::{BLOCK, Extent, Piece};
@@ -180,7 +181,7 @@ impl Source {
             return None;
         }
         self.finish_survey(cx);
-        let little = cx.host.resync.path(self.joiner).short_burst();
+        let little = cx.host.resync.path(self.joiner).throttle.short_burst();
         let missed = self.missed(cx);
         let (remaining, comparing) = (missed.remaining_bytes(), missed.next_to_compare().is_some());
         let comparing = comparing || self.survey.is_some();
@@ -272,7 +273,7 @@ impl Source {
     }
 
     fn read_chunk(&mut self, cx: &mut Cx) {
-        let blocks = cx.host.resync.path(self.joiner).chunk_blocks(self.urgency);
+        let blocks = cx.host.resync.path(self.joiner).throttle.chunk_blocks(self.urgency);
         let budget = Extent::of_blocks(0..blocks).len;
         let missed = self.missed(cx);
         let Some((volume, extents)) = missed.dirty.next(
@@ -353,7 +354,7 @@ impl Source {
                 let remaining = self.missed(cx).data_bytes();
                 let path = cx.host.resync.path(self.joiner);
                 path.room = room;
-                self.pace = Pace::begin(remaining, path.short_burst());
+                self.pace = Pace::begin(remaining, path.throttle.short_burst());
             }
             (Phase::Greeting, ResyncNote::Unrelated) => {
                 let staging = StagingId(cx.host.dice.wide());
@@ -368,8 +369,10 @@ impl Source {
             }
             (Phase::Copying, ResyncNote::Staged { id, room }) => {
                 let Some(flight) = self.sent.pop_front_if(|flight| flight.id == id) else { return };
-                cx.host.resync.window.complete(flight.cost, cx.now.since(flight.began));
-                cx.host.resync.path(self.joiner).room = room;
+                let path = cx.host.resync.path(self.joiner);
+                path.room = room;
+                let took = cx.now.since(flight.began).saturating_sub(path.throttle.round_trip());
+                cx.host.resync.window.complete(flight.cost, took);
                 self.record(cx, MissedStep::Staged { id, payload: flight.payload });
                 self.pace.note_staged(cx.now, flight.payload, self.missed(cx).data_bytes());
             }

@@ -1,23 +1,40 @@
-//! How much of the link resync takes.
+//! How much of the link resync takes. See `journal/pacing-resync.md`.
 //!
-//! Chunks for one node wait in a [`Path`]. The joiner sends a receipt for each as it arrives, before
-//! its disk has any part in it, so the round trip above the least ever seen is time spent in a queue.
-//! Every other round trip the window is scaled to bring that to a small target. Resync thus fills an
-//! idle link and makes way for live writes, down to a floor that lets it end.
+//! The joiner sends a receipt for each chunk as it arrives, before its disk has any part in it, so
+//! the round trip above the least ever seen is time spent in a queue. After each round of receipts
+//! the window is scaled to bring that to a small target. Resync thus fills an idle link and makes
+//! way for live writes, down to a floor that lets it end.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::extent::BLOCK;
-use crate::ids::{GroupId, Peer};
-use crate::message::{Note, PART_MAX};
-use crate::session::Sessions;
+use crate::message::PART_MAX;
 use crate::time::Instant;
 
+/// A block in every round trip from each of 500 nodes would fill the link. So the window can be
+/// less than a block, which means a rest after each.
+const WINDOW_MIN: u64 = BLOCK / 8;
 const WINDOW_MAX: u64 = 8 << 20;
+const REST_MAX: Duration = Duration::from_millis(50);
+
+/// Bytes a second for a resync that writes wait for, however long the link's queue is. It lets
+/// through what a gateway holds for one group before that times out.
+const PRESSING_RATE: f64 = 8e6;
 
 /// Below this, scheduling noise hides the queue.
 const TARGET_MIN: Duration = Duration::from_micros(150);
+
+/// A round lasts two round trips. If they bring too few receipts to tell a standing queue from a
+/// burst of live writes, it waits for more.
+const ROUND_RECEIPTS: u32 = 16;
+const ROUND_PATIENCE: Duration = Duration::from_millis(100);
+
+/// After so many rounds in a row below the target there is much to spare, and the window grows faster.
+const CALM_ROUNDS: u32 = 8;
 
 /// A delay that stays while we send next to nothing is not ours: the route has changed.
 const REBASE_AFTER: Duration = Duration::from_secs(3);
@@ -32,69 +49,74 @@ pub(super) enum Urgency {
 }
 
 impl Urgency {
-    fn floor(self) -> u64 {
+    fn floor(self, round_trip: Duration) -> u64 {
+        let pressing = (PRESSING_RATE * round_trip.as_secs_f64()) as u64;
         match self {
-            Urgency::Background => BLOCK,
-            Urgency::Pressing => 32 << 10,
-            Urgency::Frozen => 256 << 10,
+            Urgency::Background => WINDOW_MIN,
+            Urgency::Pressing => pressing.clamp(32 << 10, 1 << 20),
+            Urgency::Frozen => pressing.clamp(256 << 10, 1 << 20),
         }
     }
 
-    /// The queueing delay to aim for.
-    fn target(self, base: Duration) -> Duration {
-        TARGET_MIN.max(if self == Urgency::Background { base / 5 } else { base / 2 })
+    /// The queueing delay to aim for. Where round trips vary anyway, as between busy hosts, a
+    /// target below that would starve resync and gain live writes little.
+    fn target(self, base: Duration, jitter: Duration) -> Duration {
+        let share = if self == Urgency::Background { base / 10 } else { base / 2 };
+        share.max(jitter * 3 / 5).max(TARGET_MIN)
     }
 }
 
-pub(super) struct Parcel {
-    pub(super) group: GroupId,
-    pub(super) note: Note,
-    pub(super) bytes: u64,
-    pub(super) urgency: Urgency,
-}
-
-/// One connection's worth of resync traffic.
-pub(super) struct Path {
-    /// The node's resync window bounds it.
-    waiting: VecDeque<Parcel>,
+pub(super) struct Throttle {
     sent: VecDeque<(u64, Instant)>,
     in_flight: u64,
     window: u64,
+    resting_until: Instant,
     base: Duration,
+    /// As the last round found it.
+    round_trip: Duration,
+    /// How far a round's mean is above its shortest, smoothed. A standing queue adds nothing to it.
+    jitter: Duration,
     round: Round,
+    calm_rounds: u32,
     floored_since: Option<Instant>,
-    /// The space that the joiner last said it has for staging.
-    pub(super) room: u64,
 }
 
 #[derive(Default)]
 struct Round {
     began: Instant,
+    receipts: u32,
+    sum_of_round_trips: Duration,
     /// The shortest round trip shows a standing queue, and not a thread that was slow to wake.
     shortest: Option<Duration>,
-    /// The most urgent parcel that the window has held back, if any.
+    /// The most urgent chunk that the window has held back, if any.
     held_back: Option<Urgency>,
 }
 
-impl Default for Path {
-    fn default() -> Path {
-        Path {
-            waiting: VecDeque::new(),
+impl Default for Throttle {
+    fn default() -> Throttle {
+        Throttle {
             sent: VecDeque::new(),
             in_flight: 0,
-            window: Urgency::Background.floor(),
+            window: BLOCK,
+            resting_until: Instant::default(),
             base: Duration::MAX,
+            round_trip: Duration::ZERO,
+            jitter: Duration::ZERO,
             round: Round::default(),
+            calm_rounds: CALM_ROUNDS,
             floored_since: None,
-            room: u64::MAX,
         }
     }
 }
 
-impl Path {
+impl Throttle {
+    fn window(&self, urgency: Urgency) -> u64 {
+        self.window.max(urgency.floor(self.round_trip))
+    }
+
     /// Small enough that a live write behind one chunk hardly notices.
     pub(super) fn chunk_blocks(&self, urgency: Urgency) -> u64 {
-        (self.window.max(urgency.floor()) / 16).clamp(BLOCK, PART_MAX) / BLOCK
+        (self.window(urgency) / 16).clamp(BLOCK, PART_MAX) / BLOCK
     }
 
     /// What can be sent in a few tens of milliseconds.
@@ -102,21 +124,20 @@ impl Path {
         (16 * self.window).clamp(256 << 10, 4 << 20)
     }
 
-    pub(super) fn enqueue(&mut self, parcel: Parcel) {
-        self.waiting.push_back(parcel);
+    pub(super) fn round_trip(&self) -> Duration {
+        self.round_trip
     }
 
-    pub(super) fn send(&mut self, now: Instant, to: Peer, sessions: &mut Sessions) {
-        let Some(urgency) = self.waiting.iter().map(|parcel| parcel.urgency).max() else { return };
-        let window = self.window.max(urgency.floor());
-        while let Some(parcel) = self.waiting.pop_front_if(|_| self.in_flight < window) {
-            self.in_flight += parcel.bytes;
-            self.sent.push_back((parcel.bytes, now));
-            sessions.send(to, parcel.group, parcel.note);
-        }
-        if !self.waiting.is_empty() {
+    /// Says whether a chunk may go now, and if so counts it as sent.
+    pub(super) fn admit(&mut self, now: Instant, bytes: u64, urgency: Urgency) -> bool {
+        let resting = urgency == Urgency::Background && now < self.resting_until;
+        if resting || self.in_flight >= self.window(urgency) {
             self.round.held_back = self.round.held_back.max(Some(urgency));
+            return false;
         }
+        self.in_flight += bytes;
+        self.sent.push_back((bytes, now));
+        true
     }
 
     pub(super) fn handle_receipt(&mut self, now: Instant) {
@@ -125,74 +146,37 @@ impl Path {
         let round_trip = now.since(sent).max(Duration::from_micros(1));
         let shortest = round_trip.min(self.round.shortest.unwrap_or(Duration::MAX));
         (self.base, self.round.shortest) = (self.base.min(round_trip), Some(shortest));
-        if sent >= self.round.began + self.base {
+        self.round.receipts += 1;
+        self.round.sum_of_round_trips += round_trip;
+        let Round { began, receipts, .. } = self.round;
+        if sent >= began + self.base
+            && (receipts >= ROUND_RECEIPTS || now.since(began) >= ROUND_PATIENCE)
+        {
             self.adjust(now, shortest);
             self.round = Round { began: now, ..Round::default() };
         }
+        let excess = bytes.min(BLOCK).saturating_sub(self.window);
+        let rest = self.base.mul_f64(excess as f64 / self.window as f64);
+        self.resting_until = now + rest.min(REST_MAX);
     }
 
     fn adjust(&mut self, now: Instant, round_trip: Duration) {
         let urgency = self.round.held_back.unwrap_or(Urgency::Background);
-        let wanted = self.base + urgency.target(self.base);
+        let spread = self.round.sum_of_round_trips / self.round.receipts - round_trip;
+        self.jitter = (self.jitter * 15 + spread) / 16;
+        let wanted = self.base + urgency.target(self.base, self.jitter);
+        let fit = wanted.div_duration_f64(round_trip);
+        self.calm_rounds = if fit > 1.0 { self.calm_rounds.saturating_add(1) } else { 0 };
+        let gain = if self.calm_rounds > CALM_ROUNDS { 3 } else { 1 };
         let most = if self.round.held_back.is_some() { 1.25 } else { 1.0 };
-        let scale = wanted.div_duration_f64(round_trip).clamp(0.5, most);
-        let floor = Urgency::Background.floor();
-        self.window = ((self.window as f64 * scale) as u64).clamp(floor, WINDOW_MAX);
+        let scale = fit.powi(gain).clamp(0.5, most);
+        self.window = ((self.window as f64 * scale) as u64).clamp(WINDOW_MIN, WINDOW_MAX);
+        self.round_trip = round_trip;
 
-        if self.window > floor || scale >= 1.0 {
+        if self.window > WINDOW_MIN || scale >= 1.0 {
             self.floored_since = None;
         } else if now.since(*self.floored_since.get_or_insert(now)) > REBASE_AFTER {
             (self.base, self.floored_since) = (round_trip, None);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const BASE: Duration = Duration::from_micros(1500);
-
-    /// Runs a path that always has more to send over a link that carries `capacity` bytes per
-    /// base round trip, and returns its window.
-    fn settle(path: &mut Path, now: &mut Instant, capacity: u64, base: Duration) -> u64 {
-        for _ in 0..200 {
-            let round_trip = base.mul_f64((path.window as f64 / capacity as f64).max(1.0));
-            path.round.held_back = Some(Urgency::Background);
-            path.sent.push_back((0, *now));
-            *now = *now + round_trip;
-            path.handle_receipt(*now);
-        }
-        path.window
-    }
-
-    #[test]
-    fn fills_the_link_with_a_short_queue_and_gives_way() {
-        let (mut path, mut now) = (Path::default(), Instant(0));
-        for capacity in [1_875_000, 340_000, 1_875_000] {
-            let window = settle(&mut path, &mut now, capacity, BASE);
-            assert!((capacity..capacity * 5 / 4).contains(&window), "{window} of {capacity}");
-        }
-    }
-
-    #[test]
-    fn one_late_wake_up_is_not_taken_for_a_queue() {
-        let (mut path, mut now) = (Path::default(), Instant(0));
-        let window = settle(&mut path, &mut now, 1_000_000, BASE);
-        for round_trip in [4 * BASE, BASE] {
-            path.sent.push_back((0, now));
-            now = now + round_trip;
-            path.handle_receipt(now);
-        }
-        assert!(path.window > window * 9 / 10);
-    }
-
-    #[test]
-    fn recovers_from_a_longer_route() {
-        let (mut path, mut now) = (Path::default(), Instant(0));
-        settle(&mut path, &mut now, 1_000_000, BASE);
-        assert_eq!(settle(&mut path, &mut now, 1_000_000, 4 * BASE), Urgency::Background.floor());
-        let later = (0..3).map(|_| settle(&mut path, &mut now, 1_000_000, 4 * BASE)).last();
-        assert!(later >= Some(1_000_000));
     }
 }

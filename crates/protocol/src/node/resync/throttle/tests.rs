@@ -1,0 +1,231 @@
+//! The throttle on a model of the link, which can be as fast, and have as many nodes, as Halden's.
+//!
+//! The link is one queue. Live writes of 4 KiB arrive at random, and every round trip gets a little
+//! noise. There are no disks. `--nocapture` shows the figures.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use super::*;
+use crate::dice::Dice;
+use crate::time::TICK;
+
+const BASE: Duration = Duration::from_micros(1500);
+const NOISE: Duration = Duration::from_micros(100);
+
+/// What the gateway and the journals add to a live write.
+const OVERHEAD: Duration = Duration::from_micros(400);
+const WRITE_BYTES: u64 = 4150;
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Event {
+    Write,
+    Receipt(usize),
+    /// The node handles something else, and looks at its throttle afterwards.
+    Poll(usize),
+}
+
+struct Link {
+    bytes_per_second: f64,
+    base: Duration,
+    noise: Duration,
+    /// The share of the link that live writes take.
+    live: f64,
+    /// Each node's throttle, and when its last receipt is due.
+    nodes: Vec<(Throttle, Duration)>,
+    urgency: Urgency,
+    /// Since the start. An [`Instant`] is too coarse for one block at 10 Gb/s.
+    now: Duration,
+    free_at: Duration,
+    events: BinaryHeap<Reverse<(Duration, Event)>>,
+    dice: Dice,
+}
+
+struct Outcome {
+    bytes_per_second: f64,
+    share_of_spare: f64,
+    live_p99: Duration,
+}
+
+impl Link {
+    fn new(gigabits: f64, live: f64, nodes: usize) -> Link {
+        let events = (0..nodes).map(Event::Poll).chain((live > 0.0).then_some(Event::Write));
+        Link {
+            bytes_per_second: gigabits * 1e9 / 8.0,
+            base: BASE,
+            noise: NOISE,
+            live,
+            nodes: (0..nodes).map(|_| Default::default()).collect(),
+            urgency: Urgency::Background,
+            now: Duration::ZERO,
+            free_at: Duration::ZERO,
+            events: events.map(|event| Reverse((Duration::ZERO, event))).collect(),
+            dice: Dice::new(1),
+        }
+    }
+
+    fn exponential(&mut self, mean: Duration) -> Duration {
+        mean.mul_f64(-((f64::from(self.dice.narrow()) + 1.0) / 2f64.powi(32)).ln())
+    }
+
+    fn time_for(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_second)
+    }
+
+    /// Returns when the answer is back.
+    fn carry(&mut self, bytes: u64) -> Duration {
+        self.free_at = self.free_at.max(self.now) + self.time_for(bytes);
+        self.free_at + self.base + self.exponential(self.noise)
+    }
+
+    fn write(&mut self) -> Duration {
+        let gap = self.exponential(self.time_for(WRITE_BYTES).div_f64(self.live));
+        self.events.push(Reverse((self.now + gap, Event::Write)));
+        self.carry(WRITE_BYTES) - self.now + OVERHEAD + self.exponential(self.noise)
+    }
+
+    fn send(&mut self, node: usize) {
+        let bytes = self.nodes[node].0.chunk_blocks(self.urgency) * BLOCK;
+        while self.nodes[node].0.admit(Instant(0) + self.now, bytes, self.urgency) {
+            let due = self.carry(bytes).max(self.nodes[node].1);
+            self.nodes[node].1 = due;
+            self.events.push(Reverse((due, Event::Receipt(node))));
+        }
+    }
+
+    /// A node hears of its share of the live writes, and of a tick at least.
+    fn next_poll(&mut self) -> Duration {
+        let between_writes = self.time_for(WRITE_BYTES * self.nodes.len() as u64);
+        self.now + self.exponential(between_writes.div_f64(self.live.max(0.01))).min(TICK)
+    }
+
+    fn run(&mut self, seconds: f64) -> Outcome {
+        let end = self.now + Duration::from_secs_f64(seconds);
+        let (mut copied, mut latencies) = (0, Vec::new());
+        while self.now < end {
+            let Reverse((now, event)) = self.events.pop().expect("the model runs for ever");
+            self.now = now;
+            match event {
+                Event::Write => latencies.push(self.write()),
+                Event::Receipt(node) => {
+                    copied += self.nodes[node].0.sent[0].0;
+                    self.nodes[node].0.handle_receipt(Instant(0) + now);
+                    self.send(node);
+                }
+                Event::Poll(node) => {
+                    self.send(node);
+                    let next = self.next_poll();
+                    self.events.push(Reverse((next, Event::Poll(node))));
+                }
+            }
+        }
+        latencies.sort();
+        let bytes_per_second = copied as f64 / seconds;
+        Outcome {
+            bytes_per_second,
+            share_of_spare: bytes_per_second / self.bytes_per_second / (1.0 - self.live),
+            live_p99: latencies.get(latencies.len() * 99 / 100).copied().unwrap_or(BASE),
+        }
+    }
+
+    fn settle_and_run(&mut self) -> Outcome {
+        self.run(1.5);
+        self.run(2.0)
+    }
+}
+
+/// The share of the spare link that resync takes, and what that multiplies the live p99 by.
+fn measure(gigabits: f64, live: f64, nodes: usize) -> (f64, f64) {
+    let running = Link::new(gigabits, live, nodes).settle_and_run();
+    let paused = (live > 0.0).then(|| Link::new(gigabits, live, 0).settle_and_run());
+    let ratio = paused.map_or(1.0, |paused| running.live_p99.div_duration_f64(paused.live_p99));
+    let share = running.share_of_spare;
+    println!("{gigabits} Gb/s, {nodes} nodes, live {live}: {share:.2} of spare, p99 x{ratio:.2}");
+    (share, ratio)
+}
+
+#[test]
+fn fills_an_idle_link() {
+    for (gigabits, nodes) in [(0.3, 3), (10.0, 1), (10.0, 50), (10.0, 500)] {
+        assert!(measure(gigabits, 0.0, nodes).0 >= 0.9);
+    }
+}
+
+#[test]
+fn takes_what_is_spare_at_full_size_and_spares_live_writes() {
+    let cases = [3, 50].map(|nodes| [0.5, 0.82].map(|live| measure(10.0, live, nodes)));
+    assert!(cases.as_flattened().iter().all(|(share, ratio)| *share >= 0.8 && *ratio <= 1.25));
+}
+
+#[test]
+fn five_hundred_nodes_do_not_swamp_live_writes() {
+    for live in [0.5, 0.82] {
+        let (share, ratio) = measure(10.0, live, 500);
+        assert!(share >= 0.8 && ratio <= 2.0);
+    }
+}
+
+/// Each write is a larger part of the queue there, so filling the gaps between them costs more.
+#[test]
+fn takes_what_is_spare_of_a_slower_link_at_a_higher_price() {
+    for live in [0.5, 0.82] {
+        let (share, ratio) = measure(1.0, live, 3);
+        assert!(share >= 0.8 && ratio <= 1.5);
+    }
+}
+
+#[test]
+fn gives_way_when_live_writes_grow_and_comes_back() {
+    let mut link = Link::new(10.0, 0.1, 3);
+    let calm = link.settle_and_run().live_p99;
+    link.live = 0.82;
+    link.run(0.05);
+    assert!(link.run(1.0).live_p99 < calm * 5 / 4);
+    link.live = 0.1;
+    link.run(0.5);
+    assert!(link.run(1.0).share_of_spare >= 0.8);
+}
+
+#[test]
+fn busy_hosts_are_not_taken_for_a_full_link() {
+    let mut link = Link::new(1.0, 0.0, 3);
+    link.noise = BASE / 2;
+    let share = link.settle_and_run().share_of_spare;
+    println!("1 Gb/s, 3 busy nodes: {share:.2} of the link");
+    assert!(share >= 0.8);
+}
+
+#[test]
+fn recovers_from_a_longer_route() {
+    let mut link = Link::new(1.0, 0.0, 1);
+    link.settle_and_run();
+    link.base *= 4;
+    assert!(link.run(2.0).share_of_spare < 0.1);
+    link.run(5.0);
+    assert!(link.run(1.0).share_of_spare >= 0.9);
+}
+
+#[test]
+fn a_resync_that_writes_wait_for_gets_through_a_long_queue() {
+    let mut link = Link::new(1.0, 0.0, 1);
+    link.urgency = Urgency::Pressing;
+    link.settle_and_run();
+    link.base *= 30;
+    link.run(0.5);
+    assert!(link.run(2.0).bytes_per_second >= 0.9 * PRESSING_RATE);
+}
+
+#[test]
+fn one_late_wake_up_is_not_taken_for_a_queue() {
+    let mut link = Link::new(10.0, 0.0, 1);
+    link.settle_and_run();
+    let (throttle, mut now) = (&mut link.nodes[0].0, Instant(0) + link.now);
+    let window = throttle.window;
+    (throttle.round, throttle.sent) = (Round { began: now, ..Round::default() }, VecDeque::new());
+    for round_trip in std::iter::once(4 * BASE).chain([BASE; ROUND_RECEIPTS as usize]) {
+        throttle.sent.push_back((0, now));
+        now = now + round_trip;
+        throttle.handle_receipt(now);
+    }
+    assert!(throttle.window > window * 9 / 10);
+}
