@@ -7,11 +7,9 @@ use std::time::Duration;
 
 use crate::time::Instant;
 
-/// Live writes wait only for a resync that is moving.
-const MOVING: Duration = Duration::from_millis(200);
-
-/// After a gap this long the resync was waiting for its turn, and growth says nothing of its speed.
-const STEADY: Duration = Duration::from_secs(1);
+/// A resync that has staged nothing for this long is stuck or queued. Live writes do not wait for
+/// it, and what they add meanwhile is not held against them.
+const MOVING: Duration = Duration::from_secs(1);
 
 /// Growth is put down to a burst unless it lasts this long, and adds a quarter to what remains.
 const BURST: Duration = Duration::from_secs(2);
@@ -47,11 +45,14 @@ impl Pace {
 
     /// A quarter of what is copied lowers the ceiling, and the rest makes room for live writes.
     pub(super) fn note_staged(&mut self, now: Instant, bytes: u64, remaining: u64) {
-        // What a comparison turns up is not the writers' doing.
-        let steady = now.since(self.last_staged) < STEADY && !self.comparing;
-        self.last_staged = now;
-        self.ceiling = self.ceiling.map(|it| it.saturating_sub(bytes / 4).max(self.little / 2));
+        let moving = now.since(std::mem::replace(&mut self.last_staged, now)) < MOVING;
+        self.ceiling = self.ceiling.map(|ceiling| match moving {
+            true => ceiling.saturating_sub(bytes / 4).max(self.little / 2),
+            false => ceiling.max(remaining),
+        });
 
+        // What a comparison turns up is not the writers' doing.
+        let steady = moving && !self.comparing;
         let unbeaten = self.best.filter(|(least, _)| steady && *least < remaining);
         let (least, at) = *self.best.insert(unbeaten.unwrap_or((remaining, now)));
         if now.since(at) > BURST && remaining - least > self.little.max(least / 4) {
@@ -141,11 +142,22 @@ mod tests {
     fn growth_while_queued_or_comparing_is_not_held_against_writers() {
         let mut race = Race::begin(100 * MIB);
         race.run(1, 0);
-        (race.now, race.remaining) = (race.now + 10 * STEADY, 200 * MIB);
+        (race.now, race.remaining) = (race.now + 10 * MOVING, 200 * MIB);
         race.run(30, 1);
         race.pace.update(race.remaining, MIB, true);
         race.run(200, 2);
         assert_eq!(race.writes_held, 0);
+    }
+
+    #[test]
+    fn writers_do_not_stand_still_for_what_they_wrote_during_a_gap() {
+        let mut race = Race::begin(100 * MIB);
+        race.run(50, 2);
+        (race.now, race.remaining) = (race.now + 10 * MOVING, 500 * MIB);
+        race.run(1, 0);
+        assert_eq!(race.pace.holds_writes_until(race.remaining), None);
+        race.run(2100, 2);
+        assert!(race.remaining <= MIB, "{} remain", race.remaining);
     }
 
     #[test]
