@@ -197,7 +197,11 @@ fn counted_by_copies(reports: &Reports, group: &Group, memory: &Memory) -> Expos
         let copies = reports.copies(group).map(|copy| copy.status);
         copies
             .filter(|copy| copy.seat.shard == shard)
-            .filter(|copy| copy.config.as_ref().is_some_and(|config| memory.is_exposure_of(config)))
+            .filter(|copy| {
+                // An ex-survivor knows the new configuration, but its counts are of what it gave up.
+                let as_member = copy.config.as_ref().filter(|config| config.has(copy.seat.node));
+                as_member.is_some_and(|config| memory.is_exposure_of(config))
+            })
             .map(|copy| copy.at_risk)
             .max_by_key(|share| share.writes)
     });

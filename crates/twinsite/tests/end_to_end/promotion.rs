@@ -88,6 +88,9 @@ fn an_ex_survivor_never_serves_what_it_gave_up_and_keeps_it_for_export() {
     lab.control("start a-node-0").succeeds();
     lab.expect_contents("a", "v", &scene.promoted[..4 << 20]);
     eventually("something is given up", || lab.group("g")["given_up_bytes"].as_u64() > Some(0));
+    let at_risk = || lab.group("g")["at_risk"]["writes"].as_u64();
+    eventually("the write since the promotion is counted", || at_risk().is_some());
+    assert_eq!(at_risk(), Some(1), "what was given up is no longer at risk");
     assert_eq!(lab.report("group given-up g")["complete"], false);
     lab.admin("group given-up g --discard").fails_saying("may give up more");
 
