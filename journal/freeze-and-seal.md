@@ -27,3 +27,12 @@ restart or a timeout it simply refuses, and the witness drops the grant.
 ## What it costs
 Without live mirroring, a resync that live writes outrun would never end. So once a pass fails to halve what
 remains, live writes to that shard wait whenever more than a falling ceiling remains (`node/resync/pace.rs`).
+
+That was not enough. A pass takes in whatever is dirtied ahead of it, so with live writes at 125% of the link the
+benchmark's `outrun` had not ended after 160 s. Three more things were needed:
+- Writes also wait once the remainder has grown by a quarter during steady copying. It then ended in 47 s, but 1,965 writes
+  timed out: the groups already mirrored had overloaded the link, and the last one's resync was starved.
+- So a resync that writes wait for keeps 8 MB/s however long the queue. Five runs of six ended, with no failed write. One had not
+  after 160 s, and why was not established.
+- Writers run free while a resync stands still, and afterwards had to wait until all of that was copied. Now the ceiling is raised
+  to meet them. Six runs of six then ended, in 44 to 85 s, with no failed write.
