@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Parser};
 use twinsite_audit::check::check;
 use twinsite_audit::history::{History, Outage, Site, Time};
-use twinsite_audit::record::{BUSY_SECTORS, Load, Pattern, Recorder, Request};
+use twinsite_audit::record::{BUSY_SECTORS, Load, MIB, Pattern, Recorder, Request};
 use twinsite_audit::scenarios::{ALL, Options, Scenario};
 
 /// Checks twinsite against its promises, from the outside.
@@ -22,7 +22,7 @@ enum Command {
     /// Stage faults in labs on this machine, under load, and check what clients saw.
     Run(Run),
     /// Load any deployment while you stage the faults, and check what clients saw.
-    /// OVERWRITES the first 2 MiB of each volume.
+    /// OVERWRITES the first 2 MiB of each volume, or as much as --scatter says.
     Record(Record),
     /// Check a saved history.
     Check { history: PathBuf },
@@ -59,6 +59,9 @@ struct Record {
     /// How long to run the load. Undo all faults by then.
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// Also read and write with no pause all over this many MiB of each volume.
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(2..=1024))]
+    scatter: Option<u64>,
     /// Excuse late answers and broken connections, because gateways will be stopped too.
     #[arg(long)]
     gateways_may_stop: bool,
@@ -116,11 +119,12 @@ impl Run {
 impl Record {
     fn run(self) -> Result<bool> {
         let mut history = History::default();
+        let sectors = self.scatter.map_or(BUSY_SECTORS, |mebibytes| mebibytes * MIB);
         for volumes in &self.group {
             history.add_group(
                 volumes.clone(),
                 volumes.split(',').map(Into::into).collect(),
-                BUSY_SECTORS,
+                sectors,
             );
         }
         if self.gateways_may_stop {
@@ -130,9 +134,11 @@ impl Record {
         let recorder = Arc::new(Recorder::new(history, [self.site_a, self.site_b]));
         let groups = recorder.group_ids();
         for &volume in groups.iter().flat_map(|&group| &recorder.group(group).volumes) {
-            recorder.sweep(Site::A, volume, Request::Zero, 0..BUSY_SECTORS)?;
+            recorder.sweep(Site::A, volume, Request::Zero, 0..sectors)?;
         }
-        let load = Load::start(&recorder, &groups, &Pattern::ORDINARY, self.seed);
+        let mut patterns = Pattern::ORDINARY.to_vec();
+        patterns.extend(self.scatter.map(|_| Pattern::Scatter));
+        let load = Load::start(&recorder, &groups, &patterns, self.seed);
         thread::sleep(self.duration);
         drop(load);
         let images = recorder.take_images(&groups, &Site::BOTH);

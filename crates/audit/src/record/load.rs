@@ -30,6 +30,9 @@ pub enum Pattern {
     Chain,
     /// 4 MiB writes with no pause, anywhere in the volume.
     Flood,
+    /// 4 KiB to 256 KiB with no pause, anywhere in the volume, so that most of it lies untouched
+    /// for longer than a journal remembers.
+    Scatter,
 }
 
 impl Pattern {
@@ -98,7 +101,7 @@ impl Worker {
                 continue;
             }
             self.step += 1;
-            if !matches!(self.pattern, Pattern::Flood) {
+            if !matches!(self.pattern, Pattern::Flood | Pattern::Scatter) {
                 thread::sleep(THINK_TIME.mul_f64(self.rng.random_range(0.0..2.0)));
             }
         }
@@ -131,6 +134,10 @@ impl Worker {
                 (Request::Write, start..start + 8)
             }
             Pattern::Flood => (Request::Write, self.somewhere(0..volume_sectors, 4 * MIB)),
+            Pattern::Scatter => {
+                let length = 8 << self.rng.random_range(0..=6);
+                (self.any_request(), self.somewhere(0..volume_sectors, length))
+            }
         }
     }
 
