@@ -4,6 +4,8 @@ use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
+use rustix::net::sockopt;
+
 const GREETING: &[u8; 16] = b"NBDMAGICIHAVEOPT";
 const FIXED_NEWSTYLE: u32 = 1;
 const OPT_GO: u32 = 7;
@@ -15,6 +17,10 @@ const SIMPLE_REPLY_MAGIC: u32 = 0x6744_6698;
 
 /// Well past the 10 s promise, so that a late answer is told apart from none.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
+
+/// A machine that loses power closes nothing. Without probes, a client would sit out
+/// [`GIVE_UP_AFTER`], and the faults that follow would meet no load.
+const PROBE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub(super) enum Command {
@@ -34,6 +40,10 @@ impl Connection {
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(GIVE_UP_AFTER))?;
         stream.set_write_timeout(Some(GIVE_UP_AFTER))?;
+        sockopt::set_tcp_keepidle(&stream, PROBE_EVERY)?;
+        sockopt::set_tcp_keepintvl(&stream, PROBE_EVERY)?;
+        sockopt::set_tcp_keepcnt(&stream, GIVE_UP_AFTER.div_duration_f32(PROBE_EVERY) as u32)?;
+        sockopt::set_socket_keepalive(&stream, true)?;
         let mut connection = Connection { stream, cookie: 0 };
         connection.negotiate(export)?;
         Ok(connection)
