@@ -106,6 +106,8 @@ pub(crate) enum DiskFault {
     Hang,
     /// There is no space left.
     Full,
+    /// Only the node's reserve is left, so it refuses writes.
+    NearlyFull,
     /// A resync is told that there is only 1 MiB of room for staging.
     LowSpace,
     /// Every sync fails.

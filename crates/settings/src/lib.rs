@@ -177,6 +177,8 @@ pub struct DiskFaults {
     pub hang: bool,
     /// Every write fails with ENOSPC.
     pub full: bool,
+    /// Only the reserve is left.
+    pub nearly_full: bool,
     /// Every sync fails with EIO.
     pub fail_sync: bool,
     /// Staging is told of no more room than this.

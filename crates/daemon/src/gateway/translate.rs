@@ -50,5 +50,6 @@ fn failure(failure: Failure) -> nbd::Failure {
         Failure::Lost => "the data failed its checksum and no other copy has it",
         // The NBD server has checked the range already.
         Failure::OutOfRange => "the volume has been deleted",
+        Failure::NoSpace => return nbd::Failure::NoSpace("the node's disk is nearly full"),
     })
 }

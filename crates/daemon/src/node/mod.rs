@@ -63,7 +63,7 @@ async fn serve(
     let (courier, mailbox) = mailbox();
     let (for_space, for_saves) = (courier.clone(), courier.clone());
     let space = Space::new(&settings);
-    space.clone().watch(move |bytes| for_space.order(NodeInput::FreeSpace(bytes)))?;
+    space.clone().watch(move |input| for_space.order(input))?;
     let keeper =
         Keeper::start(&settings, &manager, move |id| for_saves.order(NodeInput::GivenUpSaved(id)))?;
 

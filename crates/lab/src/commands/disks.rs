@@ -43,6 +43,7 @@ pub(super) fn disk_fault(target: &Target, fault: DiskFault) -> anyhow::Result<()
     let faults = DiskFaults {
         hang: matches!(fault, DiskFault::Hang),
         full: matches!(fault, DiskFault::Full),
+        nearly_full: matches!(fault, DiskFault::NearlyFull),
         fail_sync: matches!(fault, DiskFault::FailSync),
         free_bytes: matches!(fault, DiskFault::LowSpace).then_some(1 << 20),
     };

@@ -68,6 +68,8 @@ pub enum Failure {
     Lost,
     #[error("the volume has been deleted, or the request lies outside it")]
     OutOfRange,
+    #[error("the node's disk is nearly full")]
+    NoSpace,
 }
 
 #[derive(Debug)]

@@ -66,6 +66,9 @@ pub enum NodeInput {
     ResyncLimit(ResyncLimit),
     /// How many more bytes staging may take. Until it is told, the node assumes plenty.
     FreeSpace(u64),
+    /// While this is so, hosts may read and trim but not write. Mirrors fill together, and once
+    /// both had stalled, nobody could delete anything.
+    NearlyFull(bool),
     /// What was given up, up to this one, is durable.
     GivenUpSaved(GiveUpId),
 }
@@ -273,6 +276,7 @@ impl Node {
             NodeInput::ResyncLimit(limit) => self.limit_resync(limit),
             NodeInput::Depart => self.departure = Some(Departure::of(self.ledger.groups())),
             NodeInput::FreeSpace(bytes) => self.host.room.free = bytes,
+            NodeInput::NearlyFull(is) => self.host.nearly_full = is,
             NodeInput::GivenUpSaved(saved) => {
                 while let Some((_, group, attempt)) =
                     self.host.giving_up.pop_front_if(|it| it.0 <= saved)

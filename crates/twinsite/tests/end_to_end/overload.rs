@@ -1,6 +1,7 @@
 //! More than the system can take makes hosts wait. It costs neither errors nor memory.
 
-use crate::harness::{Lab, MIB, noise};
+use crate::harness::nbd::{ENOSPC, Failure, TRIM};
+use crate::harness::{Expect, Lab, MIB, eventually, noise};
 
 fn peak_memory(pid: u64) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
@@ -23,4 +24,22 @@ fn a_burst_of_large_writes_waits_in_the_sockets() {
     });
     let peak = peak_memory(lab.pid("a-gateway-0").unwrap());
     assert!(peak < 256 * MIB, "the gateway grew to {} MiB", peak / MIB);
+}
+
+#[test]
+fn mirrors_that_fill_together_refuse_writes_and_let_space_be_freed() {
+    let lab = Lab::with_volume("8MiB");
+    lab.add_volume("junk", "junk", "a", "8MiB");
+    let data = lab.fill("a", "v", 0, MIB);
+    for site in ["a", "b"] {
+        lab.control(&format!("disk-fault {site} nearly-full")).succeeds();
+        let mut junk = lab.connect(site, "junk");
+        eventually("writes are refused", || junk.write(0, &data) == Err(Failure::Refused(ENOSPC)));
+        junk.call(TRIM, 0, MIB, &[]).unwrap();
+        lab.expect_contents(site, "v", &data);
+    }
+    lab.admin("volume delete junk").succeeds();
+    lab.control("disk-fault a none").succeeds();
+    eventually("writes are taken again", || lab.connect("a", "v").write(0, &data).is_ok());
+    lab.expect_mirrored("g", "v", &data);
 }

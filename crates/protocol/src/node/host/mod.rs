@@ -45,6 +45,7 @@ pub(super) struct Host {
     pub(super) freezer: Freezer,
     /// The space that staging may take.
     pub(super) room: Room,
+    pub(super) nearly_full: bool,
     /// What has been given up and not yet saved, and the outputs that ask for that.
     pub(super) giving_up: VecDeque<(GiveUpId, GroupId, Attempt)>,
     last_give_up: GiveUpId,
@@ -81,6 +82,7 @@ impl Host {
             resync: Scheduler::new(now, limit),
             freezer: Freezer::default(),
             room: Room::default(),
+            nearly_full: false,
             giving_up: VecDeque::new(),
             last_give_up: GiveUpId(0),
             outputs: Vec::new(),

@@ -212,6 +212,8 @@ impl OpenView {
                 cx.reply(caller, Reply::Retry);
             } else if !cx.copy.log.will_hold(write.volume, write.piece.extent()) {
                 cx.reply(caller, Reply::Failed(Failure::OutOfRange));
+            } else if cx.host.nearly_full && write.piece.payload() > 0 {
+                cx.reply(caller, Reply::Failed(Failure::NoSpace));
             } else {
                 let cost = crate::window::cost(write.piece.payload());
                 admitted_bytes += cost;
