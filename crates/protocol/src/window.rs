@@ -24,6 +24,10 @@ impl Window {
         Window::new(1 << 20..=32 << 20, Duration::from_millis(150))
     }
 
+    pub(crate) fn in_flight(&self) -> u64 {
+        self.in_flight
+    }
+
     pub(crate) fn has_room(&self) -> bool {
         self.in_flight < self.limit
     }

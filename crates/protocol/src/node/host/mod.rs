@@ -106,8 +106,12 @@ impl Host {
         }
     }
 
+    pub(super) fn has_room_for_bulk(&self, now: Instant) -> bool {
+        self.sluice.has_room(now, self.write_window.in_flight())
+    }
+
     pub(super) fn next_to_write(&mut self, now: Instant) -> Option<(GroupId, Class)> {
-        let room = [self.write_window.has_room(), self.sluice.has_room(now)];
+        let room = [self.write_window.has_room(), self.has_room_for_bulk(now)];
         let mut open = Class::BOTH.into_iter().filter(|class| room[*class]);
         open.find_map(|class| Some((self.writers[class].pop()?, class)))
     }

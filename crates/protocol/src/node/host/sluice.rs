@@ -29,12 +29,18 @@ const BASE_LIFE: Duration = Duration::from_secs(3);
 /// A part is let out this often whatever is in flight, which may belong to a shard that is stuck.
 const DRIP: Duration = Duration::from_millis(50);
 
+/// When all bulk has taken longer than this for a whole [`CROWDED_AFTER`], it may have as much in
+/// flight as small writes have. They are then a queue of their own, and giving way would starve it.
+const LATE: Duration = Duration::from_millis(20);
+const CROWDED_AFTER: Duration = Duration::from_millis(100);
+
 pub(in crate::node) struct Sluice {
     in_flight: u64,
     limit: u64,
     last_taken: Instant,
     base: Option<(Duration, Instant)>,
     round: Round,
+    late_since: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -50,12 +56,15 @@ struct Round {
 impl Sluice {
     pub(super) fn new() -> Sluice {
         let (last_taken, round) = Default::default();
-        Sluice { in_flight: 0, limit: LIMIT_START, last_taken, base: None, round }
+        Sluice { in_flight: 0, limit: LIMIT_START, last_taken, base: None, round, late_since: None }
     }
 
-    pub(in crate::node) fn has_room(&self, now: Instant) -> bool {
+    /// `small` is the bytes of small writes in flight.
+    pub(in crate::node) fn has_room(&self, now: Instant, small: u64) -> bool {
         let limit = if self.round.draining { LIMIT_MIN } else { self.limit };
+        let crowded = self.late_since.is_some_and(|since| now.since(since) > CROWDED_AFTER);
         self.in_flight < limit
+            || crowded && self.in_flight < small
             || now.since(self.last_taken) >= DRIP && self.in_flight < 2 * LIMIT_MAX
     }
 
@@ -70,8 +79,19 @@ impl Sluice {
         self.in_flight = self.in_flight.checked_sub(bytes).expect("more given back than taken");
     }
 
+    /// For bulk that crossed no link, whose time would be a base that the rest cannot reach. When
+    /// there has been no other for a while, what was learnt of the link no longer holds it back.
+    pub(in crate::node) fn complete_alone(&mut self, now: Instant, bytes: u64) {
+        self.cancel(bytes);
+        if now.since(self.round.began) > BASE_LIFE {
+            (self.limit, self.late_since) = (LIMIT_START, None);
+            self.round = Round { began: now, ..Round::default() };
+        }
+    }
+
     pub(in crate::node) fn complete(&mut self, now: Instant, bytes: u64, sent: Instant) {
         self.cancel(bytes);
+        self.late_since = (now.since(sent) > LATE).then(|| self.late_since.unwrap_or(now));
         // What was sent before this round shows what the last limit did.
         if sent < self.round.began {
             return;
@@ -117,7 +137,7 @@ mod tests {
                 sluices[who].complete(Instant(now), BULK_PART, sent);
             }
             for (who, sluice) in sluices.iter_mut().enumerate() {
-                while sluice.has_room(Instant(now)) {
+                while sluice.has_room(Instant(now), 0) {
                     sluice.take(Instant(now), BULK_PART);
                     busy_until = now.max(busy_until) + BULK_PART / bytes_per_us;
                     flying.push_back((busy_until + delay(now), who, Instant(now)));
@@ -136,6 +156,36 @@ mod tests {
             let (used, queue) = share_a_link(senders, bytes_per_us, |_| 2000);
             assert!(used > 0.95 && queue < 3000, "{senders} at {bytes_per_us}: {used}, {queue}");
         }
+    }
+
+    /// The link carries 10 bytes in a microsecond, and small writes keep 4 MiB queued on it.
+    #[test]
+    fn a_flood_of_small_writes_does_not_starve_it() {
+        const FLOOD: u64 = 4 << 20;
+        let (mut sluice, mut flying, mut carried) = (Sluice::new(), VecDeque::new(), 0);
+        sluice.take(Instant(0), BULK_PART);
+        sluice.complete(Instant(2000), BULK_PART, Instant(0));
+        for now in (2000..7_000_000).step_by(1000) {
+            while let Some((_, sent)) = flying.pop_front_if(|(due, _)| *due <= now) {
+                sluice.complete(Instant(now), BULK_PART, sent);
+                carried += BULK_PART;
+            }
+            while sluice.has_room(Instant(now), FLOOD) {
+                sluice.take(Instant(now), BULK_PART);
+                flying.push_back((now + (FLOOD + sluice.in_flight) / 10, Instant(now)));
+            }
+        }
+        assert!(carried > 70_000_000 / 3, "{carried}");
+    }
+
+    #[test]
+    fn a_survivor_is_not_held_to_the_limit_of_a_link_that_it_has_lost() {
+        let mut sluice = Sluice { limit: LIMIT_MIN, ..Sluice::new() };
+        sluice.round.draining = true;
+        let now = Instant(0) + 2 * BASE_LIFE;
+        sluice.take(now, LIMIT_START / 2);
+        sluice.complete_alone(now, BULK_PART);
+        assert!(sluice.has_room(now, 0));
     }
 
     #[test]

@@ -93,8 +93,7 @@ impl Service {
             self.uncommitted[done.class] -= done.cost;
             match done.class {
                 Class::Small => cx.host.write_window.complete(done.cost, cx.now.since(done.at)),
-                // It crossed no link, so its time would be taken for a base that others cannot reach.
-                Class::Bulk if is_local => cx.host.sluice.cancel(done.cost),
+                Class::Bulk if is_local => cx.host.sluice.complete_alone(cx.now, done.cost),
                 Class::Bulk => cx.host.sluice.complete(cx.now, done.cost, done.at),
             }
             let reply = match cx.copy.log.is_deleted(done.volume) {
@@ -200,7 +199,7 @@ impl OpenView {
                 Class::Small => {
                     cx.host.write_window.has_room_for(self.has_no_small_write_in_flight())
                 }
-                Class::Bulk => cx.host.sluice.has_room(cx.now),
+                Class::Bulk => cx.host.has_room_for_bulk(cx.now),
             };
             if admitted_bytes >= BULK_PART || !room {
                 return cx.host.writers[class].push(cx.group);
