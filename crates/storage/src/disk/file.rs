@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, IoSliceMut};
+use std::num::NonZero;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -10,6 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use rustix::fs::{Advice, FallocateFlags, Mode, OFlags};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use twinsite_protocol::extent::BLOCK;
 
 use super::health::Access;
 use super::{Disk, DiskError, FileId, FileKind, Health, ReadDisk};
@@ -140,6 +142,13 @@ impl ReadDisk for FileDisk {
             })?;
         }
         Ok(())
+    }
+
+    /// If it fails, so will the read, which knows what to do about that.
+    fn prefetch(&mut self, id: FileId, offset: u64) {
+        let len = NonZero::new(BLOCK);
+        let advise = |file: &File| Ok(rustix::fs::fadvise(file, offset, len, Advice::WillNeed)?);
+        self.if_present(id, Access::Other, advise).ok();
     }
 }
 

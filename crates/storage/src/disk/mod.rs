@@ -14,6 +14,9 @@ pub use sim::SimDisk;
 /// Every file is endless and reads as zeros where it was never written, even if it is missing.
 pub trait ReadDisk {
     fn read_at(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError>;
+
+    /// A hint that the block at `offset` will soon be read.
+    fn prefetch(&mut self, _file: FileId, _offset: u64) {}
 }
 
 /// A change to a file is durable after [`sync`](Disk::sync). A file's name, whether it came from

@@ -40,6 +40,10 @@ impl ReadDisk for Trickle<'_> {
     fn read_at(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
         self.disk.read_at(file, offset, buffer)
     }
+
+    fn prefetch(&mut self, file: FileId, offset: u64) {
+        self.disk.prefetch(file, offset);
+    }
 }
 
 impl Disk for Trickle<'_> {

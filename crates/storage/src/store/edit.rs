@@ -7,7 +7,7 @@ use twinsite_protocol::extent::{BLOCK, Content};
 use twinsite_protocol::ids::VolumeId;
 
 use super::Sealed;
-use super::heap::{Cause, Scribe, Unwanted};
+use super::heap::{Cause, READS_AT_ONCE, Scribe, Unwanted};
 use super::layer::{Edits, Layer};
 use super::leaf::{Block, Entry, Leaf};
 use super::lookup::Lookup;
@@ -98,11 +98,16 @@ impl<D: Disk> Workshop<'_, D> {
 
     fn write_blocks(&mut self, patches: &Patches, lookup: &mut Lookup) -> Result<Edits, DiskError> {
         let mut edits = Edits::default();
+        let partial = patches.partial_blocks();
+        let mut ahead = partial.chunks(READS_AT_ONCE).peekable();
         // The first block that has not been dealt with.
         let mut next = 0;
         for (start, content) in patches.iter() {
             let end = start + content.len();
             let whole = start.div_ceil(BLOCK)..end / BLOCK;
+            while let Some(blocks) = ahead.next_if(|blocks| blocks[0] <= end / BLOCK) {
+                lookup.prefetch(self.disk, blocks)?;
+            }
             if !start.is_multiple_of(BLOCK) && start / BLOCK >= next {
                 self.complete(start / BLOCK, lookup, &mut edits)?;
             }

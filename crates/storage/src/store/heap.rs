@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::extent::BLOCK;
 
 use super::mask::Mask;
-use crate::disk::{Disk, DiskError, FileId};
+use crate::disk::{Disk, DiskError, FileId, ReadDisk};
 use crate::geometry::Shape;
 
 /// A small heap may take twice the room of its contents, but no more than this beyond them.
@@ -20,6 +20,10 @@ const SPARE_SHARE: u64 = 8;
 
 /// The longest write.
 const RUN_MAX: usize = 64 << 10;
+
+/// How many reads a checkpoint has under way. Few of a large store's blocks are in memory, and one
+/// at a time it could not keep up with the journal.
+pub(super) const READS_AT_ONCE: usize = 32;
 
 /// The number of a block in a heap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,6 +75,11 @@ impl Heap {
             HeapKind::Index => FileId::Index(number),
         };
         (file, block % file_blocks * BLOCK)
+    }
+
+    pub(super) fn prefetch(&self, disk: &mut impl ReadDisk, address: Address) {
+        let (file, offset) = self.locate(address);
+        disk.prefetch(file, offset);
     }
 
     /// Whether two blocks can be read or written together.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::edit::Workshop;
-use super::heap::Cause;
+use super::heap::{Address, Cause, READS_AT_ONCE};
 use super::leaf::{Entry, Leaf};
 use crate::disk::{Disk, DiskError};
 use crate::geometry::Shape;
@@ -54,6 +54,11 @@ impl Layer {
     ) -> Result<(), DiskError> {
         let mut cleared = edits.zeros.clone();
         edits.lost.iter().for_each(|blocks| cleared.insert(blocks));
+        let mut ahead = self.pages_touched(edits, &cleared).into_iter();
+        let mut prefetch = |shop: &mut Workshop<D>, count| {
+            ahead.by_ref().take(count).for_each(|page| shop.index.heap.prefetch(shop.disk, page));
+        };
+        prefetch(shop, READS_AT_ONCE);
         let (old, mut new) = (std::mem::take(&mut self.leaves), &edits.entries[..]);
         let mut binder = Binder { leaves: Vec::with_capacity(old.len()), loose: Vec::new() };
         let shape = shop.shape();
@@ -68,6 +73,7 @@ impl Layer {
             } else if added.is_empty() && !cleared.overlaps(leaf.blocks()) {
                 binder.keep(shop, *leaf)?;
             } else {
+                prefetch(shop, 1);
                 let held = self.dissolve(shop, leaf, Cause::Rewritten)?;
                 let merged = merge(held, added, &cleared, |gone, replaced| {
                     shop.data.free(gone.address, if replaced { cause } else { Cause::Dropped });
@@ -86,6 +92,17 @@ impl Layer {
         edits.zeros.iter().for_each(|blocks| self.zeros.insert(blocks));
         edits.lost.iter().for_each(|blocks| self.lost.insert(blocks));
         Ok(())
+    }
+
+    /// Nearly all the pages that an edit will read, in order.
+    fn pages_touched(&self, edits: &Edits, cleared: &Ranges) -> Vec<Address> {
+        let written = edits.entries.iter().map(|entry| entry.block);
+        let edges = cleared.iter().flat_map(|blocks| [blocks.start, blocks.end - 1]);
+        let holder = |block| self.leaf_from(block).filter(|leaf| leaf.blocks().start <= block);
+        let mut leaves: Vec<&Leaf> = written.chain(edges).filter_map(holder).collect();
+        leaves.sort_by_key(|leaf| leaf.blocks().start);
+        leaves.dedup_by_key(|leaf| leaf.page);
+        leaves.iter().map(|leaf| leaf.page).collect()
     }
 
     /// Takes out the layer's first `budget` entries or so, as edits for the layer below.

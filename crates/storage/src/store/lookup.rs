@@ -142,6 +142,32 @@ impl<'a> Lookup<'a> {
         Ok((!pieces.is_empty()).then_some((bytes, lost)))
     }
 
+    /// Has the disk read, side by side, what [`block`](Lookup::block) will want for these.
+    pub(super) fn prefetch(
+        &mut self,
+        disk: &mut impl ReadDisk,
+        blocks: &[u64],
+    ) -> Result<(), DiskError> {
+        for sheet in &self.sheets {
+            let Sheet::Saved { layer, .. } = sheet else { continue };
+            for leaf in blocks.iter().filter_map(|block| layer.leaf_from(*block)) {
+                self.snapshot.index.prefetch(disk, leaf.page);
+            }
+        }
+        for block in blocks {
+            let (mut offset, end) = (block * BLOCK, (block + 1) * BLOCK);
+            while offset < end {
+                let Stretch { bytes, found } = self.stretch(disk, offset..end)?;
+                if let Found::Blocks(entries) = found {
+                    self.snapshot.data.prefetch(disk, entries[0].address);
+                    break;
+                }
+                offset = bytes.end;
+            }
+        }
+        Ok(())
+    }
+
     /// Marks those that fail their checksum as lost.
     fn read_blocks(
         &self,

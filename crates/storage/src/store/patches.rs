@@ -47,6 +47,15 @@ impl Patches {
         })
     }
 
+    /// The blocks inside which a patch begins or ends, in order.
+    pub(super) fn partial_blocks(&self) -> Vec<u64> {
+        let edges = self.iter().flat_map(|(offset, content)| [offset, offset + content.len()]);
+        let inner = edges.filter(|edge| !edge.is_multiple_of(BLOCK));
+        let mut blocks: Vec<u64> = inner.map(|edge| edge / BLOCK).collect();
+        blocks.dedup();
+        blocks
+    }
+
     /// About how many bytes of data they come to on disk.
     pub(super) fn weight(&self) -> u64 {
         let blocks = self.iter().filter(|(_, content)| matches!(content, Content::Data(_)));

@@ -1,0 +1,67 @@
+//! Times recovery from a full journal, with nothing in the page cache.
+//!
+//! `cargo run --release -p twinsite-storage --example restart -- NEW_FOLDER [WRITE_BYTES]`
+//!
+//! It is the worst case of a large store, in which every write has a page of the index to itself.
+//! Putting each block in a zone of its own gets that from a small one.
+
+use std::error::Error;
+use std::fs::File;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use bytes::Bytes;
+use rustix::fs::{Advice, fadvise};
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::extent::{BLOCK, Content, Piece};
+use twinsite_protocol::ids::{Lsn, NodeId, VolumeId};
+use twinsite_protocol::store::Change;
+use twinsite_storage::{FileDisk, Fold, Geometry, Recovered, recover_as};
+
+const GEOMETRY: Geometry = Geometry::PRODUCTION;
+
+/// What a real record takes besides its data.
+const OVERHEAD: u64 = 64;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Writes;
+
+impl Fold for Writes {
+    type Record = (u64, Bytes);
+
+    fn damaged() -> (u64, Bytes) {
+        panic!("the journal is damaged")
+    }
+
+    fn apply(&mut self, (zone, data): &(u64, Bytes), changes: &mut Vec<Change>) {
+        let offset = zone * GEOMETRY.store.zone_blocks * BLOCK;
+        let piece = Piece { offset, content: Content::Data(data.clone()) };
+        changes.push(Change::Write { volume: VolumeId(1), piece });
+    }
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let mut args = std::env::args().skip(1);
+    let dir = PathBuf::from(args.next().ok_or("name a new folder")?);
+    let len: u64 = args.next().map_or(Ok(BLOCK), |len| len.parse())?;
+    let (writes, data) = (GEOMETRY.journal_bytes / (len + OVERHEAD), vec![1; len as usize]);
+    std::fs::create_dir(&dir)?;
+    for what in ["formatting", "new blocks", "rewritten blocks"] {
+        for entry in std::fs::read_dir(&dir)? {
+            fadvise(File::open(entry?.path())?, 0, None, Advice::DontNeed)?;
+        }
+        let (mut disk, began) = (FileDisk::new(&dir), Instant::now());
+        let Recovered::<Writes> { mut journal, last, .. } =
+            recover_as(&mut disk, GEOMETRY, NodeId(1), 7)?;
+        println!("{what}: {:.2?} ({writes} writes of {len} bytes)", began.elapsed());
+        for zone in (0..writes).filter(|_| what != "rewritten blocks") {
+            let record = (zone, Bytes::copy_from_slice(&data));
+            journal.append_any(Lsn(last.0 + zone + 1), &record, false);
+        }
+        while let Some(batch) = journal.next_batch() {
+            batch.write(&mut disk)?;
+            journal.synced(batch);
+        }
+    }
+    Ok(std::fs::remove_dir_all(dir)?)
+}
