@@ -8,21 +8,21 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::ids::Lsn;
 
+use crate::chain::Chain;
 use crate::checksum;
-use crate::disk::{Disk, DiskError, FileId};
+use crate::disk::{Disk, DiskError, FileId, read_in_steps, write_in_steps};
 use crate::journal::{Journal, Mark};
 use crate::recovery::OpenError;
 use crate::store::{Edition, Sealed, Snapshot, Store};
-
-/// The most that is written between two syncs, so that a big map does not hog the disk.
-const SYNC_STEP: usize = 4 << 20;
 
 /// Taken in three steps, between which the journal and the store carry on. One at a time.
 pub struct Checkpoint {
     mark: Mark,
     sealed: Sealed,
     state: Bytes,
+    /// These are written once, however often it is saved.
     edition: Option<Edition>,
+    chain: Option<Chain>,
 }
 
 /// What its files hold.
@@ -31,6 +31,8 @@ pub(crate) struct Saved<S = Snapshot> {
     pub(crate) mark: Mark,
     pub(crate) snapshot: S,
     pub(crate) state: Bytes,
+    /// Where the snapshot's map is, if the snapshot has been saved without it.
+    pub(crate) chain: Option<Chain>,
 }
 
 impl Checkpoint {
@@ -40,7 +42,7 @@ impl Checkpoint {
     }
 
     pub(crate) fn new(mark: Mark, sealed: Sealed, state: Bytes) -> Checkpoint {
-        Checkpoint { mark, sealed, state, edition: None }
+        Checkpoint { mark, sealed, state, edition: None, chain: None }
     }
 
     /// The slow part, which must wait while the store [has stale
@@ -51,10 +53,18 @@ impl Checkpoint {
             None => self.sealed.save(disk)?,
         };
         let snapshot = &*self.edition.insert(edition).snapshot;
+        if self.chain.is_none() && !snapshot.is_small() {
+            let Sealed { chain: last, snapshot: old, .. } = &self.sealed;
+            self.chain = Some(Chain::save(disk, *last, old, snapshot)?);
+        }
         disk.sync_folder()?;
-        let encoded = Saved { mark: self.mark, snapshot, state: self.state.clone() }.encode();
+        let (mark, state, chain) = (self.mark, self.state.clone(), self.chain);
+        let bare = chain.map(|_| snapshot.without_map());
+        let encoded =
+            Saved { mark, snapshot: bare.as_ref().unwrap_or(snapshot), state, chain }.encode();
         write_copy(disk, 0, &encoded)?;
-        write_copy(disk, 1, &encoded)
+        write_copy(disk, 1, &encoded)?;
+        Chain::remove_all_but(disk, chain)
     }
 
     /// After a successful [`save`](Checkpoint::save), frees what only the previous checkpoint
@@ -70,7 +80,8 @@ impl Checkpoint {
     }
 
     pub(crate) fn finish_store(&self, store: &mut Store) {
-        store.finish_checkpoint(self.edition.as_ref().expect("the checkpoint has been saved"));
+        let edition = self.edition.as_ref().expect("the checkpoint has been saved");
+        store.finish_checkpoint(edition, self.chain);
     }
 }
 
@@ -83,8 +94,20 @@ impl Saved<&Snapshot> {
 }
 
 impl Saved {
-    /// Loads the newest good copy. An older good one is replaced before it can be invalidated.
+    /// Loads the newest good copy, with its map.
     pub(crate) fn load(disk: &mut impl Disk) -> Result<Saved, OpenError> {
+        let mut saved = Saved::choose(disk)?;
+        if let Some(chain) = saved.chain {
+            let steps = chain.load(disk)?.ok_or(OpenError::RottenCheckpoints)?;
+            let whole = saved.snapshot.with_map(&steps).filter(Snapshot::is_sound);
+            saved.snapshot = whole.ok_or(OpenError::NoCheckpoint)?;
+        }
+        Ok(saved)
+    }
+
+    /// The other copy is replaced before it can be invalidated, even if it is bad: it may only have
+    /// been unreadable for a while.
+    fn choose(disk: &mut impl Disk) -> Result<Saved, OpenError> {
         let (first, second) = (read_copy(disk, 0)?, read_copy(disk, 1)?);
         match Saved::decode(&first) {
             // Copy 0 is always written first, so it is never the older.
@@ -93,7 +116,10 @@ impl Saved {
             None if intact(&first).or(intact(&second)).is_none() => {
                 Err(OpenError::RottenCheckpoints)
             }
-            None => Saved::decode(&second).ok_or(OpenError::NoCheckpoint),
+            None => {
+                let only = Saved::decode(&second).ok_or(OpenError::NoCheckpoint)?;
+                Ok(write_copy(disk, 0, &second).map(|()| only)?)
+            }
         }
     }
 
@@ -111,10 +137,7 @@ fn intact(encoded: &[u8]) -> Option<&[u8]> {
 
 fn write_copy(disk: &mut impl Disk, copy: u8, encoded: &[u8]) -> Result<(), DiskError> {
     disk.remove(FileId::CheckpointDraft)?;
-    for (part, offset) in encoded.chunks(SYNC_STEP).zip((0..).step_by(SYNC_STEP)) {
-        disk.write_at(FileId::CheckpointDraft, offset, part)?;
-        disk.sync(FileId::CheckpointDraft)?;
-    }
+    write_in_steps(disk, FileId::CheckpointDraft, 0, encoded)?;
     disk.rename(FileId::CheckpointDraft, FileId::Checkpoint(copy))?;
     disk.sync_folder()
 }
@@ -122,12 +145,6 @@ fn write_copy(disk: &mut impl Disk, copy: u8, encoded: &[u8]) -> Result<(), Disk
 /// A copy that is missing or unreadable comes back empty.
 fn read_copy(disk: &mut impl Disk, copy: u8) -> Result<Vec<u8>, DiskError> {
     let file = FileId::Checkpoint(copy);
-    let mut encoded = vec![0; disk.size(file)?.unwrap_or(0) as usize];
-    for (part, offset) in encoded.chunks_mut(SYNC_STEP).zip((0..).step_by(SYNC_STEP)) {
-        match disk.read_at(file, offset, part) {
-            Err(DiskError::Unreadable(_)) => return Ok(Vec::new()),
-            other => other?,
-        }
-    }
-    Ok(encoded)
+    let len = disk.size(file)?.unwrap_or(0);
+    read_in_steps(disk, file, len)
 }

@@ -1,10 +1,15 @@
 //! The checksums of the disk format. The tests pin their values.
 
-use crc_fast::{crc32_iscsi, crc64_nvme};
+use crc_fast::{CrcAlgorithm, checksum_combine, crc32_iscsi, crc64_nvme};
 
 /// Guards journal batches and checkpoints.
 pub(crate) fn of_bytes(bytes: &[u8]) -> u64 {
     crc64_nvme(bytes)
+}
+
+/// [`of_bytes`] for some bytes whose checksum is `sum`, followed by `more`.
+pub(crate) fn extended(sum: u64, more: &[u8]) -> u64 {
+    checksum_combine(CrcAlgorithm::Crc64Nvme, sum, of_bytes(more), more.len() as u64)
 }
 
 /// Guards a block of data, or a page of the index.

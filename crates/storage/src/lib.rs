@@ -10,6 +10,7 @@
 //!
 //! The [`Engine`] drives the same core on threads and real files.
 
+mod chain;
 mod checkpoint;
 mod checksum;
 pub mod disk;

@@ -102,7 +102,7 @@ pub fn recover_as<L: Fold>(
     marker::check_or_format(disk, Owner::Node(node), |disk| {
         disk.reserve(FileId::Ring, geometry.journal_bytes)?;
         disk.sync(FileId::Ring)?;
-        let mut store = Store::restore(Snapshot::empty(geometry.store));
+        let mut store = Store::restore(Snapshot::empty(geometry.store), None);
         open_run(disk, Mark::first(geometry, seed), &mut store, &L::default())
     })?;
     // A process that was only killed leaves things that can be read but are not yet durable.
@@ -110,10 +110,10 @@ pub fn recover_as<L: Fold>(
     disk.sync(FileId::Ring)?;
     disk.sync(FileId::Spill)?;
 
-    let Saved { mark, snapshot, state } = Saved::load(disk)?;
+    let Saved { mark, snapshot, state, chain } = Saved::load(disk)?;
     let mut ledger =
         L::decode(&state).map_err(|reason| OpenError::Undecodable { lsn: mark.lsn, reason })?;
-    let mut store = Store::restore(snapshot);
+    let mut store = Store::restore(snapshot, chain);
     let (last, damaged) = replay(disk, mark, &mut ledger, &mut store)?;
 
     let mark = mark.next_run(geometry, last);

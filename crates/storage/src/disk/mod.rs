@@ -63,6 +63,11 @@ pub enum FileId {
     /// Copy 0 or copy 1.
     Checkpoint(u8),
     CheckpointDraft,
+    /// Copy 0 or copy 1 of a large store's map. A new one takes the slot that the last did not.
+    Map {
+        slot: bool,
+        copy: u8,
+    },
 }
 
 /// What a file is for.
@@ -82,7 +87,9 @@ impl FileId {
             FileId::Ring | FileId::Spill => FileKind::Journal,
             FileId::Data(_) => FileKind::Data,
             FileId::Index(_) => FileKind::Index,
-            FileId::Checkpoint(_) | FileId::CheckpointDraft => FileKind::Checkpoint,
+            FileId::Checkpoint(_) | FileId::CheckpointDraft | FileId::Map { .. } => {
+                FileKind::Checkpoint
+            }
         }
     }
 }
@@ -99,6 +106,7 @@ impl fmt::Display for FileId {
             FileId::Index(number) => write!(f, "index.{number}"),
             FileId::Checkpoint(copy) => write!(f, "checkpoint.{copy}"),
             FileId::CheckpointDraft => f.write_str("checkpoint.draft"),
+            FileId::Map { slot, copy } => write!(f, "map-{}.{copy}", u8::from(*slot)),
         }
     }
 }
@@ -140,4 +148,37 @@ pub(crate) fn salvage(
         }
     }
     Ok(())
+}
+
+/// The most that is written between two syncs, so that a big map does not hog the disk.
+const STEP: usize = 4 << 20;
+
+/// Writes and syncs.
+pub(crate) fn write_in_steps(
+    disk: &mut impl Disk,
+    file: FileId,
+    offset: u64,
+    data: &[u8],
+) -> Result<(), DiskError> {
+    for (part, offset) in data.chunks(STEP).zip((offset..).step_by(STEP)) {
+        disk.write_at(file, offset, part)?;
+        disk.sync(file)?;
+    }
+    Ok(())
+}
+
+/// The first `len` bytes of a file, or none if some are unreadable.
+pub(crate) fn read_in_steps(
+    disk: &mut impl ReadDisk,
+    file: FileId,
+    len: u64,
+) -> Result<Vec<u8>, DiskError> {
+    let mut bytes = vec![0; len as usize];
+    for (part, offset) in bytes.chunks_mut(STEP).zip((0..).step_by(STEP)) {
+        match disk.read_at(file, offset, part) {
+            Err(DiskError::Unreadable(_)) => return Ok(Vec::new()),
+            other => other?,
+        }
+    }
+    Ok(bytes)
 }

@@ -43,7 +43,7 @@ pub(super) struct Heap {
     kind: HeapKind,
     pub(super) shape: Shape,
     /// The blocks in use, for each segment.
-    used: Vec<Mask>,
+    pub(super) used: Vec<Mask>,
 }
 
 /// Free space in one segment.
@@ -134,12 +134,17 @@ pub(super) struct Scribe {
 
 impl Scribe {
     pub(super) fn new(heap: Heap) -> Scribe {
-        let free = |segment: &u64| u64::from(heap.free_in(*segment).count());
-        let segments = (0..heap.used.len() as u64).rev();
-        let mut candidates: Vec<u64> = segments.filter(|segment| free(segment) > 0).collect();
-        candidates.sort_by_cached_key(free);
-        let spare: u64 = candidates.iter().map(free).sum();
-        let live = heap.used.len() as u64 * heap.shape.segment_blocks - spare;
+        // There are millions, so they are put in bins rather than sorted.
+        let (mut by_room, mut live) = (vec![Vec::new(); heap.shape.segment_blocks as usize], 0);
+        for (segment, used) in heap.used.iter().enumerate().rev() {
+            let count = u64::from(used.count());
+            if let Some(bin) = (heap.shape.segment_blocks - count).checked_sub(1) {
+                by_room[bin as usize].push(segment as u64);
+            }
+            live += count;
+        }
+        let candidates = by_room.concat();
+        let spare = heap.used.len() as u64 * heap.shape.segment_blocks - live;
         Scribe {
             excess: spare.saturating_sub(live.min(SPARE_BLOCKS).max(live / SPARE_SHARE)),
             heap,
@@ -204,7 +209,7 @@ impl Scribe {
         Ok(heap)
     }
 
-    fn allocate(&mut self) -> Address {
+    pub(super) fn allocate(&mut self) -> Address {
         if self.room.is_empty() {
             self.segment = self.next_segment();
             self.room = self.heap.free_in(self.segment);

@@ -27,7 +27,7 @@ pub(super) struct Entry {
 }
 
 /// One page of entries, which all lie in one zone.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Leaf {
     first: u64,
     /// How far its last entry lies beyond its first.
@@ -55,6 +55,15 @@ impl Leaf {
             page: index.put(disk, &page)?,
             sum: checksum::of_block(&page),
         })
+    }
+
+    pub(super) fn first(&self) -> u64 {
+        self.first
+    }
+
+    /// Stands for its absence.
+    pub(super) fn emptied(&self) -> Leaf {
+        Leaf { first: self.first, reach: 0, entries: 0, page: Address(0), sum: 0 }
     }
 
     /// From its first entry to its last.

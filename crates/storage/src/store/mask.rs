@@ -1,6 +1,6 @@
 //! Which blocks of one segment something concerns.
 
-use std::ops::{BitOr, Range, Sub};
+use std::ops::{BitOr, BitXor, Range, Sub};
 
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,14 @@ impl BitOr for Mask {
 
     fn bitor(self, other: Mask) -> Mask {
         Mask(std::array::from_fn(|word| self.0[word] | other.0[word]))
+    }
+}
+
+impl BitXor for Mask {
+    type Output = Mask;
+
+    fn bitxor(self, other: Mask) -> Mask {
+        Mask(std::array::from_fn(|word| self.0[word] ^ other.0[word]))
     }
 }
 

@@ -18,8 +18,11 @@ mod lookup;
 mod mask;
 mod patches;
 mod query;
+#[cfg(test)]
+mod scale;
 mod snapshot;
 mod stacks;
+mod steps;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -34,6 +37,7 @@ use self::patches::Patches;
 pub use self::query::Reading;
 pub(crate) use self::snapshot::Snapshot;
 use self::stacks::{LayerId, Stacks};
+use crate::chain::Chain;
 use crate::disk::{Disk, DiskError};
 
 /// No method of it touches the disk. They hand out the work that does, to be done on any thread.
@@ -45,6 +49,8 @@ pub struct Store {
     /// The generation that a checkpoint is saving.
     sealed: Option<Arc<Generation>>,
     snapshot: Arc<Snapshot>,
+    /// Where its map is kept, if not in the checkpoint itself.
+    chain: Option<Chain>,
     /// The snapshot before it, whose blocks a slow reading may still want.
     former: Weak<Snapshot>,
     unwanted: Unwanted,
@@ -56,11 +62,12 @@ type Generation = BTreeMap<LayerId, Patches>;
 pub(crate) struct Sealed {
     stacks: Arc<Stacks>,
     generation: Arc<Generation>,
-    snapshot: Arc<Snapshot>,
+    pub(crate) snapshot: Arc<Snapshot>,
+    pub(crate) chain: Option<Chain>,
 }
 
 impl Store {
-    pub(crate) fn restore(snapshot: Snapshot) -> Store {
+    pub(crate) fn restore(snapshot: Snapshot, chain: Option<Chain>) -> Store {
         Store {
             stacks: snapshot.stacks.clone(),
             gathering: Generation::new(),
@@ -69,6 +76,7 @@ impl Store {
             former: Weak::new(),
             unwanted: snapshot.empty_segments(),
             snapshot: Arc::new(snapshot),
+            chain,
         }
     }
 
@@ -125,11 +133,13 @@ impl Store {
         let generation = Arc::new(std::mem::take(&mut self.gathering));
         assert!(self.sealed.replace(generation.clone()).is_none(), "one checkpoint at a time");
         self.unsaved = 0;
-        Sealed { stacks: self.stacks.clone(), generation, snapshot: self.snapshot.clone() }
+        let (stacks, snapshot) = (self.stacks.clone(), self.snapshot.clone());
+        Sealed { stacks, generation, snapshot, chain: self.chain }
     }
 
     /// Both copies of the checkpoint are in place.
-    pub(crate) fn finish_checkpoint(&mut self, edition: &Edition) {
+    pub(crate) fn finish_checkpoint(&mut self, edition: &Edition, chain: Option<Chain>) {
+        self.chain = chain;
         self.sealed = None;
         self.former = Arc::downgrade(&self.snapshot);
         self.snapshot = edition.snapshot.clone();

@@ -1,0 +1,80 @@
+//! Where a large store keeps its map, so that a checkpoint writes only what has changed.
+//!
+//! A **chain** is the whole map, followed by each later checkpoint's changes to it, in two files
+//! that are alike. A checkpoint says how long they are and what their checksum is, so whatever a
+//! crash leaves beyond that does not matter. A chain that has grown too long is begun afresh.
+
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::extent::BLOCK;
+
+use crate::checksum;
+use crate::disk::{Disk, DiskError, FileId, read_in_steps, write_in_steps};
+use crate::store::Snapshot;
+
+/// A chain may grow by half, and by this much besides.
+const SLACK: u64 = 4 * BLOCK;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Chain {
+    slot: bool,
+    pub(crate) len: u64,
+    sum: u64,
+    /// It takes no more once it is this long. One that was loaded takes none, so that recovery
+    /// renews both copies.
+    #[serde(skip)]
+    limit: u64,
+}
+
+impl Chain {
+    /// Makes the map of `new` durable, but for its files' names. `last` holds that of `old`, and
+    /// still does afterwards.
+    pub(crate) fn save(
+        disk: &mut impl Disk,
+        last: Option<Chain>,
+        old: &Snapshot,
+        new: &Snapshot,
+    ) -> Result<Chain, DiskError> {
+        if let Some(chain) = last.filter(|chain| chain.len < chain.limit) {
+            return chain.append(disk, new.steps_from(old));
+        }
+        Chain::remove_all_but(disk, last)?;
+        let slot = last.is_some_and(|last| !last.slot);
+        let empty = Chain { slot, len: 0, sum: checksum::of_bytes(&[]), limit: 0 };
+        let chain = empty.append(disk, new.steps_from(&new.without_map()))?;
+        Ok(Chain { limit: chain.len + chain.len / 2 + SLACK, ..chain })
+    }
+
+    /// Its steps, unless both copies are damaged.
+    pub(crate) fn load(self, disk: &mut impl Disk) -> Result<Option<Vec<u8>>, DiskError> {
+        for file in files(self.slot) {
+            let len = self.len.min(disk.size(file)?.unwrap_or(0));
+            let steps = read_in_steps(disk, file, len)?;
+            if steps.len() as u64 == self.len && checksum::of_bytes(&steps) == self.sum {
+                return Ok(Some(steps));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(crate) fn remove_all_but(
+        disk: &mut impl Disk,
+        kept: Option<Chain>,
+    ) -> Result<(), DiskError> {
+        let slots = [false, true].into_iter().filter(|slot| kept.is_none_or(|it| it.slot != *slot));
+        slots.flat_map(files).try_for_each(|file| disk.remove(file))
+    }
+
+    fn append(self, disk: &mut impl Disk, mut steps: Vec<u8>) -> Result<Chain, DiskError> {
+        // So that the next write shares no physical sector with this one.
+        steps.resize(steps.len().next_multiple_of(BLOCK as usize), 0);
+        for file in files(self.slot) {
+            write_in_steps(disk, file, self.len, &steps)?;
+        }
+        let (len, sum) = (self.len + steps.len() as u64, checksum::extended(self.sum, &steps));
+        Ok(Chain { len, sum, ..self })
+    }
+}
+
+fn files(slot: bool) -> [FileId; 2] {
+    [0, 1].map(|copy| FileId::Map { slot, copy })
+}

@@ -1,0 +1,115 @@
+//! What checkpoints cost a large store, whose snapshot is made up. Only the map is read and written.
+//!
+//! `STORE_GB=8000 cargo test --release -p twinsite-storage --lib scale -- --nocapture`
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use twinsite_protocol::extent::BLOCK;
+use twinsite_protocol::ids::VolumeId;
+
+use super::Snapshot;
+use super::heap::{Address, Cause, Scribe, Unwanted};
+use super::layer::Layer;
+use super::leaf::Leaf;
+use super::mask::Mask;
+use crate::chain::Chain;
+use crate::checksum::mix;
+use crate::disk::{FileDisk, SimDisk};
+use crate::geometry::Geometry;
+
+/// Pages that are split as they fill are about two thirds full.
+const ENTRIES: u64 = 170;
+const VOLUME_LEAVES: u64 = (64 << 30) / BLOCK / ENTRIES;
+
+/// Half a ring of random writes, each to a leaf of its own.
+const WRITES: u64 = 60_000;
+
+fn leaf(number: u64, salt: u64) -> Leaf {
+    let noise = mix(number ^ salt << 32);
+    let fields = (number % VOLUME_LEAVES * 256, 255u32, ENTRIES as u16, noise >> 40, noise as u32);
+    postcard::from_bytes(&postcard::to_stdvec(&fields).unwrap()).unwrap()
+}
+
+/// Long rewriting has left an eighth of every segment free, and scattered.
+fn scattered(blocks: u64) -> Vec<Mask> {
+    let word = |seed: u64| mix(3 * seed) | mix(3 * seed + 1) | mix(3 * seed + 2);
+    let mask = |segment: u64| Some([0, 1, 2, 3].map(|at| word(4 * segment + at))).into();
+    (0..blocks / 224).map(mask).collect()
+}
+
+fn made_up(leaves: u64) -> Snapshot {
+    let mut snapshot = Snapshot::empty(Geometry::PRODUCTION.store);
+    for (first, volume) in (0..leaves).step_by(VOLUME_LEAVES as usize).zip(0..) {
+        let id = Arc::make_mut(&mut snapshot.stacks).begin_image(VolumeId(volume));
+        let leaves = (first..leaves.min(first + VOLUME_LEAVES)).map(|it| leaf(it, 0)).collect();
+        snapshot.layers.insert(id, Arc::new(Layer { leaves, ..Layer::default() }));
+    }
+    (snapshot.data.used, snapshot.index.used) = (scattered(leaves * ENTRIES), scattered(leaves));
+    snapshot
+}
+
+/// Changes the map as a generation does, and copies as much of it.
+fn rewritten(old: &Snapshot, leaves: u64, round: u64) -> Snapshot {
+    let picks = || (0..WRITES).map(|write| mix(round * WRITES + write));
+    let mut new = Snapshot { layers: old.layers.clone(), ..old.without_map() };
+    let mut layers: Vec<_> = new.layers.values_mut().map(Arc::make_mut).collect();
+    for number in picks().map(|pick| pick % leaves) {
+        let layer = &mut layers[(number / VOLUME_LEAVES) as usize];
+        layer.leaves[(number % VOLUME_LEAVES) as usize] = leaf(number, round);
+    }
+    for (heap, next) in [(&old.data, &mut new.data), (&old.index, &mut new.index)] {
+        let (mut scribe, blocks) = (Scribe::new(heap.clone()), heap.used.len() as u64 * 256);
+        for pick in picks() {
+            scribe.allocate();
+            scribe.free(Address(pick % blocks), Cause::Rewritten);
+        }
+        *next = scribe.finish(&mut SimDisk::new(), &mut Unwanted::new()).unwrap();
+    }
+    new
+}
+
+fn memory(field: &str) -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let size = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
+    size.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+}
+
+fn encoded(snapshot: &Snapshot) -> Bytes {
+    postcard::to_stdvec(snapshot).unwrap().into()
+}
+
+#[test]
+fn a_checkpoint_writes_a_fraction_of_the_map_and_memory_stays_in_its_budget() {
+    let gigabytes: u64 = std::env::var("STORE_GB").map_or(1000, |size| size.parse().unwrap());
+    let leaves = gigabytes * 1_000_000_000 / BLOCK / ENTRIES;
+    let dir = tempfile::tempdir().unwrap();
+    let disk = &mut FileDisk::new(dir.path());
+    let mut snapshot = made_up(leaves);
+    println!("{gigabytes} GB in {leaves} leaves: {} MiB at rest", memory("VmRSS:"));
+
+    let (new, began) = (rewritten(&snapshot, leaves, 0), Instant::now());
+    let mut chain = Chain::save(disk, None, &snapshot, &new).unwrap();
+    println!("the whole map: twice {} MB in {:.2?}", chain.len / 1_000_000, began.elapsed());
+    snapshot = new;
+    for round in 1..=5 {
+        let began = Instant::now();
+        let new = rewritten(&snapshot, leaves, round);
+        let edited = began.elapsed();
+        let next = Chain::save(disk, Some(chain), &snapshot, &new).unwrap();
+        let (added, saved) = (next.len - chain.len, began.elapsed() - edited);
+        println!("a change: made in {edited:.2?}, twice {} kB in {saved:.2?}", added / 1000);
+        assert!(added < 64 * WRITES);
+        (snapshot, chain) = (new, next);
+    }
+    let peak = memory("VmHWM:");
+    println!("{peak} MiB at the peak");
+    assert!(peak <= 256 * gigabytes / 1000 + 64);
+
+    let began = Instant::now();
+    let steps = chain.load(disk).unwrap().unwrap();
+    let loaded = snapshot.without_map().with_map(&steps).filter(Snapshot::is_sound).unwrap();
+    println!("the chain is loaded in {:.2?}", began.elapsed());
+    assert!(encoded(&loaded) == encoded(&snapshot));
+}

@@ -1,0 +1,144 @@
+//! The bulk of a snapshot, its **map**, as the steps that make it from an earlier one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::heap::{Heap, HeapKind};
+use super::layer::Layer;
+use super::leaf::Leaf;
+use super::mask::Mask;
+use super::snapshot::Snapshot;
+use super::stacks::LayerId;
+use crate::ranges::Ranges;
+
+#[derive(Serialize, Deserialize)]
+enum Step {
+    /// A zero byte, so steps can be padded.
+    Nothing,
+    /// Begins or changes a layer. Its zeros and its lost blocks are given in full.
+    Layer(LayerId, Ranges, Ranges),
+    /// Replaces that layer's leaf with the same first block. One without entries only removes it.
+    Leaf(Leaf),
+    DropLayer(LayerId),
+    /// Keeps so many of the doomed leaves.
+    KeepDoomed(usize),
+    Doom(Leaf),
+    Heap(HeapKind),
+    /// Skips so many of that heap's segments, and flips these blocks of the next.
+    Flip(usize, Mask),
+}
+
+impl Snapshot {
+    /// Whether the map is too small to be worth keeping apart.
+    pub(crate) fn is_small(&self) -> bool {
+        let leaves: usize = self.layers.values().map(|layer| layer.leaves.len()).sum();
+        leaves + self.doomed.len() <= 2 * self.index.shape.leaf_entries
+    }
+
+    pub(crate) fn without_map(&self) -> Snapshot {
+        Snapshot { stacks: self.stacks.clone(), ..Snapshot::empty(self.index.shape) }
+    }
+
+    pub(crate) fn steps_from(&self, old: &Snapshot) -> Vec<u8> {
+        let mut encoded = Vec::new();
+        let mut emit = |step: Step| {
+            let so_far = std::mem::take(&mut encoded);
+            encoded = postcard::to_extend(&step, so_far).expect("a step can be encoded");
+        };
+        let dropped = old.layers.keys().filter(|id| !self.layers.contains_key(id));
+        dropped.for_each(|id| emit(Step::DropLayer(*id)));
+        for (id, layer) in &self.layers {
+            let before = old.layers.get(id);
+            if !before.is_some_and(|before| Arc::ptr_eq(before, layer)) {
+                emit(Step::Layer(*id, layer.zeros.clone(), layer.lost.clone()));
+                leaf_steps(before.map_or(&[], |it| &it.leaves), &layer.leaves, &mut emit);
+            }
+        }
+        let kept = old.doomed.iter().zip(&self.doomed).take_while(|(old, new)| old == new).count();
+        emit(Step::KeepDoomed(kept));
+        self.doomed[kept..].iter().for_each(|leaf| emit(Step::Doom(*leaf)));
+        for kind in [HeapKind::Data, HeapKind::Index] {
+            emit(Step::Heap(kind));
+            heap_steps(old.heap(kind), self.heap(kind), &mut emit);
+        }
+        encoded
+    }
+
+    /// Gives a snapshot [without a map](Snapshot::without_map) the one that `steps` make, unless
+    /// they make no sense. They may be those of many checkpoints, one after another.
+    pub(crate) fn with_map(mut self, mut steps: &[u8]) -> Option<Snapshot> {
+        let mut layers = BTreeMap::<LayerId, Layer>::new();
+        let (mut layer, mut heap, mut segment) = (None, &mut self.data.used, 0usize);
+        while !steps.is_empty() {
+            let step;
+            (step, steps) = postcard::take_from_bytes(steps).ok()?;
+            match step {
+                Step::Nothing => {}
+                Step::Layer(id, zeros, lost) => {
+                    let changed = layers.entry(id).or_default();
+                    (changed.zeros, changed.lost) = (zeros, lost);
+                    layer = Some(changed);
+                }
+                Step::Leaf(leaf) => layer.as_mut()?.leaves.push(leaf),
+                Step::DropLayer(id) => (layer, _) = (None, layers.remove(&id)),
+                Step::KeepDoomed(count) => self.doomed.truncate(count),
+                Step::Doom(leaf) => self.doomed.push(leaf),
+                Step::Heap(HeapKind::Data) => (heap, segment) = (&mut self.data.used, 0),
+                Step::Heap(HeapKind::Index) => (heap, segment) = (&mut self.index.used, 0),
+                Step::Flip(skip, blocks) => {
+                    segment = segment.checked_add(skip)?;
+                    if segment == heap.len() {
+                        heap.push(Mask::default());
+                    }
+                    let used = heap.get_mut(segment)?;
+                    *used = *used ^ blocks;
+                    segment += 1;
+                }
+            }
+        }
+        layers.values_mut().for_each(|layer| keep_latest(&mut layer.leaves));
+        self.layers = layers.into_iter().map(|(id, layer)| (id, Arc::new(layer))).collect();
+        Some(self)
+    }
+}
+
+fn leaf_steps(old: &[Leaf], new: &[Leaf], emit: &mut impl FnMut(Step)) {
+    let mut old = old.iter().peekable();
+    for leaf in new {
+        while let Some(gone) = old.next_if(|old| old.first() < leaf.first()) {
+            emit(Step::Leaf(gone.emptied()));
+        }
+        if old.next_if(|old| old.first() == leaf.first()) != Some(leaf) {
+            emit(Step::Leaf(*leaf));
+        }
+    }
+    old.for_each(|gone| emit(Step::Leaf(gone.emptied())));
+}
+
+/// A heap never has fewer segments than it had.
+fn heap_steps(old: &Heap, new: &Heap, emit: &mut impl FnMut(Step)) {
+    let mut next = 0;
+    for (segment, used) in new.used.iter().enumerate() {
+        let before = old.used.get(segment);
+        if before != Some(used) {
+            emit(Step::Flip(segment - next, before.map_or(*used, |before| *before ^ *used)));
+            next = segment + 1;
+        }
+    }
+}
+
+/// Puts leaves in order, and keeps the last for each first block, unless that is empty.
+fn keep_latest(leaves: &mut Vec<Leaf>) {
+    leaves.sort_by_key(Leaf::first);
+    leaves.dedup_by(|later, kept| {
+        let replaces = later.first() == kept.first();
+        if replaces {
+            *kept = *later;
+        }
+        replaces
+    });
+    leaves.retain(|leaf| leaf.entries > 0);
+    leaves.shrink_to_fit();
+}
