@@ -89,3 +89,51 @@ impl Checkpointer {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+
+    use bytes::Bytes;
+    use twinsite_protocol::extent::{Content, Extent, Piece};
+    use twinsite_protocol::ids::VolumeId;
+    use twinsite_protocol::store::{Answer, Change, Query};
+
+    use super::super::threads::Threads;
+    use super::*;
+    use crate::store::Snapshot;
+    use crate::{Folder, Geometry};
+
+    #[test]
+    fn a_slow_reading_holds_up_the_checkpoint_that_would_reuse_its_blocks() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut threads = Threads::new(Folder::lock(dir.path()).unwrap(), Arc::new(drop));
+        let empty = Store::restore(Snapshot::empty(Geometry::TINY.store), None);
+        let store = Arc::new(Mutex::new(empty));
+        let ((to_saver, sealed), (to_marks, marks)) = (channel(), channel());
+        let (journal, jobs) = channel();
+        let saver = Checkpointer { store: store.clone(), sealed, marks, journal };
+        threads.spawn("checkpoint", |context| saver.run(context)).unwrap();
+
+        let (volume, extents) = (VolumeId(0), vec![Extent::of_blocks(0..2)]);
+        let piece = |byte| Piece { offset: 0, content: Content::Data(vec![byte; 8 << 10].into()) };
+        let begin = |byte| {
+            let mut store = lock(&store);
+            store.apply(Change::Write { volume, piece: piece(byte) });
+            to_marks.send(Mark::first(Geometry::TINY, 0)).unwrap();
+            to_saver.send((store.begin_checkpoint(), Unencoded::new(Bytes::new))).unwrap();
+        };
+        let is_finish = |job| matches!(job, JournalJob::FinishCheckpoint);
+        begin(1);
+        assert!(jobs.iter().any(is_finish));
+        let reading = lock(&store).read(Query::Read { volume, extents, budget: u64::MAX });
+        begin(2);
+        assert!(jobs.iter().any(is_finish));
+        begin(3);
+        assert!(!jobs.recv_timeout(2 * LOOK).is_ok_and(is_finish));
+        let answer = reading.answer(&mut threads.context().disk).unwrap();
+        assert!(matches!(answer, Answer::Read(pieces) if pieces == [piece(1)]));
+        drop(reading);
+        assert!(jobs.iter().any(is_finish));
+    }
+}

@@ -4,7 +4,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use twinsite_storage::{Disk, FileId, FileKind, Geometry, OpenError, ReadDisk, SimDisk};
 
-use crate::model::{Model, Op, Sector};
+use crate::model::{Model, Op, SECTORS, Sector};
 use crate::rig::{GEOMETRY, Rig, dice};
 
 fn filler(byte: u8, len: usize) -> Op {
@@ -110,7 +110,7 @@ fn two_bad_checkpoints_are_an_error() {
 /// The newer checkpoint frees a block that the older one needs, and recovery reuses free blocks.
 #[test]
 fn the_first_copy_may_rot_after_crashes_in_a_checkpoint_and_in_its_recovery() {
-    for in_checkpoint in 0..30 {
+    for in_checkpoint in 0..50 {
         let mut rig = Rig::new(Geometry::TINY);
         rig.run([Op::Write { volume: 0, sectors: 0..32, value: Sector::Data(1) }]);
         rig.checkpoint();
@@ -124,16 +124,81 @@ fn the_first_copy_may_rot_after_crashes_in_a_checkpoint_and_in_its_recovery() {
         rig.append(Op::Write { volume: 1, sectors: 0..32, value: Sector::Data(3) }, false);
         rig.write_batch().unwrap();
         rig.disk.fail_after(in_checkpoint);
-        rig.settle().ok();
-        for in_recovery in 0..60 {
+        let saved = rig.settle().is_ok();
+        assert!(saved || in_checkpoint < 49, "the last crashes must come after the checkpoint");
+        for in_recovery in 0..90 {
             let mut disk = rig.disk.clone();
             disk.fail_after(in_recovery);
-            Rig::recover(&mut disk, Geometry::TINY).ok();
+            let recovered = Rig::recover(&mut disk, Geometry::TINY).is_ok();
+            assert!(recovered || in_recovery < 89, "the last crashes must come after recovery");
             disk.revive();
             overwrite(&mut disk, FileId::Checkpoint(0), 3, b"rot");
             let found = Rig::recover(&mut disk, Geometry::TINY).unwrap().image();
             assert_eq!(found, Model::of(&rig.ops).image);
         }
+    }
+}
+
+/// Its map is in a chain, which so many more checkpoints have added to or begun afresh.
+fn large_store(checkpoints: u64) -> Rig {
+    let mut rig = Rig::new(Geometry::TINY.with_journal_bytes(1 << 20));
+    for at in 0..=checkpoints {
+        let sectors = if at == 0 { 0..SECTORS * 2 } else { 8 * at..8 * at + 9 };
+        rig.run([Op::Write { volume: 0, sectors, value: Sector::Data(1 + at as u8) }]);
+        rig.checkpoint();
+    }
+    rig
+}
+
+fn map_files(disk: &mut SimDisk) -> Vec<FileId> {
+    let all = [false, true].map(|slot| [0, 1].map(|copy| FileId::Map { slot, copy }));
+    all.into_iter().flatten().filter(|file| disk.size(*file).unwrap().is_some()).collect()
+}
+
+fn rot_the_end(disk: &mut SimDisk, file: FileId) {
+    let len = disk.size(file).unwrap().unwrap();
+    overwrite(disk, file, len - 4096, b"rot");
+}
+
+#[test]
+fn either_copy_of_the_map_may_rot_and_recovery_renews_it() {
+    for checkpoints in 0..12 {
+        let mut rig = large_store(checkpoints);
+        let image = rig.image();
+        for copy in [0, 1, 0] {
+            let files = map_files(&mut rig.disk);
+            assert_eq!(files.len(), 2);
+            rot_the_end(&mut rig.disk, files[copy]);
+            rig = Rig::recover(&mut rig.disk, Geometry::TINY).unwrap();
+            assert_eq!(rig.image(), image);
+        }
+    }
+}
+
+/// It must not pass for an append that a crash cut short.
+#[test]
+fn rot_at_the_end_of_both_copies_of_the_map_is_an_error() {
+    let mut disk = large_store(2).disk;
+    map_files(&mut disk).into_iter().for_each(|file| rot_the_end(&mut disk, file));
+    assert!(matches!(Rig::recover(&mut disk, GEOMETRY), Err(OpenError::RottenCheckpoints)));
+}
+
+#[test]
+fn a_large_store_survives_a_power_loss_at_every_operation_of_a_checkpoint() {
+    for checkpoints in 0..12 {
+        let mut finished = false;
+        for operations in 0..60 {
+            let mut rig = large_store(checkpoints);
+            rig.run([Op::Write { volume: 0, sectors: 3..20, value: Sector::Data(99) }]);
+            let image = rig.image();
+            rig.journal.want_checkpoint();
+            rig.disk.fail_after(operations);
+            finished = rig.settle().is_ok();
+            rig.disk.power_loss(dice(operations));
+            rig.disk.rot(FileKind::Checkpoint, dice(operations + checkpoints));
+            assert_eq!(Rig::recover(&mut rig.disk, GEOMETRY).unwrap().image(), image);
+        }
+        assert!(finished);
     }
 }
 

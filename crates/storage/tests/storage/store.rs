@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use twinsite_protocol::extent::{BLOCK, Extent, Piece, Run, SECTOR, VOLUME_SIZE_MAX};
 use twinsite_protocol::ids::VolumeId;
 use twinsite_protocol::store::{Answer, Digests, Fingerprint, Query};
-use twinsite_storage::{Disk, FileId, FileKind, Geometry, ReadDisk};
+use twinsite_storage::{Disk, FileId, FileKind, Geometry, ReadDisk, Shape};
 
 use crate::model::*;
 use crate::rig::{GEOMETRY, Rig, dice};
@@ -112,6 +112,61 @@ fn a_block_in_the_wrong_place_is_lost() {
     assert_eq!(rig.image()[&(0, 8)], Sector::Lost);
 }
 
+/// Each page has three entries, so one stands in for another without being out of order.
+#[test]
+fn a_page_in_the_wrong_place_is_lost_even_with_its_blocks() {
+    let (_, mut rig) = after(vec![write(0..24, Sector::Data(1)), write(24..48, Sector::Data(2))]);
+    rig.tidy_up();
+    let mut pages = vec![0; 16 * BLOCK as usize];
+    rig.disk.read_at(FileId::Index(0), 0, &mut pages).unwrap();
+    let pages = pages.chunks(BLOCK as usize).zip(0..);
+    let pages: Vec<_> = pages.filter(|(page, _)| page.iter().any(|byte| *byte != 0)).collect();
+    let [(one, _), (_, other)] = pages[..] else { panic!("{} pages", pages.len()) };
+    rig.disk.write_at(FileId::Index(0), other * BLOCK, one).unwrap();
+    let (image, expected) = (rig.image(), Model::of(&rig.ops).image);
+    let wrong = image.iter().filter(|(key, value)| expected[key] != **value);
+    assert!(wrong.map(|(_, value)| *value).eq([Sector::Lost; 24]));
+}
+
+/// A quarter of every segment stays, so none is ever empty enough to be used by choice.
+#[test]
+fn gaps_are_filled_before_the_heap_grows_far() {
+    let store = Shape { segment_blocks: 16, ..GEOMETRY.store };
+    let mut rig = Rig::new(Geometry { store, journal_bytes: 1 << 20, ..GEOMETRY });
+    for kept in 0..64 {
+        let blocks = [100 + 4 * kept..104 + 4 * kept, 0..12];
+        rig.run(blocks.map(|it| write(it.start * 8..it.end * 8, Sector::Data(1))));
+        rig.checkpoint();
+    }
+    assert!(rig.disk.bytes_used(FileKind::Data) <= 3 * (4 * 64 + 12) * BLOCK);
+}
+
+#[test]
+fn folding_outruns_the_writes_to_the_layer_that_it_empties() {
+    let mut rig = Rig::new(Geometry::TINY.with_journal_bytes(1 << 20));
+    let (all, admit) = (0..SECTORS, Op::Admit { group: 0 });
+    rig.run([write(all.clone(), Sector::Data(1))]);
+    rig.checkpoint();
+    rig.run([stage(all.clone(), Sector::Data(2)), admit]);
+    for _ in 0..10 {
+        rig.run([write(all.clone(), Sector::Data(3))]);
+        rig.checkpoint();
+    }
+    assert!(!rig.store.has_chores());
+}
+
+#[test]
+fn space_that_a_crash_kept_from_being_given_back_is_given_back_after_it() {
+    let (_, mut rig) = after(vec![write(0..24, Sector::Data(1))]);
+    rig.checkpoint();
+    rig.run([Op::Drop { volume: 0 }]);
+    rig.checkpoint();
+    assert!(!rig.store.has_chores() && rig.disk.bytes_used(FileKind::Data) > 0);
+    let mut rig = Rig::recover(&mut rig.disk, GEOMETRY).unwrap();
+    rig.tidy_up();
+    assert_eq!(rig.disk.bytes_used(FileKind::Data), 0);
+}
+
 #[test]
 fn rewriting_takes_bounded_space() {
     let (_, mut rig) = after(vec![write(0..SECTORS, Sector::Data(1))]);
@@ -120,6 +175,7 @@ fn rewriting_takes_bounded_space() {
         let start = random(SECTORS / BLOCK_SECTORS) * BLOCK_SECTORS;
         rig.run([write(start..start + BLOCK_SECTORS, Sector::Data(2))]);
         assert!(rig.disk.bytes_used(FileKind::Data) <= 3 * SECTORS * SECTOR);
+        assert!(rig.disk.bytes_used(FileKind::Index) <= 3 * SECTORS * SECTOR);
     }
 }
 
@@ -188,7 +244,16 @@ proptest! {
         prop_assert_eq!(digest(&mut rig, limit), expected);
     }
 
-#[test]
+    #[test]
+    fn nothing_is_left_once_every_volume_has_gone(ops in vec(any_op(), 0..60)) {
+        let (_, mut rig) = after(ops);
+        rig.run((0..VOLUMES).map(|volume| Op::Drop { volume }));
+        rig.tidy_up();
+        prop_assert_eq!(rig.disk.bytes_used(FileKind::Data), 0);
+        prop_assert_eq!(rig.disk.bytes_used(FileKind::Index), 0);
+    }
+
+    #[test]
     fn a_reading_sees_the_store_as_it_was(
         before in vec(any_op(), 0..30),
         later in vec(any_op(), 0..30),
@@ -213,6 +278,8 @@ proptest! {
     ) {
         let (_, mut rig) = after(ops);
         rig.checkpoint();
+        // In a layer that is yet to be folded, those holes hide data.
+        let is_layered = rig.store.has_chores() || later.iter().any(|op| matches!(op, Op::Admit { .. }));
         match unreadable {
             true => rig.disk.ruin(kind, dice(seed)),
             false => rig.disk.rot(kind, dice(seed)),
@@ -223,6 +290,10 @@ proptest! {
         let wrong: Vec<_> = found.iter().filter(|(key, value)| expected.get(key) != Some(value)).collect();
         prop_assert!(expected.keys().all(|key| found.contains_key(key)));
         prop_assert!(wrong.iter().all(|(_, value)| **value == Sector::Lost));
+        // A page takes only its own blocks with it. Holes between them may be lost, but hold no data.
+        let held = wrong.iter().filter(|(key, _)| expected.contains_key(key));
+        let blocks: BTreeSet<_> = held.map(|((_, sector), _)| sector / BLOCK_SECTORS).collect();
+        prop_assert!(is_layered || blocks.len() <= GEOMETRY.store.leaf_entries);
         let unit = if kind == FileKind::Index { GEOMETRY.store.zone_blocks } else { 1 };
         let places = wrong.iter().map(|((volume, sector), _)| (*volume, sector / BLOCK_SECTORS / unit));
         prop_assert!(places.collect::<BTreeSet<_>>().len() <= 1);
