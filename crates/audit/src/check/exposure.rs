@@ -9,6 +9,9 @@ use crate::history::{Sample, State, Time};
 /// How old the figures in `status` may be.
 const REPORTING_LAG: Duration = Duration::from_secs(5);
 
+/// A survivor under load that acknowledges nothing for this long may have been dead.
+const SILENCE: Duration = Duration::from_secs(2);
+
 /// Describes the first wrong report made while new writes reached only one site.
 pub(super) fn misreport(record: &GroupRecord, during: &Range<Time>) -> Option<String> {
     let writes = record.ops_within(during).filter(|op| op.is_acknowledged_write());
@@ -40,8 +43,18 @@ fn least(acknowledged: &[Time], outages: &[&Range<Time>], asked: Time) -> u64 {
     // A survivor that dies takes its last few seconds' count with it, but never the fact of exposure.
     // It owes that count again once it has been back for as long as any figure may be old.
     let recent = outages.iter().filter(|it| asked.saturating_sub(REPORTING_LAG) < it.end);
-    let last_heard_from = recent.map(|outage| outage.start).fold(asked, Time::min);
-    old_by(last_heard_from).max(old_by(asked).min(1)) as u64
+    let stopped = recent.map(|outage| outage.start).fold(asked, Time::min);
+    // If writes went on, the node that was stopped was not the survivor.
+    old_by(stopped.max(last_heard_from(acknowledged, asked))).max(old_by(asked).min(1)) as u64
+}
+
+/// The survivor's last sign of life, not counting a return too recent for `status` to know of.
+fn last_heard_from(acknowledged: &[Time], asked: Time) -> Time {
+    let so_far = &acknowledged[..acknowledged.partition_point(|&end| end <= asked)];
+    let recent_return =
+        |pair: &&[Time]| pair[1] - pair[0] > SILENCE && pair[1] + REPORTING_LAG > asked;
+    let before_silence = so_far.windows(2).find(recent_return).map(|pair| pair[0]);
+    before_silence.or(so_far.last().copied()).unwrap_or_default()
 }
 
 /// The report is a lower bound, so it cannot exceed the writes sent since the group was in sync.

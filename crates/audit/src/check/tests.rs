@@ -256,6 +256,13 @@ fn a_live_survivors_count_is_at_most_five_seconds_old() {
 }
 
 #[test]
+fn stopping_the_other_site_does_not_excuse_a_survivor() {
+    let alone = story().owing(Rule::Exposed, 0..30).node_outage(B, 3..30);
+    let busy = (1..20).fold(alone, |story, at| story.write(A, data(at), at..at + 1));
+    busy.status(State::SingleSite, Some(1), 20).breaks(&[ExposureReported]);
+}
+
+#[test]
 fn a_survivor_owes_its_last_seconds_count_only_once_it_is_back() {
     let restarted = || {
         let early = story().owing(Rule::Exposed, 0..30).write(A, data(1), 1..2);
