@@ -82,6 +82,8 @@ fn robs_lone_member(world: &World, action: Action) -> bool {
     let adopted = world.node(node).allegiance().adopted.iter();
     let restored = world.node(node).backup().filter(|_| disk == NodeDisk::Old);
     let restored = restored.into_iter().flat_map(|it| it.in_force.iter().chain(&it.adopted));
+    let restored =
+        restored.filter(|config| world.history.chain.iter().any(|it| it.id == config.id));
     let mut configs = adopted.chain([world.history.newest()]).chain(restored);
     configs.any(|config| config.members.iter().all(|seat| seat.node == node))
 }
