@@ -103,6 +103,16 @@ impl Heap {
             && self.used.iter().all(|used| (*used - whole()).is_empty())
     }
 
+    /// Whether these blocks are in use, and all different.
+    pub(super) fn holds_once_each(&self, mut blocks: impl Iterator<Item = Address>) -> bool {
+        let (mut unclaimed, size) = (self.used.clone(), self.shape.segment_blocks);
+        blocks.all(|Address(block)| {
+            let claim = Mask::of(block % size..block % size + 1);
+            let left = unclaimed.get_mut((block / size) as usize);
+            left.is_some_and(|left| std::mem::replace(left, *left - claim) != *left)
+        })
+    }
+
     fn free_in(&self, segment: u64) -> Mask {
         Mask::of(0..self.shape.segment_blocks) - self.used[segment as usize]
     }

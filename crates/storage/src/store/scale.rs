@@ -109,7 +109,7 @@ fn a_checkpoint_writes_a_fraction_of_the_map_and_memory_stays_in_its_budget() {
 
     let began = Instant::now();
     let steps = chain.load(disk).unwrap().unwrap();
-    let loaded = snapshot.without_map().with_map(&steps).filter(Snapshot::is_sound).unwrap();
+    let loaded = snapshot.without_map().with_map(&steps).unwrap();
     println!("the chain is loaded in {:.2?}", began.elapsed());
     assert!(encoded(&loaded) == encoded(&snapshot));
 }

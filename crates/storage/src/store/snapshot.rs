@@ -45,6 +45,11 @@ impl Snapshot {
             && self.stacks.is_sound()
             && self.layers.values().all(|layer| layer.is_sound(shape))
             && self.doomed.iter().all(|leaf| layer::is_sound(leaf.blocks(), shape))
+            && self.index.holds_once_each(self.leaves().map(|leaf| leaf.page))
+    }
+
+    fn leaves(&self) -> impl Iterator<Item = &Leaf> {
+        self.layers.values().flat_map(|layer| &layer.leaves).chain(&self.doomed)
     }
 
     pub(super) fn has_chores(&self) -> bool {

@@ -34,13 +34,15 @@ fn a_batch_that_is_longer_than_its_file_is_a_torn_tail() {
 
 #[test]
 fn a_senseless_checkpoint_is_refused() {
-    let inputs: [(&str, &[u8]); 10] = [
+    let inputs: [(&str, &[u8]); 12] = [
         ("the ring has no size", &[1, 1, 1, 0]),
         ("batches have no alignment", &[3, 1, 1, 0]),
         ("a volume has no layer", &[19, 2, 1, 0]),
         ("a layer is used twice", &[25, 1, 1, 2]),
         ("the next layer exists already", &[26, 1, 1, 2]),
         ("a leaf reaches beyond its zone", &[31, 1, 1, 8]),
+        ("a page is used twice", &[33, 1, 1, 2]),
+        ("a page is free", &[33, 1, 1, 100]),
         ("segments have no blocks", &[58, 1, 1, 0]),
         ("blocks lie beyond their segment", &[58, 1, 1, 1]),
         ("files have no segments", &[59, 1, 1, 0]),
