@@ -19,9 +19,7 @@ pub(crate) struct Chain {
     slot: bool,
     pub(crate) len: u64,
     sum: u64,
-    /// It takes no more once it is this long. One that was loaded takes none, so that recovery
-    /// renews both copies.
-    #[serde(skip)]
+    /// It takes no more once it is this long.
     limit: u64,
 }
 
@@ -44,16 +42,18 @@ impl Chain {
         Ok(Chain { limit: chain.len + chain.len / 2 + SLACK, ..chain })
     }
 
-    /// Its steps, unless both copies are damaged.
-    pub(crate) fn load(self, disk: &mut impl Disk) -> Result<Option<Vec<u8>>, DiskError> {
+    /// Its steps, unless both copies are damaged. If one is, the next save begins afresh.
+    pub(crate) fn load(&mut self, disk: &mut impl Disk) -> Result<Option<Vec<u8>>, DiskError> {
+        let mut found = None;
         for file in files(self.slot) {
             let len = self.len.min(disk.size(file)?.unwrap_or(0));
             let steps = read_in_steps(disk, file, len)?;
-            if steps.len() as u64 == self.len && checksum::of_bytes(&steps) == self.sum {
-                return Ok(Some(steps));
+            match steps.len() as u64 == self.len && checksum::of_bytes(&steps) == self.sum {
+                true => found = Some(steps),
+                false => self.limit = 0,
             }
         }
-        Ok(None)
+        Ok(found)
     }
 
     pub(crate) fn remove_all_but(

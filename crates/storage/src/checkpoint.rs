@@ -97,7 +97,7 @@ impl Saved {
     /// Loads the newest good copy, with its map.
     pub(crate) fn load(disk: &mut impl Disk) -> Result<Saved, OpenError> {
         let mut saved = Saved::choose(disk)?;
-        if let Some(chain) = saved.chain {
+        if let Some(chain) = &mut saved.chain {
             let steps = chain.load(disk)?.ok_or(OpenError::RottenCheckpoints)?;
             let whole = saved.snapshot.with_map(&steps).filter(Snapshot::is_sound);
             saved.snapshot = whole.ok_or(OpenError::NoCheckpoint)?;
