@@ -11,7 +11,7 @@ a store that has long been written at random, and changes it as 60,000 writes do
 | Stored | Whole map, each copy | Time for both | Changes, each copy | Time for both | Making the next map | Loading |
 |---|---|---|---|---|---|---|
 | 1 TB | 72 MB | 0.9 to 1.0 s | 1.8 MB | 0.05 s | 0.15 s | 0.4 s; 1.0 s at its longest |
-| 8 TB | 576 MB | 6.3 to 9.8 s | 2.2 MB | 0.3 s | 0.8 to 1.1 s | 2.7 s |
+| 8 TB | 576 MB | 6.3 to 9.8 s | 2.2 MB | 0.3 s | 0.8 to 1.1 s | 2.7 to 3.2 s |
 
 Memory is 81 and 622 MiB at rest, and 235 and 1,798 MiB at the peak, with two maps and one being
 encoded. A run of twenty changes peaked at 266 MiB for 1 TB. Generations come on top of that.
@@ -31,6 +31,7 @@ with a cold cache, where each write has a page to itself. One run each:
 |---|---|---|---|
 | 129,055 of 4 KiB | 2.7 s, 3.2 s | 17.6 s | 4.7 s |
 | 254,200 of 2 KiB | 3.8 s, 4.1 s | 61.3 s | 10.6 s |
+| 932,067 of 512 bytes, beside other disk work | after: 16.4 s | not run | 66.9 s |
 
 ## Space: refuse writes while there is some
 Copying on write needs space in order to free any. With both nodes on 3 GiB of ext4, one volume
