@@ -31,10 +31,12 @@ pub enum Bug {
     TrustOwnDisk,
     /// A new term decides with the oaths of only some members.
     SkipOaths,
+    /// A joiner is sealed before the other members have been asked for what it was sent as lost.
+    SealInDoubt,
 }
 
 impl Bug {
-    pub const ALL: [Bug; 13] = [
+    pub const ALL: [Bug; 14] = [
         Bug::AckBeforeSync,
         Bug::CommitAlone,
         Bug::SkipLeaseWait,
@@ -48,6 +50,7 @@ impl Bug {
         Bug::JoinerClaims,
         Bug::TrustOwnDisk,
         Bug::SkipOaths,
+        Bug::SealInDoubt,
     ];
 }
 

@@ -24,6 +24,8 @@ pub struct Options {
     pub trace: bool,
     /// Whether a trace shows heartbeats too.
     pub beats: bool,
+    /// Draws every scenario from one narrow family: data rots while copies move and resync.
+    pub decay: bool,
     /// It has an effect only in a build with debug assertions.
     pub bug: Option<Bug>,
 }
@@ -58,7 +60,7 @@ thread_local! {
 pub fn run(seed: u64, options: Options) -> Run {
     catch_panics();
     plant(options.bug);
-    let mut simulation = Simulation::new(seed, Trace::new(options.trace));
+    let mut simulation = Simulation::new(seed, options.decay, Trace::new(options.trace));
     simulation.world.trace_beats = options.beats;
     SEED.set(Some(seed));
     let verdict = panic::catch_unwind(AssertUnwindSafe(|| simulation.run()));

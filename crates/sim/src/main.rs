@@ -41,6 +41,9 @@ struct Arguments {
     /// The default is one for each core.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    /// Run only scenarios in which data rots while copies move and resync.
+    #[arg(long)]
+    decay: bool,
     /// Plant a deliberate bug, such as AckBeforeSync.
     #[arg(long, value_parser = parse_bug)]
     bug: Option<Bug>,
@@ -56,7 +59,8 @@ fn parse_bug(name: &str) -> Result<Bug, String> {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let options = Options { trace: arguments.trace, beats: arguments.beats, bug: arguments.bug };
+    let Arguments { trace, beats, decay, bug, .. } = arguments;
+    let options = Options { trace, beats, decay, bug };
     let (text, passed) = match arguments.seed {
         Some(seed) if arguments.trace => {
             let run = twinsite_sim::run(seed, options);

@@ -21,6 +21,7 @@ const DURABILITY_SAMPLE: f64 = 0.03;
 #[derive(Default)]
 pub(crate) struct Referee {
     inquests: Vec<Inquest>,
+    pub(crate) admissions: p9_recovery::Admissions,
     reports: p2_exposure::Reports,
     stopwatch: p6_short_stall::Stopwatch,
     pub(crate) isolation: p7_isolation::Isolation,

@@ -82,6 +82,8 @@ pub(crate) enum Fault {
     FullDisk,
     FailedSync,
     BitRot,
+    /// Much of a running node's data rots.
+    Decay,
     OldNodeDisk,
     EmptyNodeDisk,
     OldWitnessDisk,
@@ -151,6 +153,28 @@ impl Scenario {
             layout.seats = draw_first_seats(dice, &layout.seats);
         }
         Scenario { topology, layouts, seats, moves, weather, storm: start..end, load, medium }
+    }
+
+    /// Rot is mended at the first read, so it meets a resync only if there is much of both.
+    pub(crate) fn decay(dice: &mut Dice) -> Scenario {
+        let topology = Topology { nodes: dice.one_of(&[4, 4, 6]), gateways: 2, witnesses: 1 };
+        let mut layout = draw_layout(dice, 0, topology, 1);
+        let seats = vec![layout.seats.clone()];
+        layout.seats = draw_first_seats(dice, &layout.seats);
+        let breaks = [Fault::Reset, Fault::PairCut, Fault::Lag, Fault::SlowDisk, Fault::PowerLoss];
+        let all = Fault::CLEAN.into_iter().chain(breaks);
+        let faults = all.filter(|_| dice.chance(0.3)).chain([Fault::Decay]).collect();
+        let (gap, ambush) = (dice.spread(ms(600)..=ms(5000)), dice.one_of(&[0.06, 0.15, 0.4]));
+        Scenario {
+            topology,
+            layouts: vec![layout],
+            seats,
+            moves: true,
+            weather: Weather::Stormy { faults, gap, ambush },
+            storm: ms(3000)..dice.within(ms(8000)..=ms(20_000)),
+            load: dice.one_of(&[Load::Small, Load::Large]),
+            medium: Medium::Values,
+        }
     }
 
     pub(crate) fn is_stormy(&self) -> bool {

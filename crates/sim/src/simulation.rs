@@ -44,9 +44,9 @@ pub(crate) struct Simulation {
 }
 
 impl Simulation {
-    pub(crate) fn new(seed: u64, trace: Trace) -> Simulation {
+    pub(crate) fn new(seed: u64, decay: bool, trace: Trace) -> Simulation {
         let mut dice = Dice::new(seed);
-        let scenario = Scenario::draw(&mut dice);
+        let scenario = if decay { Scenario::decay(&mut dice) } else { Scenario::draw(&mut dice) };
         let mut world = World::new(scenario.topology, scenario.medium, dice, trace);
         trace!(world, "seed", "{seed} {scenario:?}");
         Simulation {
@@ -181,6 +181,9 @@ impl Simulation {
             Notice::Aborted(node) => self.nemesis.on_abort(world, Peer::Node(node)),
             Notice::Did(peer, mark) => self.mark(peer, mark),
             Notice::Copies(node, copies) => self.take_copies(node, copies)?,
+            Notice::Admitted(node, group) => {
+                referee.admissions.check(world, evidence, group, node)?
+            }
             Notice::Groups(witness, groups) => self.take_groups(witness, groups)?,
             Notice::Arbitration(witness, arbitration) => {
                 self.mark(Peer::Witness(witness), Mark::of("rule", &arbitration.rule));

@@ -40,6 +40,15 @@ fn every_promise_holds() {
     }
 }
 
+#[test]
+fn resync_spreads_no_rot_and_ends_despite_it() {
+    let summary = sweep(0..SEEDS / 3, Options { decay: true, ..Options::default() }, cores(), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    for state in ["copy Repaired", "admission WithLostSectors"] {
+        assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
+    }
+}
+
 #[cfg(debug_assertions)]
 #[test]
 fn every_deliberate_bug_is_caught() {
@@ -49,12 +58,12 @@ fn every_deliberate_bug_is_caught() {
     const SEEDS_MAX: u64 = 20_000;
 
     let is_caught = |bug: &Bug| {
-        let options = Options { bug: Some(*bug), ..Options::default() };
-        let summary = sweep(0..SEEDS_MAX, options, cores(), 1);
+        let sound = Options { decay: *bug == Bug::SealInDoubt, ..Options::default() };
+        let summary = sweep(0..SEEDS_MAX, Options { bug: Some(*bug), ..sound }, cores(), 1);
         println!("{bug:?}: {summary}");
         // It counts only if the same seed passes without the bug.
         let mut seeds = summary.failures.values().flat_map(|seeds| seeds.keys());
-        seeds.any(|seed| twinsite_sim::run(*seed, Options::default()).violation.is_none())
+        seeds.any(|seed| twinsite_sim::run(*seed, sound).violation.is_none())
     };
     let missed: Vec<Bug> = Bug::ALL.into_iter().filter(|bug| !is_caught(bug)).collect();
     assert!(missed.is_empty(), "no checker caught {missed:?}");

@@ -1,13 +1,16 @@
 //! P9: faults cost time, never answers. Once they stop, everything comes right by itself.
 
-use twinsite_protocol::extent::{Content, Extent, VOLUME_SIZE_MAX};
+use std::collections::BTreeSet;
+
+use twinsite_protocol::extent::{Content, Extent, SECTOR, VOLUME_SIZE_MAX};
 use twinsite_protocol::gateway::Failure;
-use twinsite_protocol::ids::{GroupId, Peer};
+use twinsite_protocol::ids::{GroupId, NodeId, Peer};
 use twinsite_protocol::layout::{Resume, Seat};
 use twinsite_protocol::status::CopyStatus;
 
 use super::{Verdict, require, unless};
 use crate::agenda::NEVER;
+use crate::coverage::Mark;
 use crate::evidence::sector::Value;
 use crate::evidence::{Evidence, Image, Request};
 use crate::topology::Name;
@@ -16,6 +19,64 @@ use crate::world::World;
 /// A copy that came back with an old or empty disk has caught up by the time it serves.
 pub(crate) fn on_return(evidence: &Evidence, image: &Image) -> Verdict {
     unless("P9 a copy serves from an old disk", image.gap(&evidence.history, NEVER))
+}
+
+/// Follows admissions, to see that resync spreads no rot.
+#[derive(Default)]
+pub(crate) struct Admissions {
+    /// Copies that were rightly given lost sectors, and may still have them when they next join.
+    scarred: BTreeSet<(GroupId, NodeId)>,
+}
+
+impl Admissions {
+    /// A copy with a sound disk is admitted with no sector lost that an older member can read.
+    pub(crate) fn check(
+        &mut self,
+        world: &mut World,
+        evidence: &Evidence,
+        group: GroupId,
+        node: NodeId,
+    ) -> Verdict {
+        let relevant = !evidence.rot.is_empty() && !evidence.is_deleted(group);
+        let Some(copy) = evidence.copy(group, node).filter(|_| relevant) else { return Ok(()) };
+        let Some(config) = &copy.config else { return Ok(()) };
+        let seal = config.admission_of(node);
+        let is_excused = self.scarred.contains(&(group, node))
+            || evidence.rot.iter().any(|(_, rotten)| *rotten == node);
+        let reigns = evidence.membership(group).reigns.iter().map(|reign| &reign.config);
+        let before = reigns.take_while(|it| it.admission_of(node) != seal).last();
+        let elders: Vec<_> = config
+            .members_of(copy.seat.shard)
+            .map(|seat| seat.node)
+            .filter(|it| before.is_some_and(|before| before.has(*it)))
+            .filter(|it| !evidence.harmed.contains(&(*it, group)))
+            .filter(|it| evidence.copy(group, *it).is_some())
+            .collect();
+        let is_whole =
+            |&(volume, len): &(_, _)| world.is_readable(node, volume, Extent { offset: 0, len });
+        if copy.volumes.iter().all(is_whole) {
+            return Ok(());
+        }
+        self.scarred.insert((group, node));
+        world.coverage.count(Mark::new("admission", "WithLostSectors"));
+        // One that hears of its admission only after it is out again has missed writes since.
+        if is_excused || config != evidence.membership(group).newest() || !config.has(node) {
+            return Ok(());
+        }
+        // Its image, unlike its store, has the writes that came with the seal.
+        let image = evidence.image(world, group, node);
+        for (volume, sector, _) in image.sectors().filter(|(.., value)| *value == Value::Lost) {
+            let extent = Extent { offset: sector as u64 * SECTOR, len: SECTOR };
+            let elder = elders.iter().find(|elder| world.is_readable(**elder, volume, extent));
+            unless(
+                "P9 resync passed rot on",
+                elder.map(|it| {
+                    format!("{image} lacks {volume:?} {extent:?}, which {} has", Name::from(*it))
+                }),
+            )?;
+        }
+        Ok(())
+    }
 }
 
 /// An error must be true.
@@ -62,7 +123,10 @@ pub(crate) fn has_converged(evidence: &Evidence) -> bool {
                     && wanted.clone().count() == copy.volumes.len()
                     && wanted.clone().all(|volume| copy.volumes.contains(&(volume.id, volume.size)))
             };
+            // The manager's last move gives every node its seat back.
+            let is_final = layout.seats.len() == evidence.scenario.topology.nodes().count();
             layout.founded
+                && is_final
                 && !is_held
                 && evidence.membership(layout.group).newest().prefer == layout.prefer
                 && evidence.is_in_sync(layout.group)

@@ -12,6 +12,8 @@ use crate::topology::Name;
 use crate::trace::trace;
 use crate::world::{Death, Dockets, World};
 
+const DECAY_FLIPS: usize = 40;
+
 /// Copies of every disk, oldest first.
 pub(super) type Snapshots = Vec<Snapshot>;
 
@@ -47,7 +49,7 @@ impl Nemesis {
         let node = blow.node(world);
         let witness = WitnessId(world.dice.within(0..=world.topology.witnesses - 1));
         let harm = match blow.fault {
-            Fault::BitRot => Harm::Rot(node),
+            Fault::BitRot | Fault::Decay => Harm::Rot(node),
             Fault::OldNodeDisk | Fault::EmptyNodeDisk => Harm::NodeDisk(node),
             _ => Harm::WitnessDisk(witness),
         };
@@ -58,6 +60,10 @@ impl Nemesis {
         let snapshot = world.dice.pick(0..self.snapshots.len()).filter(|_| old);
         let taken = snapshot.map(|index| self.snapshots[index].taken);
         match harm {
+            Harm::Rot(_) if blow.fault == Fault::Decay => {
+                evidence.rot.push((world.now, node));
+                (0..DECAY_FLIPS).for_each(|_| world.rot(node, FileKind::Data));
+            }
             Harm::Rot(_) => self.rot(world, evidence, node, blow.until),
             Harm::NodeDisk(_) => {
                 self.fell(world, [Peer::Node(node)], Death::Kill, blow.until);

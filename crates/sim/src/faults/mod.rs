@@ -187,6 +187,7 @@ impl Nemesis {
         evidence.first_fault.get_or_insert(world.now);
         let struck = match fault {
             Fault::BitRot
+            | Fault::Decay
             | Fault::OldNodeDisk
             | Fault::EmptyNodeDisk
             | Fault::OldWitnessDisk

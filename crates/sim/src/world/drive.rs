@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use twinsite_protocol::extent::{Extent, Piece};
 use twinsite_protocol::ids::{NodeId, Peer, VolumeId};
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
-use twinsite_protocol::store::{Asker, QueryId, StoreOp};
+use twinsite_protocol::store::{Asker, Change, QueryId, StoreOp};
 use twinsite_protocol::time::{DISK_PATIENCE, Instant};
 use twinsite_storage::{
     Batch, Checkpoint, DiskError, FileKind, Geometry, Journal, Reading, Recovered, SimDisk, Store,
@@ -197,6 +197,9 @@ impl World {
                     self.notices.push_back(Notice::Did(Peer::Node(node), mark));
                 } else {
                     trace!(self, "store", "{} {op:?}", Name::from(node));
+                }
+                if let StoreOp::Change(Change::AdmitStaged { group }) = op {
+                    self.notices.push_back(Notice::Admitted(node, group));
                 }
                 engine.perform(op);
             }

@@ -62,6 +62,8 @@ pub(crate) enum Notice {
     /// A process sent a message or wrote a record.
     Did(Peer, Mark),
     Copies(NodeId, Vec<CopyStatus>),
+    /// A node's store has made a staged layer part of its image.
+    Admitted(NodeId, GroupId),
     Groups(WitnessId, Vec<GroupStatus>),
     Arbitration(WitnessId, Arbitration),
     Promotion(WitnessId, GroupId, Result<(), PromotionRefused>),

@@ -9,7 +9,7 @@ use super::ledger::Copy;
 use super::mates::{Mate, Mates};
 use super::petition::Petition;
 use super::resync::{Joiner, SourceQuery, Sources};
-use super::view::{OpenView, Verifier, ViewQuery};
+use super::view::{Damage, OpenView, Verifier, ViewQuery};
 use crate::class::Class;
 use crate::config::{Config, ConfigId};
 use crate::ids::{Lsn, NodeId, Peer, VolumeId};
@@ -58,6 +58,10 @@ pub(super) struct Replica {
     sources: Sources,
     joiner: Joiner,
     verifier: Verifier,
+    /// What earlier views had no time to mend.
+    unmended: Vec<Damage>,
+    /// Whether it may need another member's sectors, so that none must be retired.
+    mending: bool,
     repaired_bytes: u64,
 }
 
@@ -82,6 +86,8 @@ impl Replica {
             sources: Sources::default(),
             joiner: Joiner::default(),
             verifier: Verifier::default(),
+            unmended: Vec::new(),
+            mending: false,
             repaired_bytes: 0,
         }
     }
@@ -134,6 +140,9 @@ impl Replica {
         view.commit(cx, &self.mates);
         self.stirred |= view.is_established() != was_established;
         view.serve(cx, may_serve);
+        view.mend_in_turn(cx, |cx| self.unmended.pop().or_else(|| self.sources.next_doubt(cx)));
+        let mending = view.is_mending_unasked() || !self.unmended.is_empty();
+        self.stirred |= std::mem::replace(&mut self.mending, mending) != mending;
         if may_serve {
             view.follow_layout(cx);
         }
@@ -230,6 +239,7 @@ impl Replica {
                 self.sources.lose(cx, node);
                 if cx.membership().is_some_and(|config| config.has(node)) {
                     self.leave_view(cx);
+                    self.sources.doubt_losses(cx);
                 }
             }
             Change::Up(_) | Change::Down(_) => return false,
@@ -311,12 +321,6 @@ impl Replica {
                 }
             }
             Purpose::Source(joiner, attempt, query) => {
-                // Else the joiner would take on the damage, and might outlive the good copy.
-                if let (SourceQuery::Chunk(_, volume), Answer::Read(pieces), Some(view)) =
-                    (&query, &answer, &mut self.view)
-                {
-                    view.mend_lost(cx, *volume, pieces);
-                }
                 self.sources.handle_answer(cx, joiner, attempt, query, answer);
             }
             Purpose::Survey(attempt) | Purpose::Farewell(attempt) => {

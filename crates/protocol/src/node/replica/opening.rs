@@ -25,6 +25,8 @@ impl Replica {
         if let Some(view) = self.view.take() {
             self.left_view_unannounced = true;
             self.verifier.interrupt();
+            view.bequeath_damage(&mut self.unmended);
+            self.mending = !self.unmended.is_empty();
             view.close(cx);
         }
         self.ticket = cx.host.new_ticket();

@@ -189,6 +189,7 @@ impl Replica {
             None => Default::default(),
         };
         let allegiance = &cx.copy.allegiance;
+        let wish = cx.membership().and_then(|config| Wish::unmet(&cx.copy.layout, config));
         let report = Report {
             seat: cx.copy.seat,
             boot: cx.host.boot,
@@ -206,7 +207,7 @@ impl Replica {
             met,
             joiners: self.sources.offers(),
             departing: self.departing,
-            wish: cx.membership().and_then(|config| Wish::unmet(&cx.copy.layout, config)),
+            wish: wish.filter(|_| !self.mending),
         };
         self.petition.report(cx, &report);
     }

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::dirty::DirtyMap;
+use super::losses::Losses;
 use crate::extent::{Extent, Piece};
 use crate::ids::VolumeId;
 use crate::log::{Log, Settled};
@@ -42,8 +43,12 @@ pub enum MissedStep {
         id: ChunkId,
         payload: u64,
     },
-    /// The chunks in flight may have been lost.
+    /// The chunks in flight may have been lost, and what no member had, a new one may have.
     Recall,
+    /// These failed their checksum as they were read for a chunk.
+    SentLost(VolumeId, Vec<Extent>),
+    /// Every other member lacks these too.
+    LostEverywhere(VolumeId, Vec<Extent>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -56,6 +61,7 @@ pub(in crate::node) struct Missed {
     pub(super) dirty: DirtyMap,
     in_flight: BTreeMap<ChunkId, InFlight>,
     in_flight_bytes: u64,
+    pub(in crate::node) losses: Losses,
     /// Whether the map comes from comparing, and the block that each volume has got to.
     pub(super) uncompared: Option<BTreeMap<VolumeId, u64>>,
     /// Roughly how much of what remains is data, rather than zeros.
@@ -79,6 +85,7 @@ impl MissedStep {
     pub(in crate::node) fn is_lazy(&self) -> bool {
         match self {
             MissedStep::Sent { .. } | MissedStep::Unsent { .. } => true,
+            MissedStep::SentLost(..) | MissedStep::LostEverywhere(..) => true,
             MissedStep::Staged { id, .. } => !id.0.is_multiple_of(32),
             _ => false,
         }
@@ -107,6 +114,7 @@ impl Missed {
         match settled {
             Settled::Write(_, write) => {
                 self.dirty.insert(write.volume, write.piece.extent());
+                self.losses.note_written(write.volume, write.piece.extent());
                 let blocks = Extent::of_blocks(write.piece.extent().blocks());
                 let data = if write.piece.payload() > 0 { blocks.len } else { 0 };
                 self.data = (self.data + data).min(self.remaining_bytes());
@@ -117,6 +125,7 @@ impl Missed {
             }
             Settled::Deleted(volume) => {
                 self.dirty.remove_volume(*volume);
+                self.losses.remove_volume(*volume);
                 self.uncompared.as_mut().map(|it| it.remove(volume));
             }
         }
@@ -124,8 +133,9 @@ impl Missed {
 
     /// The absent copy may have been sent these as lost.
     pub(in crate::node) fn note_mended(&mut self, volume: VolumeId, pieces: &[Piece]) {
-        if self.staging.is_some() {
-            pieces.iter().for_each(|piece| self.dirty.insert(volume, piece.extent()));
+        for extent in pieces.iter().map(Piece::extent).filter(|_| self.staging.is_some()) {
+            self.dirty.insert(volume, extent);
+            self.losses.note_written(volume, extent);
         }
     }
 
@@ -173,6 +183,17 @@ impl Missed {
                 for chunk in std::mem::take(&mut self.in_flight).into_values() {
                     self.mark(chunk.volume, &chunk.extents);
                 }
+                for (volume, extents) in std::mem::take(&mut self.losses).into_extents() {
+                    self.mark(volume, &extents);
+                }
+            }
+            MissedStep::SentLost(volume, extents) => {
+                for extent in extents.iter().filter(|_| log.volumes().contains_key(volume)) {
+                    self.losses.note_sent(*volume, *extent);
+                }
+            }
+            MissedStep::LostEverywhere(volume, extents) => {
+                extents.iter().for_each(|extent| self.losses.confirm(*volume, *extent));
             }
         }
     }

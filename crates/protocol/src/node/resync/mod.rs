@@ -7,6 +7,9 @@
 //! with a copy of its log. The witness then grants the admission, and its coming into force is the
 //! one commit point for the whole group. If that takes too long, the source thaws and tries later.
 //!
+//! What the source cannot read it sends as lost, and it seals nothing until it has asked the other
+//! members for that: see [`losses`].
+//!
 //! A chunk is read in order with the writes that settle, and a later write marks its block again.
 //! So chunks never race with live writes, and the joiner needs no part in commits.
 
@@ -14,6 +17,7 @@ mod dirty;
 mod farewell;
 mod freezer;
 mod joiner;
+mod losses;
 mod missed;
 mod pace;
 mod path;

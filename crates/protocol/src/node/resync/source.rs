@@ -18,6 +18,7 @@ use crate::message::{Attempt, ChunkId, Note, PART_MAX, ResyncNote, StagingId, Ti
 use crate::node::Step;
 use crate::node::host::Cx;
 use crate::node::replica::Purpose;
+use crate::sabotage::{self, Bug};
 use crate::status::ResyncState;
 use crate::store::{Answer, Query};
 use crate::time::Instant;
@@ -36,7 +37,7 @@ const ROOM_PERIOD: Duration = Duration::from_millis(500);
 const QUEUED_AFTER: Duration = Duration::from_millis(500);
 
 pub(in crate::node) enum SourceQuery {
-    Chunk(ChunkId, VolumeId),
+    Chunk(ChunkId),
     Survey,
 }
 
@@ -73,6 +74,8 @@ pub(super) struct Source {
     gives_up: bool,
     /// Why it does not ask for a turn, if it has work.
     obstacle: Option<ResyncState>,
+    /// Whether the joiner has been sent something as lost that another member may have.
+    in_doubt: bool,
     ask_room_at: Instant,
     last_turn: Option<Instant>,
     last_chunk: ChunkId,
@@ -96,6 +99,7 @@ impl Source {
             protects: cx.copy.log.volumes().values().fold(0, |sum, size| size.saturating_add(sum)),
             gives_up: false,
             obstacle: None,
+            in_doubt: false,
             ask_room_at: cx.now,
             last_turn: None,
             last_chunk: ChunkId(0),
@@ -135,7 +139,7 @@ impl Source {
     }
 
     pub(super) fn is_near(&self) -> bool {
-        self.pace.is_near() && self.obstacle.is_none()
+        self.pace.is_near() && self.obstacle.is_none() && !self.in_doubt
     }
 
     pub(super) fn state(&self, now: Instant, missed: &Missed) -> ResyncState {
@@ -185,6 +189,7 @@ impl Source {
         let missed = self.missed(cx);
         let (remaining, comparing) = (missed.remaining_bytes(), missed.next_to_compare().is_some());
         let comparing = comparing || self.survey.is_some();
+        self.in_doubt = missed.losses.has_doubts() && !sabotage::active(Bug::SealInDoubt);
         if missed.dirty.bytes() == 0 && !comparing {
             self.end_pass(missed.data_bytes());
         }
@@ -297,7 +302,7 @@ impl Source {
         self.query(
             cx,
             Query::Read { volume, extents: extents.clone(), budget },
-            SourceQuery::Chunk(id, volume),
+            SourceQuery::Chunk(id),
         );
         let began = cx.now;
         self.reading.push_back(Flight {
@@ -314,7 +319,7 @@ impl Source {
     pub(super) fn handle_answer(&mut self, cx: &mut Cx, query: SourceQuery, answer: Answer) {
         match (query, answer, &mut self.survey) {
             (SourceQuery::Survey, Answer::Digest(ours), Some(survey)) => survey.ours = Some(ours),
-            (SourceQuery::Chunk(id, _), Answer::Read(pieces), _) => {
+            (SourceQuery::Chunk(id), Answer::Read(pieces), _) => {
                 let flight = self.reading.iter_mut().find(|flight| flight.id == id);
                 flight.expect("a chunk that nobody reads").pieces = Some(pieces);
             }
@@ -333,6 +338,10 @@ impl Source {
         if let Some(first) = extents.first() {
             self.cursor = self.cursor.min((volume, first.blocks().start));
             self.record(cx, MissedStep::Unsent { id, volume, extents });
+        }
+        let lost: Vec<_> = pieces.iter().filter(|it| it.is_lost()).map(Piece::extent).collect();
+        if !lost.is_empty() {
+            self.record(cx, MissedStep::SentLost(volume, lost));
         }
         flight.payload = pieces.iter().map(Piece::payload).sum();
         if flight.payload == 0 {

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use super::source::{Source, SourceQuery};
 use crate::config::Seal;
-use crate::ids::NodeId;
+use crate::extent::Extent;
+use crate::ids::{NodeId, VolumeId};
 use crate::message::{Attempt, ResyncNote, Stance};
 use crate::node::host::Cx;
 use crate::node::ledger::Copy;
@@ -63,6 +64,19 @@ impl Sources {
         for joiner in unwanted.copied().collect::<Vec<_>>() {
             self.lose(cx, joiner);
         }
+    }
+
+    /// A member has gone. If it restarts, its journal may give it back what it had lost.
+    pub(in crate::node) fn doubt_losses(&mut self, cx: &mut Cx) {
+        let scarred = self.running.iter().filter(|(_, it)| !it.missed(cx).losses.is_empty());
+        for joiner in scarred.map(|(joiner, _)| *joiner).collect::<Vec<_>>() {
+            self.lose(cx, joiner);
+        }
+    }
+
+    /// Sectors that the other members must be asked for before some joiner can be sealed.
+    pub(in crate::node) fn next_doubt(&self, cx: &Cx) -> Option<(VolumeId, Vec<Extent>)> {
+        self.running.values().find_map(|source| source.missed(cx).losses.next_doubt())
     }
 
     /// Starts and stops attempts, and freezes or thaws the shard.

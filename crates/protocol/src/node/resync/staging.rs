@@ -103,7 +103,8 @@ impl Copy {
 
     pub(super) fn handover(&self, joiner: NodeId) -> Handover {
         let portable = |(node, missed): &(&NodeId, &Missed)| {
-            **node != joiner && missed.dirty.encoded_len() <= HANDOVER_MAP_MAX
+            **node != joiner
+                && missed.dirty.encoded_len() + missed.losses.encoded_len() <= HANDOVER_MAP_MAX
         };
         let missed = self.missed.iter().filter(portable).map(|(node, it)| (*node, it.clone()));
         Handover {

@@ -11,16 +11,20 @@ use crate::gateway::Failure;
 use crate::ids::{NodeId, VolumeId};
 use crate::log::Entry;
 use crate::message::{PART_MAX, Reply, ViewNote};
-use crate::node::Step;
 use crate::node::host::{Caller, Cx};
+use crate::node::{MissedStep, Step};
 use crate::store::Digests;
 
 const JOBS_MAX: usize = 1024;
+
+/// Sectors that failed their checksum here, at most [`PART_MAX`] bytes of them.
+pub(in crate::node) type Damage = (VolumeId, Vec<Extent>);
 
 struct Job {
     /// A read that waits for it.
     caller: Option<Caller>,
     volume: VolumeId,
+    /// What every member asked so far has lacked.
     extents: Vec<Extent>,
     /// How many members have been asked.
     tried: usize,
@@ -82,11 +86,30 @@ impl OpenView {
         }
     }
 
-    pub(in crate::node) fn mend_lost(&mut self, cx: &mut Cx, volume: VolumeId, pieces: &[Piece]) {
-        let lost: Vec<_> = pieces.iter().filter(|it| it.is_lost()).map(Piece::extent).collect();
-        if !lost.is_empty() {
-            self.mend_for(cx, None, volume, lost);
+    /// Whether it is mending something that no read waits for.
+    pub(in crate::node) fn is_mending_unasked(&self) -> bool {
+        self.mender.jobs.iter().any(|job| job.caller.is_none())
+    }
+
+    /// Mends what `next` gives, one job at a time.
+    pub(in crate::node) fn mend_in_turn(
+        &mut self,
+        cx: &mut Cx,
+        mut next: impl FnMut(&Cx) -> Option<Damage>,
+    ) {
+        while self.established
+            && self.mender.jobs.len() < JOBS_MAX
+            && !self.is_mending_unasked()
+            && let Some((volume, extents)) = next(cx)
+        {
+            self.mend_for(cx, None, volume, extents);
         }
+    }
+
+    /// Adds the jobs that a later view must take up, as far as there is room.
+    pub(in crate::node) fn bequeath_damage(&self, unmended: &mut Vec<Damage>) {
+        unmended.extend(self.mender.jobs.iter().map(|job| (job.volume, job.extents.clone())));
+        unmended.truncate(JOBS_MAX);
     }
 
     fn fetch_next(&mut self, cx: &mut Cx) {
@@ -101,10 +124,19 @@ impl OpenView {
     }
 
     fn finish_job(&mut self, cx: &mut Cx) {
-        let Some(Job { caller: Some(caller), changed, .. }) = self.mender.jobs.pop_front() else {
+        let Some(Job { caller, volume, extents, changed, .. }) = self.mender.jobs.pop_front()
+        else {
             return;
         };
-        cx.reply(caller, if changed { Reply::Retry } else { Reply::Failed(Failure::Lost) });
+        let doubtful = cx.copy.missed.iter().filter(|(_, missed)| missed.losses.has_doubts());
+        for joiner in
+            doubtful.map(|(joiner, _)| *joiner).filter(|_| !extents.is_empty()).collect::<Vec<_>>()
+        {
+            cx.record(Step::Missed(joiner, MissedStep::LostEverywhere(volume, extents.clone())));
+        }
+        if let Some(caller) = caller {
+            cx.reply(caller, if changed { Reply::Retry } else { Reply::Failed(Failure::Lost) });
+        }
     }
 
     /// Takes a member's answer to the fetch, and returns how many bytes it mended.

@@ -13,6 +13,7 @@ mod verify;
 
 use std::collections::VecDeque;
 
+pub(super) use self::mend::Damage;
 use self::mend::Mender;
 pub(super) use self::service::answer_caller;
 use self::service::{Admitted, Service};
