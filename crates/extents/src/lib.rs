@@ -4,7 +4,7 @@
 //! - `NAME.raw` is sparse, and holds each extent at its offset in the volume. ext4 has no files
 //!   above 16 TiB, so the volume goes on in `NAME+8TiB.raw`, `NAME+16TiB.raw` and so forth.
 //! - `NAME.extents` has a line `OFFSET LENGTH data|zero|lost` for each extent, in bytes, in the
-//!   order that they came. Lines may overlap, and then they agree.
+//!   order that they came, until [`Writer::finish`] sorts it. Lines may overlap, and then they agree.
 //!
 //! A line is written only once its data is durable, so the list is true after any crash.
 

@@ -7,7 +7,7 @@ use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
 use twinsite_protocol::extent::{Content, Extent, Piece, VOLUME_SIZE_MAX};
 
 /// Far more than any piece carries. It keeps a damaged line from exhausting memory.
-const DATA_MAX: u64 = 64 << 20;
+pub(crate) const DATA_MAX: u64 = 64 << 20;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Entry {
@@ -40,6 +40,24 @@ pub(crate) fn read(
         Ok(Some((Entry::parse(text).ok_or_else(damaged)?, position)))
     };
     Ok(std::iter::from_fn(move || next().transpose()))
+}
+
+/// Joins each entry to the one before if it carries on from it, up to `data_max` bytes of data.
+pub(crate) fn merge(entries: impl IntoIterator<Item = Entry>, data_max: u64) -> Vec<Entry> {
+    let mut merged: Vec<Entry> = Vec::new();
+    for Entry { extent, kind } in entries {
+        let joined_len = |last: &Entry| last.extent.end().max(extent.end()) - last.extent.offset;
+        let takes = |last: &&mut Entry| {
+            last.kind == kind
+                && (last.extent.offset..=last.extent.end()).contains(&extent.offset)
+                && (kind != Kind::Data || joined_len(last) <= data_max)
+        };
+        match merged.last_mut().filter(takes) {
+            Some(last) => last.extent.len = joined_len(last),
+            None => merged.push(Entry { extent, kind }),
+        }
+    }
+    merged
 }
 
 impl Entry {

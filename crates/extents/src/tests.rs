@@ -40,6 +40,22 @@ fn ordinary_tools_find_each_extent_at_its_offset() {
 }
 
 #[test]
+fn neighbours_of_one_kind_share_a_line() {
+    let (place, _folder) = place();
+    let mut writer = Writer::open(place.clone()).unwrap();
+    let blocks: Vec<_> = (1..=300).map(|block| data(block * 4096, 4096)).collect();
+    writer.add(&blocks).unwrap();
+    assert_eq!(writer.totals().extents, 2);
+    let zero = Piece { offset: 301 * 4096, content: Content::Zero(512) };
+    writer.add(&[data(2 << 20, 512), zero, data(0, 8192)]).unwrap();
+
+    let totals = writer.finish().unwrap();
+    let list = fs::read_to_string(place.list()).unwrap();
+    assert_eq!(list, "0 1232896 data\n1232896 512 zero\n2097152 512 data\n");
+    assert_eq!(Writer::open(place).unwrap().totals(), totals);
+}
+
+#[test]
 fn the_largest_volume_fits() {
     let (place, folder) = place();
     let pieces = [data(image::SEGMENT - 4096, 8192), data(VOLUME_SIZE_MAX - 4096, 4096)];

@@ -1,7 +1,7 @@
 //! Adds extents, durably, and counts each byte once.
 
-use std::fs::File;
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
@@ -10,6 +10,9 @@ use twinsite_protocol::extent::{Extent, Piece, SECTOR};
 
 use crate::list::{self, Entry};
 use crate::{Place, image, sync_folder};
+
+/// [`Place::read`] takes whole lines, so this is how far it may overshoot its budget.
+const LINE_DATA_MAX: u64 = 1 << 20;
 
 /// It holds no file open, because a node may have thousands.
 pub struct Writer {
@@ -66,14 +69,32 @@ impl Writer {
         image::write(&self.place, &new)?;
         sync_folder(&self.place.folder)?;
 
-        let lines: String = new.iter().map(|piece| Entry::of(piece).to_string()).collect();
+        let entries = list::merge(new.into_iter().map(Entry::of), LINE_DATA_MAX);
+        let lines: String = entries.iter().map(Entry::to_string).collect();
         let file = image::open(self.place.list())?;
         file.set_len(self.end)?;
         file.write_all_at(lines.as_bytes(), self.end)?;
         file.sync_data()?;
         self.end += lines.len() as u64;
-        new.iter().for_each(|piece| self.count(piece.extent()));
+        entries.iter().for_each(|entry| self.count(entry.extent));
         Ok(())
+    }
+
+    /// Rewrites the list in order of offset, and as short as it can be. Positions in it change, so
+    /// nobody must be part of the way through reading it.
+    pub fn finish(self) -> io::Result<Totals> {
+        let lines = list::read(File::open(self.place.list())?, 0)?;
+        let mut entries = lines.map(|line| Ok(line?.0)).collect::<io::Result<Vec<_>>>()?;
+        entries.sort_by_key(|entry| entry.extent.offset);
+        let entries = list::merge(entries, list::DATA_MAX);
+
+        let draft = self.place.list().with_extension("draft");
+        let mut file = File::create(&draft)?;
+        file.write_all(entries.iter().map(Entry::to_string).collect::<String>().as_bytes())?;
+        file.sync_data()?;
+        fs::rename(draft, self.place.list())?;
+        sync_folder(&self.place.folder)?;
+        Ok(Totals { extents: entries.len() as u64, ..self.totals })
     }
 
     fn has(&self, extent: Extent) -> bool {

@@ -84,8 +84,9 @@ fn export(
         bar.set_position(before + writer.totals().bytes);
         position = excerpt.next;
     }
-    (volume.bytes, volume.extents) = (writer.totals().bytes, writer.totals().extents);
     volume.path = writer.place().list().display().to_string();
+    let totals = writer.finish().with_context(cannot_write)?;
+    (volume.bytes, volume.extents) = (totals.bytes, totals.extents);
     Ok(())
 }
 
