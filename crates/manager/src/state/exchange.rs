@@ -30,7 +30,7 @@ pub(crate) trait Role: 'static {
 
 pub(crate) struct Heard {
     pub wants_whole: bool,
-    /// Whether it said anything that it had not said before.
+    /// Whether it said anything new that the catalog might have to follow.
     pub had_news: bool,
 }
 
@@ -66,6 +66,8 @@ impl Role for Nodes {
             return Ok(Heard::nothing(true));
         }
         let NodeNews { copies, given_up, disk } = report.news;
+        let routine =
+            copies.changed.iter().filter(|copy| account.differs_only_in_scrub(copy)).count();
         let mut changed = account.merge(copies, |copy| copy.group);
         changed.extend(state.reports.merge_given_up(call.id, report.whole, given_up));
         state.reports.obeyed.insert(call.id, state.version_of(call.obeyed));
@@ -80,7 +82,7 @@ impl Role for Nodes {
         if !changed.is_empty() && state.resync_control.cap_bytes_per_second.is_some() {
             state.share_resync_cap();
         }
-        Ok(Heard { wants_whole: false, had_news: report.whole || !changed.is_empty() })
+        Ok(Heard { wants_whole: false, had_news: report.whole || changed.len() > routine })
     }
 
     fn orders(state: &State, id: NodeId, version: u64) -> (Vec<NodeOrder>, u64) {

@@ -121,6 +121,14 @@ impl<Status> Account<Status> {
     }
 }
 
+impl Account<CopyStatus> {
+    /// Such news never stops, even when all is idle.
+    pub(super) fn differs_only_in_scrub(&self, new: &CopyStatus) -> bool {
+        let old = self.groups.get(&new.group);
+        old.is_some_and(|old| CopyStatus { scrub: new.scrub, ..old.clone() } == *new)
+    }
+}
+
 impl Reports {
     pub(crate) fn hears(&self, node: NodeId, now: Moment) -> bool {
         self.nodes.get(&node).is_some_and(|account| account.is_fresh(now))
