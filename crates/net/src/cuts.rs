@@ -1,14 +1,21 @@
 //! The peers to which the lab wants nothing sent.
 
 use std::io::{self, ErrorKind};
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use tokio::sync::watch;
 use twinsite_protocol::ids::Peer;
 use twinsite_settings::Cuts;
 
+/// For when the kernel will not watch the file's folder. It allows each user only so many watchers.
 const POLL_PAUSE: Duration = Duration::from_millis(20);
+
+/// How soon the thread notices that it is no longer needed.
+const PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 #[derive(Clone)]
 pub(crate) struct Mutes(Option<watch::Receiver<Cuts>>);
@@ -17,10 +24,13 @@ impl Mutes {
     /// Follows a `cuts_file`, on a thread that ends with the last clone.
     pub(crate) fn follow(file: Option<PathBuf>) -> io::Result<Mutes> {
         let Some(file) = file else { return Ok(Mutes(None)) };
+        let watcher = watch_folder(&file).ok();
         let (sender, receiver) = watch::channel(read(&file).unwrap_or_default());
         std::thread::Builder::new().name("cuts".into()).spawn(move || {
             while !sender.is_closed() {
-                std::thread::sleep(POLL_PAUSE);
+                if watcher.as_ref().is_none_or(|watcher| await_change(watcher).is_err()) {
+                    std::thread::sleep(POLL_PAUSE);
+                }
                 if let Some(cuts) = read(&file).filter(|cuts| *cuts != *sender.borrow()) {
                     tracing::info!(muted = ?cuts.muted, "the cuts changed");
                     sender.send_replace(cuts);
@@ -41,6 +51,21 @@ impl Mutes {
             lifted.expect("the thread outlives its readers");
         }
     }
+}
+
+/// The folder, because the file is replaced rather than rewritten.
+fn watch_folder(file: &Path) -> io::Result<OwnedFd> {
+    let watcher = inotify::init(CreateFlags::CLOEXEC)?;
+    let changes = WatchFlags::CLOSE_WRITE | WatchFlags::MOVED_TO | WatchFlags::DELETE;
+    inotify::add_watch(&watcher, file.parent().unwrap_or(file), changes)?;
+    Ok(watcher)
+}
+
+fn await_change(watcher: &OwnedFd) -> io::Result<()> {
+    if poll(&mut [PollFd::new(watcher, PollFlags::IN)], Some(&PATIENCE))? > 0 {
+        rustix::io::read(watcher, &mut [0; 4096])?;
+    }
+    Ok(())
 }
 
 /// `None` if the file is unreadable or half written, which leaves the cuts as they were.
