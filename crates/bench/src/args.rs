@@ -39,8 +39,20 @@ pub struct BenchArgs {
 pub(crate) enum Helper {
     /// Serve the floor: a bare NBD server that makes each write durable, and replies.
     FloorServer(FloorArgs),
+    /// Pass connections on to a floor server, as one more hop on the way.
+    FloorRelay(RelayArgs),
     /// Measure resync after a long cut against its targets, on labs of its own.
     Resync(ResyncArgs),
+}
+
+#[derive(Args, Debug)]
+pub(crate) struct RelayArgs {
+    /// The address to listen on.
+    #[arg(long, value_name = "HOST:PORT")]
+    pub(crate) listen: String,
+    /// The floor server.
+    #[arg(long, value_name = "HOST:PORT")]
+    pub(crate) to: String,
 }
 
 #[derive(Args, Debug)]

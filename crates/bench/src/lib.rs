@@ -32,6 +32,7 @@ pub fn run(args: &BenchArgs, lab: Option<&Path>) -> anyhow::Result<()> {
     allow_many_connections();
     match &args.helper {
         Some(args::Helper::FloorServer(floor)) => return floor::run(floor),
+        Some(args::Helper::FloorRelay(relay)) => return floor::relay::run(relay),
         Some(args::Helper::Resync(resync)) => return resync::run(resync, &*catch_interrupts()?),
         None => {}
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use hdrhistogram::Histogram;
 
@@ -12,6 +12,8 @@ use crate::rig::Volumes;
 
 /// How many wrong answers are described. All are counted.
 pub(crate) const EXAMPLES: usize = 10;
+
+const DAY: u64 = 86_400_000_000_000;
 
 /// By site and class.
 pub(crate) type Tallies = BTreeMap<(String, Class), Tally>;
@@ -25,6 +27,8 @@ pub(crate) fn merge(total: &mut Tallies, part: Tallies) {
 pub(crate) struct Tally {
     /// From when a request was due until its success, for all that fell due in the window.
     pub(crate) latency: Durations,
+    /// The same latencies, for each second since 1970 in which requests fell due.
+    pub(crate) timeline: BTreeMap<u64, Durations>,
     /// From when a request was due until the generator took it up.
     pub(crate) lag: Durations,
     /// The successes that ended in the window, and their bytes.
@@ -45,6 +49,7 @@ impl Default for Tally {
     fn default() -> Tally {
         Tally {
             latency: Durations::new(),
+            timeline: BTreeMap::new(),
             lag: Durations::new(),
             completed: 0,
             bytes: 0,
@@ -62,6 +67,9 @@ impl Default for Tally {
 impl Tally {
     pub(crate) fn absorb(&mut self, other: Tally) {
         self.latency.absorb(&other.latency);
+        for (second, latency) in &other.timeline {
+            self.timeline.entry(*second).or_insert_with(Durations::coarse).absorb(latency);
+        }
         self.lag.absorb(&other.lag);
         self.completed += other.completed;
         self.bytes += other.bytes;
@@ -79,8 +87,12 @@ impl Tally {
 pub(crate) struct Durations(Histogram<u64>);
 
 impl Durations {
+    /// To two figures, in a tenth of the memory.
+    fn coarse() -> Durations {
+        Durations(Histogram::new_with_bounds(1000, DAY, 2).expect("the bounds are valid"))
+    }
+
     fn new() -> Durations {
-        const DAY: u64 = 86_400_000_000_000;
         Durations(Histogram::new_with_max(DAY, 3).expect("the bounds are valid"))
     }
 
@@ -106,13 +118,24 @@ pub(super) struct Recorder<'a> {
     site: String,
     volumes: &'a Volumes,
     window: Range<Instant>,
+    /// The wall clock at the start of the window, so that several machines can be lined up.
+    opened: Duration,
     classes: BTreeMap<Class, Tally>,
     stalls: BTreeMap<(u32, Class), Stall>,
 }
 
 impl<'a> Recorder<'a> {
     pub(super) fn new(site: String, volumes: &'a Volumes, window: Range<Instant>) -> Self {
-        Recorder { site, volumes, window, classes: BTreeMap::new(), stalls: BTreeMap::new() }
+        let opened =
+            UNIX_EPOCH.elapsed().unwrap_or_default() + window.start.duration_since(Instant::now());
+        Recorder {
+            site,
+            volumes,
+            window,
+            opened,
+            classes: BTreeMap::new(),
+            stalls: BTreeMap::new(),
+        }
     }
 
     pub(super) fn sent(&mut self, op: Op, due: Instant, now: Instant) {
@@ -137,6 +160,12 @@ impl<'a> Recorder<'a> {
                 tally.answered_bytes += u64::from(op.len);
                 if self.window.contains(&due) {
                     tally.latency.record(ended - due);
+                    let second = (self.opened + (due - self.window.start)).as_secs();
+                    tally
+                        .timeline
+                        .entry(second)
+                        .or_insert_with(Durations::coarse)
+                        .record(ended - due);
                 }
                 if self.window.contains(&ended) {
                     tally.completed += 1;

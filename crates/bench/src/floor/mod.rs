@@ -4,6 +4,7 @@
 //! no second copy, so it cannot be read.
 
 mod lane;
+pub(crate) mod relay;
 mod ring;
 
 use std::net::SocketAddr;

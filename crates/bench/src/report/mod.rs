@@ -83,6 +83,15 @@ struct Row {
     /// Requests that fell due but were never sent, because so many others were waiting.
     unsent: u64,
     longest_stall_us: f64,
+    timeline: Vec<Second>,
+}
+
+/// The requests that fell due in one second, and succeeded.
+#[derive(Debug, Serialize)]
+struct Second {
+    unix_time: u64,
+    requests: u64,
+    latency_us: Option<Quantiles>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -181,6 +190,13 @@ impl Row {
             errors: tally.errors,
             unsent: tally.unsent,
             longest_stall_us: micros(tally.longest_stall),
+            timeline: (tally.timeline.iter())
+                .map(|(unix_time, latency)| Second {
+                    unix_time: *unix_time,
+                    requests: latency.count(),
+                    latency_us: Quantiles::of(latency),
+                })
+                .collect(),
         }
     }
 }
