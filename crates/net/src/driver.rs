@@ -34,7 +34,10 @@ pub trait Host<M: Machine> {
 
     fn output(&mut self, output: M::Output);
 
-    /// Ends a turn. Its outputs have been given and its messages are on their way.
+    /// The turn's outputs have been given. What starts now runs beside the sending of its messages.
+    fn before_sending(&mut self) {}
+
+    /// Ends a turn. Its messages are on their way.
     fn end_turn(&mut self) {}
 }
 
@@ -96,13 +99,19 @@ impl<M: Machine, H: Host<M>> Driver<M, H> {
             self.machine.handle(now, event);
         }
         self.machine.poll(now, &mut self.effects);
+        for effect in self.effects.extract_if(.., |effect| matches!(effect, Effect::Local(_))) {
+            if let Effect::Local(output) = effect {
+                self.host.output(output);
+            }
+        }
+        self.host.before_sending();
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Dial(peer) => self.network.dial(peer),
                 Effect::StopDialling(peer) => self.network.stop_dialling(peer),
                 Effect::Close(peer) => self.network.close(peer),
                 Effect::Send(peer, message) => self.network.send(peer, &message),
-                Effect::Local(output) => self.host.output(output),
+                Effect::Local(_) => unreachable!("the outputs have been given"),
             }
         }
         self.network.flush();

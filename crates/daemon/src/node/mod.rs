@@ -18,8 +18,9 @@ use twinsite_identity::{Credential, Role};
 use twinsite_net::{Compression, Host, Network, Options, clock, drive};
 use twinsite_protocol::ids::{Lsn, NodeId, Peer};
 use twinsite_protocol::message::Message;
-use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
+use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput, Record};
 use twinsite_protocol::status::CopyStatus;
+use twinsite_protocol::store::StoreOp;
 use twinsite_protocol::time::Instant;
 use twinsite_settings::NodeSettings;
 use twinsite_storage::{DiskError, Engine, EngineOptions};
@@ -72,9 +73,9 @@ async fn serve(
     tracing::info!(last_record = last.0, "the node is up");
     let _manager = follow_manager(&manager, settings.id, courier, keeper.clone(), space);
     let node = Node::new(node_options(&settings), ledger, last, clock::now());
-    let (outputs, synced) = (Vec::new(), last);
+    let (records, ops, synced) = (Vec::new(), Vec::new(), last);
     let host =
-        NodeHost { engine, outputs, monitor, synced, completions, keeper, mailbox, departure };
+        NodeHost { engine, records, ops, monitor, synced, completions, keeper, mailbox, departure };
     let failed = drive(node, network, host).await;
     failed.with_context(|| format!("the disk under {} has failed", settings.dir.display()))
 }
@@ -157,7 +158,8 @@ struct NodeHost {
     /// Dropping it would wait for its threads, and a failing disk may never let them go.
     engine: ManuallyDrop<Engine>,
     /// Those of this turn. Handed over together, they share a sync.
-    outputs: Vec<NodeOutput>,
+    records: Vec<(Lsn, Record)>,
+    ops: Vec<StoreOp>,
     completions: mpsc::UnboundedReceiver<Result<NodeInput, DiskError>>,
     monitor: Monitor,
     synced: Lsn,
@@ -195,16 +197,21 @@ impl Host<Node> for NodeHost {
     }
 
     fn output(&mut self, output: NodeOutput) {
-        if let NodeOutput::Journal(lsn, _) = output {
-            self.monitor.journaled(lsn);
-        }
         match output {
+            NodeOutput::Journal(lsn, record) => {
+                self.monitor.journaled(lsn);
+                self.records.push((lsn, record));
+            }
             NodeOutput::GiveUp(id, given_up) => self.keeper.save(id, given_up),
-            output => self.outputs.push(output),
+            NodeOutput::Store(op) => self.ops.push(op),
         }
     }
 
+    fn before_sending(&mut self) {
+        self.engine.append(self.records.drain(..));
+    }
+
     fn end_turn(&mut self) {
-        self.engine.submit(self.outputs.drain(..));
+        self.engine.perform(self.ops.drain(..));
     }
 }

@@ -365,7 +365,6 @@ impl Machine for Node {
             self.with(now, group, Replica::take_resync_turn);
         }
         self.host.resync.send(now, &mut self.host.sessions);
-        // The link is the longer wait, so it goes first.
         self.host.sessions.flush(effects);
         self.host.journal.flush(effects);
         effects.extend(self.host.outputs.drain(..).map(Effect::Local));

@@ -22,6 +22,9 @@ const LOOK: Duration = Duration::from_millis(250);
 const QUIET: Duration = Duration::from_secs(2);
 const UNSAVED_AGE_MAX: Duration = Duration::from_secs(60);
 
+/// A save that the journal does not need waits this many times as long as the last one took.
+const REST_BETWEEN_SAVES: u32 = 4;
+
 /// Punching a hole costs a discard for every extent in it, so beside writes it rests this many
 /// times as long as it has worked.
 const REST_BESIDE_WRITES: u32 = 9;
@@ -36,12 +39,13 @@ pub(super) struct Checkpointer {
 impl Checkpointer {
     pub(super) fn run(self, mut context: Context) -> Result<(), DiskError> {
         let (mut saved_at, mut changed_at) = (Instant::now(), Instant::now());
-        let (mut unsaved, mut rest) = (0, LOOK);
+        let (mut unsaved, mut rest, mut took) = (0, LOOK, Duration::ZERO);
         while !context.is_stopped() {
             match self.sealed.recv_timeout(rest) {
                 Ok((sealed, state)) => {
+                    let began = Instant::now();
                     self.save(&mut context, sealed, &state)?;
-                    saved_at = Instant::now();
+                    (saved_at, took) = (Instant::now(), began.elapsed());
                 }
                 Err(RecvTimeoutError::Disconnected) => break,
                 Err(RecvTimeoutError::Timeout) => {}
@@ -52,7 +56,8 @@ impl Checkpointer {
             }
             let quiet = now - changed_at >= QUIET;
             let overdue = unsaved > 0 && (quiet || now - saved_at >= UNSAVED_AGE_MAX);
-            if overdue || (store.has_chores() && (quiet || now - saved_at >= QUIET)) {
+            let chores = store.has_chores() && (quiet || now - saved_at >= QUIET);
+            if (overdue || chores) && now - saved_at >= took * REST_BETWEEN_SAVES {
                 self.journal.send(JournalJob::WantCheckpoint).ok();
             }
             let hole = store.take_hole();

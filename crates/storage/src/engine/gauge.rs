@@ -12,8 +12,10 @@ const RESERVE: f64 = 0.15;
 pub(super) struct Pressure(f64);
 
 impl Pressure {
+    /// Below this the checkpoint has time to rest.
+    const EASY: Pressure = Pressure(0.45);
     /// From here the checkpoint hurries, at the cost of the journal's latency.
-    const HIGH: Pressure = Pressure(0.6);
+    const HIGH: Pressure = Pressure(0.75);
     /// From here the journal goes no faster than the checkpoint, so it never has to stop dead.
     pub(super) const FULL: Pressure = Pressure(1.0);
 
@@ -45,6 +47,10 @@ impl Gauge {
         Pressure((at_start - room) / (allowed * at_start).max(1.0))
     }
 
+    pub(super) fn is_ahead(&self) -> bool {
+        self.written.load(Relaxed) < self.weight.load(Relaxed) && self.pressure() < Pressure::EASY
+    }
+
     pub(super) fn set_room(&self, room: u64) {
         self.room.store(room, Relaxed);
     }
@@ -73,7 +79,7 @@ mod tests {
         let gauge = Gauge::default();
         gauge.set_room(1000);
         gauge.start(100);
-        gauge.set_room(700);
+        gauge.set_room(680);
         assert!(gauge.pressure().hurry() > 0.5 && gauge.pressure() < Pressure::FULL);
         gauge.set_room(600);
         assert!(gauge.pressure() >= Pressure::FULL);

@@ -1,14 +1,14 @@
 //! Drives the core on real files, with a thread for each thing that may block.
 //!
 //! ```text
-//! submit ─┬─> journal ───────> the ring                          Synced, CheckpointDue
-//!         └─> the store, in memory
+//! append ───> journal ───────> the ring                          Synced, CheckpointDue
+//! perform ──> the store, in memory
 //!               ├─> readers ─────> data, index                    Answer
 //!               └─> checkpointer > data, index, checkpoint files
 //!             watchdog                                            DiskStalled
 //! ```
 //!
-//! The channels have no limit of their own, so that `submit` never blocks. What bounds them is a
+//! The channels have no limit of their own, so that the node never blocks. What bounds them is a
 //! loop: the node limits its queries and the bytes that it has not seen synced, every change comes
 //! from a record, and the journal cannot lap the checkpoint.
 
@@ -24,9 +24,10 @@ use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use twinsite_protocol::ids::{Lsn, NodeId};
-use twinsite_protocol::node::{Ledger, NodeInput, NodeOutput};
+use twinsite_protocol::node::{Ledger, NodeInput, Record};
 use twinsite_protocol::store::{StoreOp, Unencoded};
 
 use self::checkpointer::Checkpointer;
@@ -39,6 +40,9 @@ use crate::geometry::Geometry;
 use crate::recovery::{OpenError, Recovered, recover};
 use crate::ruins;
 use crate::store::{Sealed, Store};
+
+/// How long lazy records wait for one that is not.
+const LAZE: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug)]
 pub struct EngineOptions {
@@ -53,6 +57,9 @@ pub struct EngineOptions {
 /// Dropping it is like a power loss: what is not yet durable is lost, and the folder is free.
 pub struct Engine {
     journal: Sender<JournalJob>,
+    /// Lazy ones, which are not worth waking the journal for.
+    records: Vec<(Lsn, Record)>,
+    lazy_since: Option<Instant>,
     /// The checkpointer holds the lock too, but never across I/O.
     store: Arc<Mutex<Store>>,
     readers: Readers,
@@ -84,20 +91,24 @@ impl Engine {
         started.map_err(|reason| ClaimError { path: options.dir, reason })
     }
 
+    /// Never waits for the disk. Lazy records are kept until a later call, so it must be called
+    /// now and then even with nothing.
+    pub fn append(&mut self, records: impl IntoIterator<Item = (Lsn, Record)>) {
+        let kept = self.records.len();
+        self.records.extend(records);
+        let urgent = self.records[kept..].iter().any(|(_, record)| !record.is_lazy());
+        if urgent
+            || !self.records.is_empty()
+                && self.lazy_since.get_or_insert_with(Instant::now).elapsed() > LAZE
+        {
+            // A thread that has gone has delivered its error, so there is nothing to do about it here.
+            self.journal.send(JournalJob::Append(std::mem::take(&mut self.records))).ok();
+            self.lazy_since = None;
+        }
+    }
+
     /// Never waits for the disk.
-    pub fn submit(&self, outputs: impl IntoIterator<Item = NodeOutput>) {
-        let (mut records, mut ops) = (Vec::new(), Vec::new());
-        for output in outputs {
-            match output {
-                NodeOutput::Journal(lsn, record) => records.push((lsn, record)),
-                NodeOutput::Store(op) => ops.push(op),
-                NodeOutput::GiveUp(..) => unreachable!("what is given up is not kept in the store"),
-            }
-        }
-        // A thread that has gone has delivered its error, so there is nothing to do about it here.
-        if !records.is_empty() {
-            self.journal.send(JournalJob::Append(records)).ok();
-        }
+    pub fn perform(&self, ops: impl IntoIterator<Item = StoreOp>) {
         let mut store = lock(&self.store);
         for op in ops {
             match op {
@@ -143,6 +154,8 @@ impl Engine {
         let readers = Readers::start(&mut threads)?;
         let engine = Engine {
             journal: to_journal,
+            records: Vec::new(),
+            lazy_since: None,
             store,
             readers,
             checkpointer: to_saver,

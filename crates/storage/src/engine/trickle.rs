@@ -3,6 +3,8 @@
 //! A journal write queues behind whatever the disk has been given already. So the disk is given one
 //! short **burst** at a time, and the next is prepared while it works on that.
 
+use std::time::Duration;
+
 use twinsite_protocol::extent::BLOCK;
 
 use super::gauge::Gauge;
@@ -15,6 +17,9 @@ const SEEK: u64 = 4;
 /// The work in a burst, and when the checkpoint has to hurry.
 const BURST_MIN: u64 = 32;
 const BURST_MAX: u64 = 1024;
+
+/// The pause after a burst while there is time, so that the work is spread between checkpoints.
+const REST: Duration = Duration::from_micros(500);
 
 pub(super) struct Trickle<'a> {
     disk: &'a mut FileDisk,
@@ -59,6 +64,9 @@ impl Disk for Trickle<'_> {
         if self.work >= self.burst() {
             self.work = 0;
             self.ends.drain(..).try_for_each(|(file, _)| self.disk.write_behind(file))?;
+            if self.gauge.is_ahead() {
+                std::thread::sleep(REST);
+            }
         }
         Ok(())
     }

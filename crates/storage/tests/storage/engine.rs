@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use twinsite_protocol::extent::{Extent, SECTOR};
 use twinsite_protocol::ids::{Lsn, NodeId, VolumeId};
-use twinsite_protocol::node::{Ledger, NodeInput, NodeOutput, Record};
+use twinsite_protocol::node::{Ledger, NodeInput, Record};
 use twinsite_protocol::store::{Answer, Asker, Query, QueryId, StoreOp, Unencoded};
 use twinsite_settings::DiskFaults;
 use twinsite_storage::{DiskError, Engine, EngineOptions};
@@ -45,7 +45,7 @@ impl Node {
 
     fn append(&mut self) {
         self.last.0 += 1;
-        self.engine.submit([NodeOutput::Journal(self.last, Record::Damaged)]);
+        self.engine.append([(self.last, Record::Damaged)]);
     }
 
     /// Appends one record after another, and skips everything but an error or what is `wanted`.
@@ -76,20 +76,20 @@ impl Node {
         self.append();
         self.await_synced();
         let state = postcard::to_stdvec(&Ledger::default()).unwrap().into();
-        self.engine.submit([NodeOutput::Store(StoreOp::Checkpoint {
+        self.engine.perform([StoreOp::Checkpoint {
             lsn: self.last,
             state: Unencoded::new(move || bytes::Bytes::clone(&state)),
-        })]);
+        }]);
     }
 
     fn change(&self, op: &Op) {
-        self.engine.submit([NodeOutput::Store(StoreOp::Change(op.change().unwrap()))]);
+        self.engine.perform([StoreOp::Change(op.change().unwrap())]);
     }
 
     fn check(&self, ops: &[Op]) {
         let extents = vec![Extent { offset: 0, len: VOLUME_SECTORS * SECTOR }];
         let query = Query::Read { volume: VolumeId(0), extents, budget: u64::MAX };
-        self.engine.submit([NodeOutput::Store(StoreOp::Query(QueryId(1), query, Asker::Host))]);
+        self.engine.perform([StoreOp::Query(QueryId(1), query, Asker::Host)]);
         let mut found = loop {
             if let NodeInput::Answer(_, Answer::Read(pieces)) = self.next().unwrap() {
                 break sectors_of(&pieces);
