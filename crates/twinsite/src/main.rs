@@ -3,15 +3,13 @@
 mod logging;
 mod reference;
 
+mod memory;
+
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use twinsite_cli::Target;
-
-/// The system's allocator took a quarter of a node's time in a stampede.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A block store that runs in two data centers at once.
 #[derive(Parser)]
@@ -86,6 +84,9 @@ fn main() -> ExitCode {
 }
 
 fn run(cli: Cli) -> anyhow::Result<()> {
+    if matches!(cli.command, Command::Node(_) | Command::Gateway(_)) {
+        memory::keep_what_is_touched();
+    }
     match cli.command {
         Command::Node(NodeArgs { run, manage }) => match (run, manage) {
             (Some(args), None) => twinsite_daemon::node::run(&args),

@@ -61,7 +61,8 @@ impl Checkpointer {
                 self.journal.send(JournalJob::WantCheckpoint).ok();
             }
             let hole = store.take_hole();
-            drop(store);
+            let spent = quiet.then(|| store.take_spent());
+            drop((store, spent));
             rest = match hole.map(|hole| hole.punch(&mut context.disk)).transpose()? {
                 None => LOOK,
                 Some(()) if now - changed_at >= LOOK => Duration::ZERO,
@@ -78,6 +79,8 @@ impl Checkpointer {
         state: &Unencoded,
     ) -> Result<(), DiskError> {
         let Ok(mark) = self.marks.recv() else { return Ok(()) };
+        let spent = lock(&self.store).take_spent();
+        drop(spent);
         context.gauge.start(sealed.weight());
         while lock(&self.store).has_stale_readings() {
             if context.is_stopped() {

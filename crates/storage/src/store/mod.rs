@@ -21,6 +21,7 @@ mod query;
 #[cfg(test)]
 mod scale;
 mod snapshot;
+mod spent;
 mod stacks;
 mod steps;
 
@@ -36,6 +37,7 @@ use self::heap::Unwanted;
 use self::patches::Patches;
 pub use self::query::Reading;
 pub(crate) use self::snapshot::Snapshot;
+use self::spent::Spent;
 use self::stacks::{LayerId, Stacks};
 use crate::chain::Chain;
 use crate::disk::{Disk, DiskError};
@@ -48,6 +50,7 @@ pub struct Store {
     unsaved: u64,
     /// The generation that a checkpoint is saving.
     sealed: Option<Arc<Generation>>,
+    spent: Spent,
     snapshot: Arc<Snapshot>,
     /// Where its map is kept, if not in the checkpoint itself.
     chain: Option<Chain>,
@@ -73,6 +76,7 @@ impl Store {
             gathering: Generation::new(),
             unsaved: 0,
             sealed: None,
+            spent: Spent::default(),
             former: Weak::new(),
             unwanted: snapshot.empty_segments(),
             snapshot: Arc::new(snapshot),
@@ -129,6 +133,11 @@ impl Store {
         Some(self.snapshot.heap(kind).hole(segment))
     }
 
+    /// Memory that new changes have not yet claimed, for the caller to drop.
+    pub(crate) fn take_spent(&mut self) -> impl Sized + use<> {
+        std::mem::take(&mut self.spent)
+    }
+
     pub(crate) fn begin_checkpoint(&mut self) -> Sealed {
         let generation = Arc::new(std::mem::take(&mut self.gathering));
         assert!(self.sealed.replace(generation.clone()).is_none(), "one checkpoint at a time");
@@ -140,7 +149,7 @@ impl Store {
     /// Both copies of the checkpoint are in place.
     pub(crate) fn finish_checkpoint(&mut self, edition: &Edition, chain: Option<Chain>) {
         self.chain = chain;
-        self.sealed = None;
+        self.spent = Spent::new(self.sealed.take());
         self.former = Arc::downgrade(&self.snapshot);
         self.snapshot = edition.snapshot.clone();
         self.unwanted.extend(&edition.unwanted);
@@ -155,7 +164,10 @@ impl Store {
 
     fn patch(&mut self, layer: LayerId, pieces: impl IntoIterator<Item = Piece>) {
         let patches = self.gathering.entry(layer).or_default();
-        pieces.into_iter().for_each(|piece| patches.insert(piece));
+        for piece in pieces {
+            self.spent.release(piece.payload());
+            patches.insert(piece);
+        }
     }
 }
 

@@ -32,6 +32,10 @@ impl Patches {
         self.0.insert(start, content);
     }
 
+    pub(super) fn pop(&mut self) -> Option<Piece> {
+        self.0.pop_last().map(|(offset, content)| Piece { offset, content })
+    }
+
     pub(super) fn iter(&self) -> impl Iterator<Item = (u64, &Content)> {
         self.0.iter().map(|(offset, content)| (*offset, content))
     }

@@ -1,0 +1,29 @@
+//! A generation that has been saved, and is freed as the next one grows.
+//!
+//! Freeing it all at once, on any thread, would leave the allocator milliseconds of work to do on
+//! the thread that takes the writes.
+
+use std::sync::Arc;
+
+use super::Generation;
+
+#[derive(Default)]
+pub(super) struct Spent(Option<Arc<Generation>>);
+
+impl Spent {
+    pub(super) fn new(generation: Option<Arc<Generation>>) -> Spent {
+        Spent(generation)
+    }
+
+    /// Frees at least one patch, and about `bytes`, unless a reading still has the generation.
+    pub(super) fn release(&mut self, bytes: u64) {
+        let Some(generation) = self.0.as_mut().and_then(Arc::get_mut) else { return };
+        let mut freed = 0;
+        while let Some(mut layer) = generation.last_entry().filter(|_| freed < bytes.max(1)) {
+            match layer.get_mut().pop() {
+                Some(piece) => freed += piece.payload().max(1),
+                None => drop(layer.remove()),
+            }
+        }
+    }
+}
