@@ -1,9 +1,8 @@
 //! The one binary: every role, the lab, the benchmark and the administration commands.
 
 mod logging;
-mod reference;
-
 mod memory;
+mod reference;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -4,27 +4,33 @@
 //! behind all the bulk that is ahead of it. The sluice lets out just enough to keep them busy, and
 //! the rest waits here, where small writes can pass it.
 //!
-//! It goes by how long bulk takes to commit. If even the quickest part of a round took longer than
-//! the **base**, which is the time with no queue of our own, there is a standing queue somewhere.
+//! It goes by how much longer bulk takes to commit than the **base**, the best time of any write.
+//! While small writes pass through the node, it holds the mean of that down. Otherwise only the
+//! link is shared, and it looks at the quickest of each round, which mere noise does not raise.
 
 use std::time::Duration;
 
 use crate::class::BULK_PART;
 use crate::time::Instant;
 
-/// The standing queue that it aims for, unless a quarter of the base is longer.
-const QUEUE: Duration = Duration::from_micros(600);
+/// The queue that it aims for, unless half the base is longer.
+const QUEUE_IN_COMPANY: Duration = Duration::from_micros(1200);
+const QUEUE_ALONE: Duration = Duration::from_micros(2500);
+
+/// How long it goes on making way after the last small write.
+const COMPANY: Duration = Duration::from_secs(1);
 
 const LIMIT_MIN: u64 = 2 * BULK_PART;
-const LIMIT_START: u64 = 1 << 20;
 const LIMIT_MAX: u64 = 16 << 20;
+
+/// The limit once no bulk has crossed a link for [`LINK_MEMORY`].
+const LIMIT_ALONE: u64 = 1 << 20;
+const LINK_MEMORY: Duration = Duration::from_secs(3);
 
 /// A round lasts this many times the base, so that one late batch does not pass for a queue.
 const ROUND_IN_BASES: u32 = 4;
 
-/// The base is measured afresh when it is this old. Nodes that share a link all see their best
-/// times when one of them drains, so they fall into step and do not take each other for the base.
-const BASE_LIFE: Duration = Duration::from_secs(3);
+const AMBIENT_AFTER: Duration = Duration::from_millis(100);
 
 /// A part is let out this often whatever is in flight, which may belong to a shard that is stuck.
 const DRIP: Duration = Duration::from_millis(50);
@@ -38,7 +44,12 @@ pub(in crate::node) struct Sluice {
     in_flight: u64,
     limit: u64,
     last_taken: Instant,
-    base: Option<(Duration, Instant)>,
+    base: Duration,
+    /// Delay that stayed while we sent next to nothing, and so is not ours to cure.
+    ambient: Duration,
+    company_until: Instant,
+    /// When the limit was last well above its least, or held nothing back.
+    at_ease: Instant,
     round: Round,
     late_since: Option<Instant>,
 }
@@ -47,23 +58,32 @@ pub(in crate::node) struct Sluice {
 struct Round {
     began: Instant,
     quickest: Option<Duration>,
+    total: Duration,
+    parts: u32,
     /// Whether the limit held anything back.
     pressed: bool,
-    /// Whether it is a round in which our own queue drains.
-    draining: bool,
 }
 
 impl Sluice {
     pub(super) fn new() -> Sluice {
-        let (last_taken, round) = Default::default();
-        Sluice { in_flight: 0, limit: LIMIT_START, last_taken, base: None, round, late_since: None }
+        let (last_taken, ambient, company_until, at_ease, round) = Default::default();
+        Sluice {
+            in_flight: 0,
+            limit: 2 * LIMIT_MIN,
+            last_taken,
+            base: Duration::MAX,
+            ambient,
+            company_until,
+            at_ease,
+            round,
+            late_since: None,
+        }
     }
 
     /// `small` is the bytes of small writes in flight.
     pub(in crate::node) fn has_room(&self, now: Instant, small: u64) -> bool {
-        let limit = if self.round.draining { LIMIT_MIN } else { self.limit };
         let crowded = self.late_since.is_some_and(|since| now.since(since) > CROWDED_AFTER);
-        self.in_flight < limit
+        self.in_flight < self.limit
             || crowded && self.in_flight < small
             || now.since(self.last_taken) >= DRIP && self.in_flight < 2 * LIMIT_MAX
     }
@@ -83,40 +103,60 @@ impl Sluice {
     /// there has been no other for a while, what was learnt of the link no longer holds it back.
     pub(in crate::node) fn complete_alone(&mut self, now: Instant, bytes: u64) {
         self.cancel(bytes);
-        if now.since(self.round.began) > BASE_LIFE {
-            (self.limit, self.late_since) = (LIMIT_START, None);
+        if now.since(self.round.began) > LINK_MEMORY {
+            (self.limit, self.late_since) = (LIMIT_ALONE, None);
             self.round = Round { began: now, ..Round::default() };
         }
     }
 
+    /// A small write has come, from a host or from another copy.
+    pub(in crate::node) fn make_way(&mut self, now: Instant) {
+        self.company_until = now + COMPANY;
+    }
+
+    /// Small writes show the base too, and mostly before any bulk has come to hide it.
+    pub(in crate::node) fn observe(&mut self, took: Duration) {
+        self.base = self.base.min(took);
+    }
+
     pub(in crate::node) fn complete(&mut self, now: Instant, bytes: u64, sent: Instant) {
         self.cancel(bytes);
-        self.late_since = (now.since(sent) > LATE).then(|| self.late_since.unwrap_or(now));
+        let took = now.since(sent);
+        self.observe(took);
+        self.late_since = (took > LATE).then(|| self.late_since.unwrap_or(now));
         // What was sent before this round shows what the last limit did.
         if sent < self.round.began {
             return;
         }
-        let took = now.since(sent);
         let quickest = self.round.quickest.map_or(took, |before| before.min(took));
         self.round.quickest = Some(quickest);
-        let (base, since) = self.base.filter(|(base, _)| *base < took).unwrap_or((took, now));
-        self.base = Some((base, since));
-        if now.since(self.round.began) < base * ROUND_IN_BASES {
-            return;
+        self.round.total += took;
+        self.round.parts += 1;
+        if now.since(self.round.began) >= self.base * ROUND_IN_BASES {
+            match now < self.company_until {
+                true => self.adjust(now, self.round.total / self.round.parts, QUEUE_IN_COMPANY),
+                false => self.adjust(now, quickest, QUEUE_ALONE),
+            }
+            self.round = Round { began: now, ..Round::default() };
         }
-        let Round { pressed, draining, .. } = self.round;
-        let stale = now.since(since) > BASE_LIFE;
-        if draining || stale && !pressed {
-            self.base = Some((quickest, now));
-        } else if pressed {
-            let aim = (base + QUEUE.max(base / 4)).as_micros() as u64;
-            let fitting = self.limit * aim / (quickest.as_micros() as u64).max(1);
-            let step = fitting.clamp(self.limit * 3 / 4, self.limit * 3 / 2);
+    }
+
+    fn adjust(&mut self, now: Instant, took: Duration, queue: Duration) {
+        self.ambient -= self.ambient.saturating_sub(took.saturating_sub(self.base + queue / 2)) / 8;
+        let aim = self.base + self.ambient + queue.max(self.base / 2);
+        if self.round.pressed {
+            let fit = aim.div_duration_f64(took).sqrt().clamp(0.75, 1.25);
             // The same gift to every node evens out their shares.
-            self.limit = (step + BULK_PART / 4).clamp(LIMIT_MIN, LIMIT_MAX);
+            let limit = (self.limit as f64 * fit) as u64 + BULK_PART / 8;
+            self.limit = limit.clamp(LIMIT_MIN, LIMIT_MAX);
         }
-        let draining = stale && pressed && !draining;
-        self.round = Round { began: now, draining, ..Round::default() };
+        if self.limit > LIMIT_MIN + BULK_PART / 4 || !self.round.pressed {
+            self.at_ease = now;
+        } else if now.since(self.at_ease) > AMBIENT_AFTER {
+            // Hardly above the present delay. Nodes that each aimed well above it would squeeze the
+            // others into doing the same, without end.
+            self.ambient += (took + queue / 2).saturating_sub(aim).min(aim);
+        }
     }
 }
 
@@ -130,6 +170,7 @@ mod tests {
     /// Returns the share of the link that they used and its longest queue, over the second half.
     fn share_a_link(senders: usize, bytes_per_us: u64, delay: fn(u64) -> u64) -> (f64, u64) {
         let mut sluices: Vec<_> = (0..senders).map(|_| Sluice::new()).collect();
+        sluices.iter_mut().for_each(|it| it.observe(Duration::from_micros(delay(0))));
         let mut flying = VecDeque::<(u64, usize, Instant)>::new();
         let (mut busy_until, mut carried, mut longest) = (0, 0, 0);
         for now in (0..20_000_000).step_by(20) {
@@ -137,6 +178,7 @@ mod tests {
                 sluices[who].complete(Instant(now), BULK_PART, sent);
             }
             for (who, sluice) in sluices.iter_mut().enumerate() {
+                sluice.make_way(Instant(now));
                 while sluice.has_room(Instant(now), 0) {
                     sluice.take(Instant(now), BULK_PART);
                     busy_until = now.max(busy_until) + BULK_PART / bytes_per_us;
@@ -152,7 +194,7 @@ mod tests {
 
     #[test]
     fn it_fills_the_link_and_keeps_its_queue_short() {
-        for (senders, bytes_per_us) in [(1, 1250), (1, 125), (4, 1250), (16, 1250)] {
+        for (senders, bytes_per_us) in [(1, 1250), (1, 125), (4, 125), (16, 1250)] {
             let (used, queue) = share_a_link(senders, bytes_per_us, |_| 2000);
             assert!(used > 0.95 && queue < 3000, "{senders} at {bytes_per_us}: {used}, {queue}");
         }
@@ -181,9 +223,8 @@ mod tests {
     #[test]
     fn a_survivor_is_not_held_to_the_limit_of_a_link_that_it_has_lost() {
         let mut sluice = Sluice { limit: LIMIT_MIN, ..Sluice::new() };
-        sluice.round.draining = true;
-        let now = Instant(0) + 2 * BASE_LIFE;
-        sluice.take(now, LIMIT_START / 2);
+        let now = Instant(0) + 2 * LINK_MEMORY;
+        sluice.take(now, LIMIT_ALONE / 2);
         sluice.complete_alone(now, BULK_PART);
         assert!(sluice.has_room(now, 0));
     }

@@ -22,6 +22,7 @@ use super::host::Cx;
 use super::ledger::Step;
 use super::mates::Mates;
 use super::replica::Purpose;
+use crate::class::Class;
 use crate::ids::{Lsn, NodeId, Peer, VolumeId};
 use crate::log::{Entry, Index, Tail, View, Write};
 use crate::message::{Note, Reached, ViewNote};
@@ -121,6 +122,10 @@ impl OpenView {
 
     /// Passes an entry on and journals it. Its `author` has the payload and needs only the number.
     fn append(&mut self, cx: &mut Cx, entry: Entry, author: Option<NodeId>) -> Index {
+        if matches!(&entry, Entry::Write(write) if Class::of(write.piece.payload()) == Class::Small)
+        {
+            cx.host.sluice.make_way(cx.now);
+        }
         let index = cx.copy.log.end().index.next();
         for node in &self.downstream {
             let note = match author == Some(*node) {

@@ -92,7 +92,12 @@ impl Service {
         while let Some((_, done)) = self.numbered.pop_front_if(|(index, _)| *index <= committed) {
             self.uncommitted[done.class] -= done.cost;
             match done.class {
-                Class::Small => cx.host.write_window.complete(done.cost, cx.now.since(done.at)),
+                Class::Small => {
+                    cx.host.write_window.complete(done.cost, cx.now.since(done.at));
+                    if !is_local {
+                        cx.host.sluice.observe(cx.now.since(done.at));
+                    }
+                }
                 Class::Bulk if is_local => cx.host.sluice.complete_alone(cx.now, done.cost),
                 Class::Bulk => cx.host.sluice.complete(cx.now, done.cost, done.at),
             }
