@@ -25,6 +25,7 @@ pub(crate) struct Lab {
 
 #[derive(Deserialize)]
 struct Process {
+    #[serde(default)]
     role: String,
     pid: Option<u32>,
     site: Option<String>,
@@ -57,10 +58,11 @@ impl Lab {
         self.processes.iter().filter_map(gateway).collect()
     }
 
-    pub(crate) fn meter(&self, args: &LabArgs) -> std::io::Result<Meter> {
+    pub(crate) fn meter(&self, args: &LabArgs) -> std::io::Result<Option<Meter>> {
         let servers = self.processes.iter().filter(|it| matches!(&*it.role, "node" | "gateway"));
-        let pids = servers.filter_map(|process| process.pid).collect();
-        Ok(Meter { pids, binary: args.binary()?, lab: self.dir.clone() })
+        let pids: Vec<_> = servers.filter_map(|process| process.pid).collect();
+        let (binary, lab) = (args.binary()?, self.dir.clone());
+        Ok((!pids.is_empty()).then_some(Meter { pids, binary, lab }))
     }
 
     /// Also returns where each site's clients find the floor, across the link.

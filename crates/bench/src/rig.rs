@@ -70,7 +70,7 @@ impl Rig {
             None if mirror.is_empty() => (Volumes::invented(&prefix, args), None),
             None => bail!("--nbd needs --volume, to name the volumes that may be overwritten"),
         };
-        let meter = lab.map(|lab| lab.meter(&args.lab)).transpose()?;
+        let meter = lab.map(|lab| lab.meter(&args.lab)).transpose()?.flatten();
         Ok(Rig { mirror, floor, volumes, meter, scratch, _floors: floors })
     }
 
