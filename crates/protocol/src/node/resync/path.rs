@@ -19,13 +19,19 @@ pub(super) struct Path {
     /// The node's resync window bounds it.
     waiting: VecDeque<Parcel>,
     pub(super) throttle: Throttle,
+    pub(super) crosses_link: bool,
     /// The space that the joiner last said it has for staging.
     pub(super) room: u64,
 }
 
 impl Default for Path {
     fn default() -> Path {
-        Path { waiting: VecDeque::new(), throttle: Throttle::default(), room: u64::MAX }
+        Path {
+            waiting: VecDeque::new(),
+            throttle: Throttle::default(),
+            crosses_link: true,
+            room: u64::MAX,
+        }
     }
 }
 

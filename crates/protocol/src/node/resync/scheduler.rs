@@ -17,6 +17,9 @@ const SAVINGS: Duration = Duration::from_millis(50);
 /// A cap that has held nothing back for this long is not what limits the resync.
 const SLACK_AFTER: Duration = Duration::from_secs(1);
 
+/// How long resync goes on making way after the last mirrored write.
+const COMPANY: Duration = Duration::from_secs(5);
+
 /// The least goes first. A group keeps its turn until it is done or outranked, so groups regain
 /// protection one after another.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +35,7 @@ pub(in crate::node) struct Scheduler {
     /// The bytes that the cap allows, as of when.
     allowance: (i64, Instant),
     last_held_by_cap: Option<Instant>,
+    last_mirrored_write: Option<Instant>,
     /// Bytes read and not yet staged. It follows the disks, as each throttle follows the link.
     pub(super) window: Window,
     queue: BTreeSet<(Rank, GroupId)>,
@@ -45,6 +49,7 @@ impl Scheduler {
             limit,
             allowance: (0, now),
             last_held_by_cap: None,
+            last_mirrored_write: None,
             window: Window::new(512 << 10..=16 << 20, Duration::from_millis(25)),
             queue: BTreeSet::new(),
             ranks: BTreeMap::new(),
@@ -103,12 +108,18 @@ impl Scheduler {
         self.paths.entry(from).and_modify(|path| path.throttle.handle_receipt(now));
     }
 
+    pub(in crate::node) fn make_way(&mut self, now: Instant) {
+        self.last_mirrored_write = Some(now);
+    }
+
     pub(in crate::node) fn lose(&mut self, node: NodeId) {
         self.paths.remove(&node);
     }
 
     pub(in crate::node) fn send(&mut self, now: Instant, sessions: &mut Sessions) {
+        let in_company = self.last_mirrored_write.is_some_and(|at| now.since(at) < COMPANY);
         for (joiner, path) in &mut self.paths {
+            path.throttle.unopposed = !(path.crosses_link && in_company);
             path.send(now, Peer::Node(*joiner), sessions);
         }
     }

@@ -352,7 +352,10 @@ impl Source {
         cx.host.resync.charge(bytes as i64 - flight.cost as i64);
         let note = self.note(ResyncNote::Chunk { id, volume, pieces, needs: self.room_needed(cx) });
         let parcel = Parcel { group: cx.group, note, bytes, urgency: self.urgency };
-        cx.host.resync.path(self.joiner).enqueue(parcel);
+        let site = cx.copy.layout.seat_of(self.joiner).map(|seat| seat.site);
+        let path = cx.host.resync.path(self.joiner);
+        path.crosses_link = site != Some(cx.copy.seat.site);
+        path.enqueue(parcel);
         self.sent.push_back(flight);
     }
 

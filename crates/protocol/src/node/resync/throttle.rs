@@ -28,6 +28,10 @@ const PRESSING_RATE: f64 = 8e6;
 /// Below this, scheduling noise hides the queue.
 const TARGET_MIN: Duration = Duration::from_micros(150);
 
+/// The target where no mirrored write is known to be in the way. Between virtual machines, whose
+/// round trips wander by more than the least target, that one let a twentieth of the link through.
+const TARGET_UNOPPOSED: Duration = Duration::from_millis(1);
+
 /// A round lasts two round trips. If they bring too few receipts to tell a standing queue from a
 /// burst of live writes, it waits for more.
 const ROUND_RECEIPTS: u32 = 16;
@@ -62,11 +66,12 @@ impl Urgency {
     /// target below that would starve resync and gain live writes little.
     fn target(self, base: Duration, jitter: Duration) -> Duration {
         let share = if self == Urgency::Background { base / 10 } else { base / 2 };
-        share.max(jitter * 3 / 5).max(TARGET_MIN)
+        share.max(jitter * 3 / 5)
     }
 }
 
 pub(super) struct Throttle {
+    pub(super) unopposed: bool,
     sent: VecDeque<(u64, Instant)>,
     in_flight: u64,
     window: u64,
@@ -95,6 +100,7 @@ struct Round {
 impl Default for Throttle {
     fn default() -> Throttle {
         Throttle {
+            unopposed: false,
             sent: VecDeque::new(),
             in_flight: 0,
             window: BLOCK,
@@ -164,7 +170,8 @@ impl Throttle {
         let urgency = self.round.held_back.unwrap_or(Urgency::Background);
         let spread = self.round.sum_of_round_trips / self.round.receipts - round_trip;
         self.jitter = (self.jitter * 15 + spread) / 16;
-        let wanted = self.base + urgency.target(self.base, self.jitter);
+        let least = if self.unopposed { TARGET_UNOPPOSED } else { TARGET_MIN };
+        let wanted = self.base + urgency.target(self.base, self.jitter).max(least);
         let fit = wanted.div_duration_f64(round_trip);
         self.calm_rounds = if fit > 1.0 { self.calm_rounds.saturating_add(1) } else { 0 };
         let gain = if self.calm_rounds > CALM_ROUNDS { 3 } else { 1 };

@@ -122,9 +122,8 @@ impl OpenView {
 
     /// Passes an entry on and journals it. Its `author` has the payload and needs only the number.
     fn append(&mut self, cx: &mut Cx, entry: Entry, author: Option<NodeId>) -> Index {
-        if matches!(&entry, Entry::Write(write) if Class::of(write.piece.payload()) == Class::Small)
-        {
-            cx.host.sluice.make_way(cx.now);
+        if let Entry::Write(write) = &entry {
+            make_way_for(cx, write);
         }
         let index = cx.copy.log.end().index.next();
         for node in &self.downstream {
@@ -258,6 +257,16 @@ impl OpenView {
             _ => unreachable!("the store answered another question"),
         }
         None
+    }
+}
+
+/// Tells those who fill the link or the disk that somebody is waiting.
+fn make_way_for(cx: &mut Cx, write: &Write) {
+    if Class::of(write.piece.payload()) == Class::Small {
+        cx.host.sluice.make_way(cx.now);
+    }
+    if !cx.copy.at_risk.is_exposed() {
+        cx.host.resync.make_way(cx.now);
     }
 }
 
