@@ -29,8 +29,6 @@ pub(crate) fn run_with_farewell(
     role: impl Future<Output = anyhow::Result<Infallible>> + 'static,
     farewell: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    twinsite_protocol::contender::CHOSEN
-        .get_or_init(|| std::env::var("TWINSITE_CONTENDER").unwrap_or_default());
     abort_on_panic();
     allow_many_files();
     let runtime = Builder::new_current_thread()

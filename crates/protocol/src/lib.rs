@@ -7,7 +7,6 @@
 mod alarms;
 pub mod class;
 pub mod config;
-pub mod contender;
 mod dice;
 pub mod extent;
 pub mod gateway;

@@ -74,24 +74,8 @@ async fn serve(
     let _manager = follow_manager(&manager, settings.id, courier, keeper.clone(), space);
     let node = Node::new(node_options(&settings), ledger, last, clock::now());
     let (records, ops, synced) = (Vec::new(), Vec::new(), last);
-    #[allow(deprecated)]
-    let ring = engine
-        .ring_fd()
-        .map(|fd| tokio::io::unix::AsyncFd::with_interest(fd, tokio::io::Interest::READABLE))
-        .transpose()?;
-    let host = NodeHost {
-        ring,
-        reaped: Vec::new(),
-        engine,
-        records,
-        ops,
-        monitor,
-        synced,
-        completions,
-        keeper,
-        mailbox,
-        departure,
-    };
+    let host =
+        NodeHost { engine, records, ops, monitor, synced, completions, keeper, mailbox, departure };
     let failed = drive(node, network, host).await;
     failed.with_context(|| format!("the disk under {} has failed", settings.dir.display()))
 }
@@ -178,8 +162,6 @@ struct NodeHost {
     ops: Vec<StoreOp>,
     completions: mpsc::UnboundedReceiver<Result<NodeInput, DiskError>>,
     monitor: Monitor,
-    ring: Option<tokio::io::unix::AsyncFd<std::os::fd::RawFd>>,
-    reaped: Vec<NodeInput>,
     synced: Lsn,
     keeper: Keeper,
     departure: Departure,
@@ -195,13 +177,6 @@ impl Host<Node> for NodeHost {
         cx: &mut Context<'_>,
         inputs: &mut Vec<NodeInput>,
     ) -> Result<(), DiskError> {
-        if let Some(ring) = &self.ring {
-            while let Poll::Ready(Ok(mut ready)) = ring.poll_read_ready(cx) {
-                ready.clear_ready();
-            }
-            inputs.append(&mut self.reaped);
-            self.engine.pump(inputs)?;
-        }
         for _ in 0..COMPLETIONS_PER_TURN {
             let Poll::Ready(Some(completion)) = self.completions.poll_recv(cx) else { break };
             match completion {
@@ -238,6 +213,5 @@ impl Host<Node> for NodeHost {
 
     fn end_turn(&mut self) {
         self.engine.perform(self.ops.drain(..));
-        self.engine.pump(&mut self.reaped).expect("the disk works");
     }
 }

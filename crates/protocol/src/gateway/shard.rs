@@ -116,8 +116,7 @@ impl Shard {
     }
 
     pub(super) fn reseat(&mut self, now: Instant, links: &mut Links, mut seats: Vec<Seat>) {
-        let first = if crate::contender::is("forward") { Site::A } else { links.site };
-        seats.sort_by_key(|seat| seat.site != first);
+        seats.sort_by_key(|seat| seat.site != links.site);
         for (node, _) in self.routes.clone() {
             if seats.iter().all(|seat| seat.node != node) {
                 self.lose(now, links, node);

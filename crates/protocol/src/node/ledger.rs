@@ -51,8 +51,6 @@ pub enum Step {
     Verified(u64),
     Missed(NodeId, MissedStep),
     Staging(StagingStep),
-    /// A payload that has no number yet.
-    Pending(crate::log::Write),
 }
 
 impl Record {
@@ -216,7 +214,7 @@ impl Copy {
                 Pledge::InForce(config) => self.come_under(config, changes),
                 pledge => self.allegiance.apply(pledge),
             },
-            Step::Probe | Step::Pending(_) => {}
+            Step::Probe => {}
             Step::Vouched => self.damaged = false,
             Step::Mend(volume, pieces) => {
                 self.missed.values_mut().for_each(|missed| missed.note_mended(*volume, pieces));

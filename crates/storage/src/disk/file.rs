@@ -33,7 +33,6 @@ pub struct FileDisk {
     open: Arc<Mutex<BTreeMap<FileId, Arc<File>>>>,
     health: Arc<Health>,
     bounce: Vec<u8>,
-    direct: BTreeMap<FileId, Arc<File>>,
 }
 
 impl FileDisk {
@@ -42,13 +41,7 @@ impl FileDisk {
     }
 
     pub(crate) fn watched(dir: &Path, health: Arc<Health>) -> FileDisk {
-        FileDisk {
-            dir: Arc::new(dir.into()),
-            open: Arc::default(),
-            health,
-            bounce: Vec::new(),
-            direct: BTreeMap::new(),
-        }
+        FileDisk { dir: Arc::new(dir.into()), open: Arc::default(), health, bounce: Vec::new() }
     }
 
     fn path(&self, id: FileId) -> PathBuf {
@@ -119,21 +112,6 @@ impl FileDisk {
         self.if_present(id, Access::Sync, write_behind)
             .map(drop)
             .map_err(|error| failed("sync", &self.path(id), error))
-    }
-
-    pub(crate) fn write_direct(
-        &mut self,
-        id: FileId,
-        offset: u64,
-        data: &[u8],
-    ) -> Result<(), DiskError> {
-        let (path, flags) = (self.path(id), OFlags::CREATE | OFlags::WRONLY | OFlags::DIRECT);
-        let open = || rustix::fs::open(&path, flags, Mode::from_raw_mode(0o600)).expect("it opens");
-        let file = self.direct.entry(id).or_insert_with(|| Arc::new(open().into())).clone();
-        self.with_bounce(data.len(), |_, aligned| {
-            aligned.copy_from_slice(data);
-            file.write_all_at(aligned, offset).map_err(|error| failed("write", &path, error))
-        })
     }
 
     /// Reads that fail rather than wait for the disk.

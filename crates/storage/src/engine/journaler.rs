@@ -35,11 +35,27 @@ impl Journaler {
     pub(super) fn run(mut self, mut context: Context) -> Result<(), DiskError> {
         let mut reported = Lsn(0);
         while !context.is_stopped() {
-            let job = self.wait();
-            if matches!(job, Some(JournalJob::Stop)) {
-                break;
+            let mut job = self.wait();
+            while let Some(next) = job {
+                match next {
+                    JournalJob::Append(records) => {
+                        records.iter().for_each(|(lsn, record)| self.journal.append(*lsn, record));
+                    }
+                    JournalJob::WantCheckpoint => self.journal.want_checkpoint(),
+                    JournalJob::BeginCheckpoint(lsn) => {
+                        self.marks.send(self.journal.begin_checkpoint(lsn)).ok();
+                    }
+                    JournalJob::FinishCheckpoint => {
+                        self.journal.finish_checkpoint(&mut context.disk)?;
+                    }
+                    JournalJob::Stop => return Ok(()),
+                }
+                job = self.jobs.try_recv().ok();
             }
-            self.take_jobs(&mut context, job)?;
+            if self.journal.take_checkpoint_due() {
+                context.deliver(NodeInput::CheckpointDue);
+            }
+            context.gauge.set_room(self.journal.room());
             if context.gauge.pressure() >= Pressure::FULL {
                 std::thread::sleep(HOLD_BACK);
             } else if let Some(batch) = self.journal.next_batch() {
@@ -51,34 +67,6 @@ impl Journaler {
                 }
             }
         }
-        Ok(())
-    }
-
-    pub(super) fn take_jobs(
-        &mut self,
-        context: &mut Context,
-        mut job: Option<JournalJob>,
-    ) -> Result<(), DiskError> {
-        while let Some(next) = job {
-            match next {
-                JournalJob::Append(records) => {
-                    records.iter().for_each(|(lsn, record)| self.journal.append(*lsn, record));
-                }
-                JournalJob::WantCheckpoint => self.journal.want_checkpoint(),
-                JournalJob::BeginCheckpoint(lsn) => {
-                    self.marks.send(self.journal.begin_checkpoint(lsn)).ok();
-                }
-                JournalJob::FinishCheckpoint => {
-                    self.journal.finish_checkpoint(&mut context.disk)?;
-                }
-                JournalJob::Stop => {}
-            }
-            job = self.jobs.try_recv().ok();
-        }
-        if self.journal.take_checkpoint_due() {
-            context.deliver(NodeInput::CheckpointDue);
-        }
-        context.gauge.set_room(self.journal.room());
         Ok(())
     }
 

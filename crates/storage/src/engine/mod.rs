@@ -18,7 +18,6 @@ mod journaler;
 mod readers;
 mod threads;
 mod trickle;
-mod uring;
 mod watchdog;
 
 use std::hash::{BuildHasher, RandomState};
@@ -64,7 +63,6 @@ pub struct Engine {
     /// The checkpointer holds the lock too, but never across I/O.
     store: Arc<Mutex<Store>>,
     readers: Readers,
-    uring: Option<Box<uring::Uring>>,
     checkpointer: Sender<(Sealed, Unencoded)>,
     /// Last, so that the channels have closed when it waits for the threads.
     _threads: Threads,
@@ -126,14 +124,6 @@ impl Engine {
         }
     }
 
-    pub fn ring_fd(&self) -> Option<std::os::fd::RawFd> {
-        self.uring.as_ref().map(|uring| uring.fd())
-    }
-
-    pub fn pump(&mut self, inputs: &mut Vec<NodeInput>) -> Result<(), DiskError> {
-        self.uring.as_mut().map_or(Ok(()), |uring| uring.pump(inputs))
-    }
-
     fn start(
         options: EngineOptions,
         deliver: threads::Deliver,
@@ -159,10 +149,7 @@ impl Engine {
         let (store, (to_saver, sealed)) = (Arc::new(Mutex::new(store)), channel());
         let saver =
             Checkpointer { store: store.clone(), sealed, marks, journal: to_journal.clone() };
-        let uring = match twinsite_protocol::contender::is("uring") {
-            true => Some(Box::new(uring::Uring::new(journaler, threads.context(), &options.dir))),
-            false => threads.spawn("journal", |context| journaler.run(context)).map(|()| None)?,
-        };
+        threads.spawn("journal", |context| journaler.run(context))?;
         threads.spawn("checkpoint", |context| saver.run(context))?;
         let readers = Readers::start(&mut threads)?;
         let engine = Engine {
@@ -171,7 +158,6 @@ impl Engine {
             lazy_since: None,
             store,
             readers,
-            uring,
             checkpointer: to_saver,
             _threads: threads,
         };

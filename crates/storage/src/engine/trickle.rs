@@ -38,7 +38,6 @@ impl<'a> Trickle<'a> {
     fn burst(&self) -> u64 {
         let growth = ((BURST_MAX / BURST_MIN) as f64).powf(self.gauge.pressure().hurry());
         (BURST_MIN as f64 * growth) as u64
-            / if twinsite_protocol::contender::is("gentle") { 4 } else { 1 }
     }
 }
 
@@ -54,10 +53,6 @@ impl ReadDisk for Trickle<'_> {
 
 impl Disk for Trickle<'_> {
     fn write_at(&mut self, file: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError> {
-        if twinsite_protocol::contender::is("direct") && file.kind() == FileKind::Data {
-            self.gauge.advance(data.len() as u64);
-            return self.disk.write_direct(file, offset, data);
-        }
         self.disk.write_at(file, offset, data)?;
         let len = data.len() as u64;
         if file.kind() == FileKind::Data {

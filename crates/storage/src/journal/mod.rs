@@ -258,12 +258,6 @@ impl Flavor for &mut Draft {
 }
 
 impl Batch {
-    pub(crate) fn in_one_piece(&self) -> Option<(u64, &[u8])> {
-        let (file, offset, part) =
-            self.run.locate(self.place, self.cursor, self.bytes.len()).next()?;
-        (file == FileId::Ring && part.len() == self.bytes.len()).then_some((offset, &self.bytes))
-    }
-
     pub fn write(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
         self.run
             .locate(self.place, self.cursor, self.bytes.len())

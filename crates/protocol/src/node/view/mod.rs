@@ -52,7 +52,6 @@ pub(super) struct OpenView {
     unsynced: VecDeque<(Lsn, Index)>,
     /// Writes on their way to the sequencer, in the order sent.
     forwarded: VecDeque<(Admitted, Write)>,
-    pending: VecDeque<Lsn>,
     follows_layout: bool,
     service: Service,
     mender: Mender,
@@ -82,7 +81,6 @@ impl OpenView {
             durable: None,
             unsynced: VecDeque::from([(lsn, cx.copy.log.end().index)]),
             forwarded: VecDeque::new(),
-            pending: VecDeque::new(),
             follows_layout: false,
             service: Service::default(),
             mender: Mender::default(),
@@ -119,9 +117,6 @@ impl OpenView {
         let expires =
             cx.host.sessions.peer_clock(Peer::Node(self.sequencer)) + expires.since(cx.now);
         self.send(cx, self.sequencer, ViewNote::Forward { write: write.clone(), expires });
-        if crate::contender::is("second-sync") || crate::contender::is("early-ack") {
-            self.pending.push_back(cx.record_and_wait(Step::Pending(write.clone())));
-        }
         self.forwarded.push_back((admitted, write));
     }
 
@@ -157,14 +152,7 @@ impl OpenView {
             },
             ViewNote::Numbered(index) if index == next => {
                 let (admitted, write) = self.forwarded.pop_front().ok_or(OutOfStep)?;
-                if let Some(payload) = self.pending.pop_front() {
-                    cx.copy.log.append(Entry::Write(write));
-                    let number = cx.record_and_wait(Step::Probe);
-                    let early = crate::contender::is("early-ack");
-                    self.unsynced.push_back((if early { payload } else { number }, index));
-                } else {
-                    self.append(cx, Entry::Write(write), None);
-                }
+                self.append(cx, Entry::Write(write), None);
                 self.service.await_commit(index, admitted);
             }
             ViewNote::Expired => {
