@@ -34,7 +34,9 @@ pub struct ConfigId {
 )]
 pub struct Era {
     pub promotions: u32,
-    pub nonce: u32,
+    /// The term that granted the last. Two witnesses that are each told to promote may both put
+    /// their grant in force, and the later must win: it is the one that the copies went on with.
+    pub term: Term,
 }
 
 newtype! {

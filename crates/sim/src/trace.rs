@@ -42,7 +42,7 @@ const SHORTHAND: [(&str, &str); 16] = [
     ("Seat { shard: ShardIndex(#), site: A, node: NodeId(#) }", "s#:n#a"),
     ("Seat { shard: ShardIndex(#), site: B, node: NodeId(#) }", "s#:n#b"),
     ("Term { counter: #, witness: WitnessId(#), nonce: # }", "t#w#"),
-    ("Era { promotions: #, nonce: # }", "era#"),
+    ("Era { promotions: #, term: # }", "era#"),
     ("ConfigId { era: #, term: #, epoch: # }", "#.#.e#"),
     ("Extent { offset: #, len: # }", "#+#"),
     ("Piece { offset: #, content: #(#) }", "#+#(#)"),

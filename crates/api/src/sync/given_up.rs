@@ -1,7 +1,7 @@
 //! What an ex-survivor set aside after a promotion, and how it gets to the manager.
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::config::Era;
+use twinsite_protocol::config::{Era, Term};
 use twinsite_protocol::extent::Piece;
 use twinsite_protocol::ids::{GroupId, VolumeId};
 
@@ -30,8 +30,10 @@ pub struct Parcel {
 impl Parcel {
     /// What its era is called in paths.
     pub fn era_name(&self) -> Name {
-        let Era { promotions, nonce } = self.era;
-        format!("era-{promotions}-{nonce:08x}").parse().expect("that is a plain name")
+        let Era { promotions, term: Term { counter, witness, nonce } } = self.era;
+        format!("era-{promotions}-{counter}-{}-{nonce:08x}", witness.0)
+            .parse()
+            .expect("that is a plain name")
     }
 }
 

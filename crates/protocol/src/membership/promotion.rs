@@ -58,11 +58,26 @@ impl Case {
 
         let mut promoted = base.keeping(members);
         let promotions = base.id.era.promotions.saturating_add(1);
-        promoted.id.era = Era { promotions, nonce: circumstances.nonce };
         // If the survivor's own site goes on, the other's image is no newer than it was.
         promoted.exposed_since = base.exposed_since.filter(|_| base.has_site(site));
         self.start_term(circumstances);
+        promoted.id.era = Era { promotions, term: self.term.expect("a term has just begun") };
         self.grant(promoted, Rule::Promotion, circumstances);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Term;
+
+    #[test]
+    fn of_two_rival_promotions_the_later_term_wins_whatever_the_nonces() {
+        let era = |counter, nonce| Era {
+            promotions: 1,
+            term: Term { counter, nonce, ..Term::default() },
+        };
+        assert!(era(4, 0) > era(3, u32::MAX));
     }
 }

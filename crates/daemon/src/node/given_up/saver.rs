@@ -93,7 +93,7 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
     use std::sync::mpsc::channel;
 
-    use twinsite_protocol::config::Era;
+    use twinsite_protocol::config::{Era, Term};
     use twinsite_protocol::extent::Content;
     use twinsite_protocol::ids::VolumeId;
 
@@ -101,7 +101,8 @@ mod tests {
 
     fn block(offset: u64) -> GivenUp {
         let pieces = vec![Piece { offset, content: Content::Data(vec![7; 4096].into()) }];
-        let era = Era { promotions: 12, nonce: 0xfeed };
+        let era =
+            Era { promotions: 12, term: Term { counter: 3, nonce: 0xfeed, ..Term::default() } };
         GivenUp { group: GroupId(0xab), era, volume: VolumeId(0xcd), pieces }
     }
 

@@ -7,9 +7,9 @@ use std::{fs, io};
 
 use twinsite_api::sync::{Parcel, ParcelStatus};
 use twinsite_extents::{LIST_SUFFIX, Place, Writer, sync_folder};
-use twinsite_protocol::config::Era;
+use twinsite_protocol::config::{Era, Term};
 use twinsite_protocol::extent::Piece;
-use twinsite_protocol::ids::{GroupId, VolumeId};
+use twinsite_protocol::ids::{GroupId, VolumeId, WitnessId};
 
 pub(super) struct Shelf {
     root: PathBuf,
@@ -82,9 +82,11 @@ fn group_folder(root: &Path, group: GroupId) -> PathBuf {
 fn parcel_at(list: &Path) -> Option<Parcel> {
     let mut names = list.iter().rev().map(|name| name.to_str());
     let volume = u64::from_str_radix(names.next()??.strip_suffix(LIST_SUFFIX)?, 16).ok()?;
-    let (promotions, nonce) = names.next()??.strip_prefix("era-")?.split_once('-')?;
-    let nonce = u32::from_str_radix(nonce, 16).ok()?;
-    let era = Era { promotions: promotions.parse().ok()?, nonce };
+    let mut words = names.next()??.strip_prefix("era-")?.split('-');
+    let (promotions, counter) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+    let witness = WitnessId(words.next()?.parse().ok()?);
+    let nonce = u32::from_str_radix(words.next()?, 16).ok()?;
+    let era = Era { promotions, term: Term { counter, witness, nonce } };
     let group = u64::from_str_radix(names.next()??, 16).ok()?;
     Some(Parcel { group: GroupId(group), era, volume: VolumeId(volume) })
 }
