@@ -94,7 +94,8 @@ pub(super) fn may_destroy_site(evidence: &Evidence) -> bool {
     evidence.groups().all(|group| evidence.membership(group).newest().sole_site().is_some())
 }
 
-/// Whether the witness knows enough to see that `site` has gone back to `snapshot`.
+/// Whether the witness has had time to learn enough to see that `site` has gone back to `snapshot`.
+/// What it did learn is not asked, so that failing to tell it shows.
 pub(super) fn rollback_shows(
     world: &World,
     evidence: &Evidence,
@@ -107,7 +108,8 @@ pub(super) fn rollback_shows(
         members.iter().filter(|seat| seat.site == site).all(|seat| {
             let verdict = evidence.verdict(group, WitnessId(0));
             let mut writes = evidence.history.writes(group);
-            world.is_awake(Peer::Witness(WitnessId(0)))
+            let route = Route { from: Peer::Node(seat.node), to: Peer::Witness(WitnessId(0)) };
+            world.is_in_touch(route, reported)
                 && world.has_saved_all(WitnessId(0))
                 && verdict.is_some_and(|verdict| verdict.heard.contains(&seat.node))
                 && serving(world, group, seat.node).is_some()
