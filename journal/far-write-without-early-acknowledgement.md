@@ -7,7 +7,7 @@ acknowledge before that second sync. Recovery then has to append pending payload
 took a randomised model to get right.
 
 ## Options
-With a one-way delay *d* and a sync *s*; the first three rows are reasoned, not built.
+With a one-way delay *d* and a sync *s*; reasoned first, and measured below.
 
 | Option | Acknowledged at | Syncs at the far site | Recovery |
 |---|---|---|---|
@@ -21,8 +21,19 @@ sequencer's "durable" at 2*d* + *s*. The far lead's only sync fits exactly in be
 acknowledgement would gain only the difference between one sync and the slower of two.
 
 ## Result
-At depth 1, on a busy machine, the two sites measured alike: p50 of 2.41 ms at the sequencer's and 2.47 ms at
-the far one, beside a floor of 2.1 ms. Whether the slower of two syncs shows in the p99 has not been measured.
+The rivals were built later, without their recovery (`bf2b929`, "Try rival designs"). The load is the shared
+journal: 20,000 requests a second from both sites to eight blocks, a tenth of them reads. Writes at the worse
+site, in ms, three runs each in turn on an idle machine:
+
+| | p50 | p99 | Link bytes per byte written |
+|---|---|---|---|
+| The far gateway goes to the sequencer's site | 3.99, 4.03, 4.09 | 4.49, 4.56, 4.69 | 1.59 |
+| Payload, then number, waiting for both | 2.58, 2.56, 2.67 | 3.23, 3.06, 3.24 | 1.03 |
+| The same, acknowledging early | 2.44, 2.54, 2.61 | 2.93, 3.10, 3.18 | 1.03 |
+| **Journal once, with the number** | 2.51, 2.54, 2.62 | 3.00, 3.09, 3.14 | 1.03 |
+
+Early acknowledgement gains at most 0.07 ms, less than the runs differ, and is not worth its recovery. Simple
+forwarding costs a second round trip.
 
 Two more things fell out. Members tell each other directly what they have durably, so there are no commit
 notices, and no idle shard with an uncommitted last write. And repeats are dropped when an entry settles,

@@ -39,3 +39,9 @@ written. A checksum patch is 32 bytes but dirties a page, so while a checkpoint 
 backlog hardly moved, and under overload the journal stood still: a p99 of **7.8 s**. The checkpoint
 also waited for one whole generation per file. Now a generation's weight is paid off evenly over its
 pages and one generation serves all files. The same overload gave 0.5 to 0.7 s.
+
+## Since then
+The cache and its flusher have gone with [the store that they served](store-layout.md). Changes now stay in the
+process until a checkpoint, so a kill still drops all that the journal lacks. A checkpoint's blocks may outlive a
+kill unsynced, but nothing refers to them until it has synced them. That it does is tested on `SimDisk`, and by
+real losses of power on [separate machines](separate-machines.md).

@@ -1,0 +1,38 @@
+# Memory that has been touched is kept
+
+## The problem
+With the new store, p99 at 65,000 writes a second was 10 to 93 ms while the median was 3. The disk was the
+obvious suspect. Logging every turn over 1.2 ms and every journal write over 1.5 ms cleared it: nearly all were
+turns of 5 to 7 ms, some with a single event in them, and they came once for every 2 MiB received.
+
+They were page faults. The allocator asks for huge pages, and gave a saved generation back to the kernel after a
+second. This virtual machine gives free memory back to its host, and touching it again costs about 12 µs for
+each 4 KiB. That is as much as all the rest of a write costs a node.
+
+## Options
+p99 in ms at 65,000 writes a second, three runs each on an idle machine. The floor's was 3.1 to 3.5.
+
+| | p99 |
+|---|---|
+| As it was | 92.7, 10.3, 15.7 |
+| A checkpoint's bursts a quarter as long | 16.6, 9.0, 10.2 |
+| A checkpoint's data written past the page cache | 5.5, 11.7, 13.5 |
+| No huge pages | 11.3, 11.8, 33.8 |
+| Nothing given back | 4.5, 5.0, 7.3 |
+| The same, and past the page cache | 4.5, 4.8, 6.3 |
+
+The second and third are in `bf2b929`, "Try rival designs". Direct writes gain too little to give up the page
+cache for reads.
+
+Keeping memory leaves the faults of the first two generations. With huge pages each stops the thread for several
+round trips, and at 10,000 writes a second that would go on for ten seconds. At 50,000 a second on a busy machine,
+turns over 1.2 ms numbered 280 and 363 with huge pages, and 22 and 18 without. **So nodes and gateways keep what
+they have touched, and use no huge pages.**
+
+What was left were two turns of 2 to 4 ms after each checkpoint: the allocator collecting 40,000 blocks that the
+checkpoint's thread had freed. Each new write now frees a block of the last generation instead.
+
+## Costs
+A node that has been busy keeps about a ring's worth of memory for good. One that has just started is slower
+until it has touched that much: at 70,000 writes a second it fell behind for about three seconds. Touching it all
+at start was not built, because an idle node would then take half a gigabyte.
