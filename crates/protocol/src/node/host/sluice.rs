@@ -147,7 +147,7 @@ impl Sluice {
         if self.round.pressed {
             let fit = aim.div_duration_f64(took).sqrt().clamp(0.75, 1.25);
             // The same gift to every node evens out their shares.
-            let limit = (self.limit as f64 * fit) as u64 + BULK_PART / 8;
+            let limit = (self.limit as f64 * fit) as u64 + BULK_PART / 4;
             self.limit = limit.clamp(LIMIT_MIN, LIMIT_MAX);
         }
         if self.limit > LIMIT_MIN + BULK_PART / 4 || !self.round.pressed {
