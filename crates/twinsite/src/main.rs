@@ -86,6 +86,9 @@ fn run(cli: Cli) -> anyhow::Result<()> {
     if matches!(cli.command, Command::Node(_) | Command::Gateway(_)) {
         memory::keep_what_is_touched();
     }
+    if matches!(cli.command, Command::Gateway(_)) {
+        memory::refuse_huge_pages();
+    }
     match cli.command {
         Command::Node(NodeArgs { run, manage }) => match (run, manage) {
             (Some(args), None) => twinsite_daemon::node::run(&args),

@@ -10,6 +10,7 @@ use super::journaler::JournalJob;
 use super::lock;
 use super::threads::Context;
 use super::trickle::Trickle;
+use super::warm_up::WarmUp;
 use crate::checkpoint::Checkpoint;
 use crate::disk::DiskError;
 use crate::journal::Mark;
@@ -37,7 +38,7 @@ pub(super) struct Checkpointer {
 }
 
 impl Checkpointer {
-    pub(super) fn run(self, mut context: Context) -> Result<(), DiskError> {
+    pub(super) fn run(self, mut context: Context, mut warm_up: WarmUp) -> Result<(), DiskError> {
         let (mut saved_at, mut changed_at) = (Instant::now(), Instant::now());
         let (mut unsaved, mut rest, mut took) = (0, LOOK, Duration::ZERO);
         while !context.is_stopped() {
@@ -63,6 +64,7 @@ impl Checkpointer {
             let hole = store.take_hole();
             let spent = quiet.then(|| store.take_spent());
             drop((store, spent));
+            warm_up.consider(unsaved);
             rest = match hole.map(|hole| hole.punch(&mut context.disk)).transpose()? {
                 None => LOOK,
                 Some(()) if now - changed_at >= LOOK => Duration::ZERO,
@@ -121,7 +123,7 @@ mod tests {
         let ((to_saver, sealed), (to_marks, marks)) = (channel(), channel());
         let (journal, jobs) = channel();
         let saver = Checkpointer { store: store.clone(), sealed, marks, journal };
-        threads.spawn("checkpoint", |context| saver.run(context)).unwrap();
+        threads.spawn("checkpoint", |context| saver.run(context, WarmUp::new(0))).unwrap();
 
         let (volume, extents) = (VolumeId(0), vec![Extent::of_blocks(0..2)]);
         let piece = |byte| Piece { offset: 0, content: Content::Data(vec![byte; 8 << 10].into()) };

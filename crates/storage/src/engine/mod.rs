@@ -18,6 +18,7 @@ mod journaler;
 mod readers;
 mod threads;
 mod trickle;
+mod warm_up;
 mod watchdog;
 
 use std::hash::{BuildHasher, RandomState};
@@ -34,6 +35,7 @@ use self::checkpointer::Checkpointer;
 use self::journaler::{JournalJob, Journaler};
 use self::readers::Readers;
 use self::threads::Threads;
+use self::warm_up::WarmUp;
 use crate::disk::DiskError;
 use crate::folder::{ClaimError, Folder};
 use crate::geometry::Geometry;
@@ -150,7 +152,8 @@ impl Engine {
         let saver =
             Checkpointer { store: store.clone(), sealed, marks, journal: to_journal.clone() };
         threads.spawn("journal", |context| journaler.run(context))?;
-        threads.spawn("checkpoint", |context| saver.run(context))?;
+        let warm_up = WarmUp::new(geometry.journal_bytes);
+        threads.spawn("checkpoint", |context| saver.run(context, warm_up))?;
         let readers = Readers::start(&mut threads)?;
         let engine = Engine {
             journal: to_journal,
