@@ -5,6 +5,10 @@
 //! the peer will act on nothing that contradicts what it has told me. One lease covers every group
 //! that the pair shares. To take something back the peer says so with [`Sessions::revoke`], and its
 //! later beats are void until I have received that message.
+//!
+//! A process beats to all its peers in one **round**, and starts a round early if it hears a beat
+//! when one is nearly due. So processes fall into step, and an idle one wakes for a few bunches of
+//! beats instead of for each.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +21,9 @@ use crate::time::{Instant, LEASE, with_drift};
 use crate::{Effect, Event};
 
 const BEAT_PERIOD: Duration = Duration::from_millis(100);
+
+/// How early a round may be. With any less, two sets of processes could stay out of step.
+const HASTE: Duration = Duration::from_millis(50);
 
 /// A gap between ticks this long means that we were paused, so others' silence proves nothing.
 const NAP: Duration = Duration::from_millis(400);
@@ -64,7 +71,6 @@ struct Session {
     /// A lease that starts to count once this many notes have arrived.
     lease_deferred: Option<(u64, Instant)>,
     round_trip: Option<Duration>,
-    next_beat: Instant,
     sent: u64,
     barrier: u64,
     received: u64,
@@ -130,6 +136,7 @@ enum Outgoing {
 pub(crate) struct Sessions {
     contacts: BTreeMap<Peer, Contact>,
     last_tick: Instant,
+    next_round: Instant,
     awake_since: Instant,
     withdrawn: bool,
     changes: Vec<Change>,
@@ -141,6 +148,7 @@ impl Sessions {
         Sessions {
             contacts: BTreeMap::new(),
             last_tick: now,
+            next_round: now,
             awake_since: now,
             withdrawn: false,
             changes: Vec::new(),
@@ -314,7 +322,9 @@ impl Sessions {
             contact.heard = now;
         }
         session.hear_beat(now, beat);
-        if first {
+        if now + HASTE >= self.next_round {
+            self.beat_round(now);
+        } else if first {
             self.outgoing.extend(contact.beat(now, peer));
         }
         if beat.echo.is_some() {
@@ -326,11 +336,15 @@ impl Sessions {
         self.last_tick = now;
         self.hang_up_on_the_unused(now);
         self.close_where(|session| session.has_failed(now));
-        for (peer, contact) in &mut self.contacts {
-            if contact.session.as_ref().is_some_and(|session| session.next_beat <= now) {
-                self.outgoing.extend(contact.beat(now, *peer));
-            }
+        if now >= self.next_round {
+            self.beat_round(now);
         }
+    }
+
+    fn beat_round(&mut self, now: Instant) {
+        self.next_round = now + BEAT_PERIOD;
+        let beats = self.contacts.iter_mut().filter_map(|(peer, it)| it.beat(now, *peer));
+        self.outgoing.extend(beats);
     }
 
     /// The contact stays, since it knows of leases that may still run.
@@ -356,8 +370,7 @@ impl Sessions {
 
 impl Contact {
     fn beat(&mut self, now: Instant, peer: Peer) -> Option<Outgoing> {
-        let session = self.session.as_mut()?;
-        session.next_beat = now + BEAT_PERIOD;
+        let session = self.session.as_ref()?;
         if let Some((_, arrived)) = session.peer_clock {
             self.granted_until = self.granted_until.max(arrived + with_drift(LEASE));
         }
