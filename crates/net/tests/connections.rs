@@ -322,6 +322,24 @@ async fn a_dialler_gives_up_on_silence_and_tries_again() {
 }
 
 #[tokio::test]
+async fn an_acceptor_that_takes_seconds_over_every_handshake_is_reached() {
+    let (_acceptor, address) = End::acceptor(None).await;
+    let slow = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut dialler = End::dialler(&slow.local_addr().unwrap().to_string());
+    tokio::spawn(async move {
+        loop {
+            let ((mut near, _), address) = (slow.accept().await.unwrap(), address.clone());
+            tokio::spawn(async move {
+                let mut far = TcpStream::connect(address).await?;
+                tokio::time::sleep(Duration::from_secs(3)).await;
+                tokio::io::copy_bidirectional(&mut near, &mut far).await
+            });
+        }
+    });
+    assert_eq!(dialler.next().await, Arrival::Connected(ACCEPTOR));
+}
+
+#[tokio::test]
 async fn garbage_on_one_lane_closes_both() {
     let (mut acceptor, address) = End::acceptor(None).await;
     let mut attempt = Attempt::open(&address, &mut acceptor).await;

@@ -20,7 +20,8 @@ use twinsite_protocol::ids::Peer;
 use super::operator::Operator;
 use crate::error::Error;
 
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(3);
+/// Longer than any caller waits, so that a busy manager does not throw away work that is half done.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(8);
 
 /// Streams beyond this many wait in the kernel's backlog.
 const HANDSHAKES_MAX: usize = 512;

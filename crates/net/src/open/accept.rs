@@ -18,7 +18,7 @@ use crate::Error;
 use crate::wire::{ConnectionId, Hello};
 
 /// Longer than the dialler's patience, so that the dialler is the one to give up.
-const PATIENCE: Duration = HANDSHAKE_PATIENCE.saturating_mul(2);
+const PATIENCE: Duration = HANDSHAKE_PATIENCE.saturating_add(Duration::from_secs(1));
 
 /// Streams beyond this many wait in the kernel's backlog.
 const HANDSHAKES_MAX: usize = 2048;

@@ -19,6 +19,9 @@ use crate::wire::{ConnectionId, Hello};
 /// The least time from the start of one attempt to the start of the next.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
+/// For the peer's kernel to answer. A cut link says nothing, so this is how soon a heal is noticed.
+const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
+
 /// The least time between two looks at whether a silent witness has a new address.
 const LOOK_UP_PAUSE: Duration = Duration::from_secs(1);
 
@@ -80,7 +83,8 @@ async fn greet(
     address: &str,
     hello: Hello,
 ) -> Result<(Socket, Proven), Error> {
-    let (mut socket, proven) = endpoint.tls.connect(TcpStream::connect(address).await?).await?;
+    let stream = timeout(CONNECT_PATIENCE, TcpStream::connect(address)).await;
+    let (mut socket, proven) = endpoint.tls.connect(stream.map_err(|_| Error::TimedOut)??).await?;
     if proven.peer != hello.to {
         return Err(Error::Misdirected { expected: hello.to, found: proven.peer });
     }

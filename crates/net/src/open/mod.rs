@@ -23,7 +23,9 @@ use crate::Error;
 use crate::cuts::Mutes;
 use crate::wire::Hello;
 
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(1);
+/// For a whole attempt. It is long because a machine that is short of CPU would otherwise spend
+/// what it has on handshakes that are given up half done, and so never finish one.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(8);
 
 const CONFIRMATION: u8 = b'!';
 
