@@ -62,6 +62,7 @@ impl Role for Nodes {
         let Some(report) = call.report else {
             return Ok(Heard::nothing(!account.is_from(call.run)));
         };
+        let was_away = !account.is_fresh(state.now) || !account.is_from(call.run);
         if !account.admit(state.run, call.run, &report) {
             return Ok(Heard::nothing(true));
         }
@@ -76,6 +77,11 @@ impl Role for Nodes {
             state.reports.note_reporter(call.id, *group);
             state.brief_if_former(call.id, *group);
             state.remember(*group);
+            // Its groups may have stopped long ago.
+            if was_away {
+                state.interludes.forget(*group);
+            }
+            state.watch_service(*group);
             state.record_findings(call.id, *group);
             state.meter(*group);
         }
@@ -133,6 +139,7 @@ impl Role for Witnesses {
         let changed = account.merge(groups, |status| status.group);
         for group in &changed {
             state.remember(*group);
+            state.watch_service(*group);
             state.orders.repeat_burial(*group);
         }
         let had_news = !changed.is_empty() || !notices.is_empty();

@@ -6,6 +6,7 @@ mod feed;
 mod findings;
 mod fleet;
 mod history;
+mod interludes;
 mod meter;
 mod orders;
 mod reports;
@@ -34,6 +35,7 @@ pub(crate) use vitals::Measured;
 
 use crate::catalog::{Edit, Group, Key, Memory, Record};
 use crate::clock;
+use crate::rules::health::Evidence;
 
 pub(crate) struct State {
     pub run: Run,
@@ -51,6 +53,7 @@ pub(crate) struct State {
     pub resync_control: ResyncControl,
     pub meters: HashMap<GroupId, Meter>,
     pub absences: absences::Absences,
+    pub interludes: interludes::Interludes,
     pub vitals: vitals::Measurements,
     /// From the operator's word until no move would be an improvement.
     pub rebalancing: bool,
@@ -72,6 +75,7 @@ impl State {
             resync_control: ResyncControl::default(),
             meters: HashMap::new(),
             absences: Default::default(),
+            interludes: Default::default(),
             vitals: Default::default(),
             rebalancing: false,
         };
@@ -99,6 +103,7 @@ impl State {
                 self.wanted.remove(tombstone.id);
                 self.memories.remove(&tombstone.id);
                 self.meters.remove(&tombstone.id);
+                self.interludes.forget(tombstone.id);
             }
             Edit::Put(Record::Memory(group, memory)) => {
                 self.saved_memories.insert(group, memory);
@@ -170,6 +175,17 @@ impl State {
     pub(crate) fn recall(&mut self, id: GroupId, memory: Option<Memory>) {
         self.memories.extend(memory.map(|memory| (id, memory)));
         self.remember(id);
+    }
+
+    /// Notes where a group that has a copy to admit serves, or that it has ceased to.
+    fn watch_service(&mut self, id: GroupId) {
+        let Some(group) = self.wanted.get(id) else { return };
+        let evidence = Evidence::of(self, group);
+        if evidence.is_whole() {
+            return self.interludes.forget(id);
+        }
+        let sites = Site::BOTH.into_iter().filter(|site| evidence.serves_at(*site)).collect();
+        self.interludes.see(id, sites, self.now);
     }
 
     /// Brings a group's memory up to date with the reports.

@@ -112,7 +112,7 @@ impl<Status> Account<Status> {
         changed
     }
 
-    fn is_fresh(&self, now: Moment) -> bool {
+    pub(super) fn is_fresh(&self, now: Moment) -> bool {
         self.run.is_some() && is_recent(self.gathered_after, now)
     }
 

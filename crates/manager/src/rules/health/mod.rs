@@ -31,6 +31,8 @@ pub(crate) struct Evidence<'a> {
     /// As last reported, because it stays on a node's disk when the node is down.
     given_up: Vec<(NodeId, &'a GivenUpStatus)>,
     meter: Option<&'a Meter>,
+    /// Where it served until a moment ago, while it had a copy to admit.
+    just_served: &'a [Site],
     now: Moment,
 }
 
@@ -67,13 +69,14 @@ impl<'a> Evidence<'a> {
             docket: witness.and_then(|(_, docket)| docket),
             given_up: state.reports.given_up(group).collect(),
             meter: state.meters.get(&group.id),
+            just_served: state.interludes.just_served(group.id, state.now),
             now: state.now,
         }
     }
 
     pub(crate) fn view(&self) -> GroupView {
         let (group, state, held_sites) = (self.group, self.state(), self.held_sites());
-        let serves_hosts = |site: &Site| self.serves_at(*site) && !held_sites.contains(site);
+        let serves_hosts = |site: &Site| self.is_shown_serving(*site) && !held_sites.contains(site);
         let sizes = group.volumes.iter().filter_map(|volume| volume.committed);
         GroupView {
             name: group.name.clone(),
@@ -83,7 +86,10 @@ impl<'a> Evidence<'a> {
             at_risk: self.memory.and_then(exposure).filter(|at_risk| at_risk.writes > 0),
             resync: self.resync(),
             reason: (state != GroupState::InSync || !self.is_arranged()).then(|| self.reason()),
-            waiting_for: if self.serves() { Vec::new() } else { self.waiting_for() },
+            waiting_for: match state {
+                GroupState::Unavailable => self.waiting_for(),
+                _ => Vec::new(),
+            },
             witness_ready: self.docket.is_some_and(|docket| docket.waiting_for.is_empty()),
             held_sites,
             warnings: self.warnings(),
@@ -98,7 +104,7 @@ impl<'a> Evidence<'a> {
     }
 
     pub(crate) fn state(&self) -> GroupState {
-        if !self.serves() {
+        if !Site::BOTH.into_iter().any(|site| self.is_shown_serving(site)) {
             GroupState::Unavailable
         } else if self.has_all_copies() {
             GroupState::InSync
@@ -157,6 +163,24 @@ impl<'a> Evidence<'a> {
     /// Whether every shard has a copy in service at the site, even if its hosts are held.
     pub(crate) fn serves_at(&self, site: Site) -> bool {
         self.group.founded && self.group.shards().all(|shard| self.in_sync(shard, site) > 0)
+    }
+
+    /// Only what is shown overlooks an interlude. Commands go by [`Evidence::serves_at`].
+    fn is_shown_serving(&self, site: Site) -> bool {
+        self.serves_at(site) || self.is_in_interlude_at(site)
+    }
+
+    /// Whether it has only just stopped, and all its members are there to carry on.
+    fn is_in_interlude_at(&self, site: Site) -> bool {
+        let is_able = |copy: &CopyStatus| {
+            !matches!(copy.state, CopyState::Waiting(Wait::Disk | Wait::Promotion))
+        };
+        self.just_served.contains(&site)
+            && !self.serves()
+            && self.config().is_some_and(|config| {
+                config.sole_site().is_none_or(|sole| sole == site)
+                    && config.members.iter().all(|seat| self.copy(seat.node).is_some_and(is_able))
+            })
     }
 
     /// What is wrong with each copy that is not in sync.

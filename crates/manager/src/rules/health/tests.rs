@@ -22,6 +22,7 @@ struct Scene {
     memory: Memory,
     copies: Vec<CopyStatus>,
     docket: Option<GroupStatus>,
+    just_served: &'static [Site],
 }
 
 /// Nodes a0 and b0 have shard 0. Nodes a1 and b1 have second copies of it, or shard 1.
@@ -36,7 +37,13 @@ fn scene(copies_per_site: u8, shards: u16, members: &str) -> Scene {
         Group { founded: true, ..Group::new("g".parse().unwrap(), Site::A, options, seats) };
     let mut config = Config::first(&group.layout());
     config.members.retain(|seat| members.split(' ').any(|name| node(name) == seat.node));
-    Scene { group, memory: Memory::new(&config), copies: Vec::new(), docket: None }
+    Scene {
+        group,
+        memory: Memory::new(&config),
+        copies: Vec::new(),
+        docket: None,
+        just_served: &[],
+    }
 }
 
 fn pair(members: &str) -> Scene {
@@ -106,6 +113,7 @@ impl Scene {
             docket: self.docket.as_ref(),
             given_up: Vec::new(),
             meter: None,
+            just_served: self.just_served,
             now: Moment::ZERO,
         })
     }
@@ -120,6 +128,8 @@ fn the_state_follows_from_members_and_fresh_reports() {
     let all = "a0 b0 a1 b1";
     let alone = || pair("a0").says("a0", Serving);
     let for_b0 = Waiting(Wait::Members(vec![node("b0")]));
+    let paused = |members| Scene { just_served: &[Site::A], ..pair(members) };
+    let admitting = || paused("a0 b0").says("a0", Waiting(Wait::Witness));
     let for_witness = || pair("a0 b0").says("a0", Waiting(Wait::Witness));
     // The scene, its state, the serving sites, the copies in sync, and who is waited for.
     #[rustfmt::skip]
@@ -138,6 +148,11 @@ fn the_state_follows_from_members_and_fresh_reports() {
         (pair("a0").says("b0", Serving),                      Unavailable, "",    "",         "a0"),
         (pair("a0").says("a0", Waiting(Wait::Disk)),          Unavailable, "",    "",         "a0"),
         (pair("a0").says("a0", Waiting(Wait::Promotion)),     Unavailable, "",    "",         "operator"),
+        (paused("a0").says("a0", Waiting(Wait::Witness)),     SingleSite,  "a",   "",         ""),
+        (admitting().says("b0", Out),                         Degraded,    "a",   "",         ""),
+        (admitting(),                                         Unavailable, "",    "",         "b0 witness"),
+        (paused("a0").says("a0", Waiting(Wait::Disk)),        Unavailable, "",    "",         "a0"),
+        (paused("b0").says("b0", Waiting(Wait::Witness)),     Unavailable, "",    "",         "witness"),
         (scene(2, 1, all).says(all, Serving),                 InSync,      "a b", all,        ""),
         (scene(2, 1, "a0 a1 b1").says(all, Serving),          Degraded,    "a b", "a1 a0 b1", ""),
         (scene(2, 1, "b0 b1").says("b0 b1", Serving),         SingleSite,  "b",   "b0 b1",    ""),

@@ -1,0 +1,60 @@
+//! Tells a group that is between two configurations from one that has stopped.
+//!
+//! An admission takes milliseconds, but a report that was gathered in it stands until the next.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use twinsite_protocol::ids::{GroupId, Site};
+
+use super::Moment;
+
+/// Long enough for every member to have reported again.
+const GRACE: Duration = Duration::from_secs(2);
+
+/// Knows only the groups that lacked a copy when they last served.
+#[derive(Default)]
+pub(crate) struct Interludes(HashMap<GroupId, LastService>);
+
+struct LastService {
+    sites: Vec<Site>,
+    ended: Option<Moment>,
+}
+
+impl Interludes {
+    /// Takes the sites at which a group that lacks a copy serves now.
+    pub(super) fn see(&mut self, group: GroupId, sites: Vec<Site>, now: Moment) {
+        if !sites.is_empty() {
+            self.0.insert(group, LastService { sites, ended: None });
+        } else if let Some(last) = self.0.get_mut(&group) {
+            last.ended.get_or_insert(now);
+        }
+    }
+
+    pub(super) fn forget(&mut self, group: GroupId) {
+        self.0.remove(&group);
+    }
+
+    /// The sites at which the group served until a moment ago.
+    pub(crate) fn just_served(&self, group: GroupId, now: Moment) -> &[Site] {
+        let is_recent = |last: &&LastService| last.ended.is_some_and(|ended| now < ended + GRACE);
+        self.0.get(&group).filter(is_recent).map_or(&[], |last| &last.sites)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_grace_runs_from_the_first_sight_of_a_group_that_had_served() {
+        let (mut interludes, group, at) = (Interludes::default(), GroupId(1), Duration::from_secs);
+        interludes.see(group, vec![], at(0));
+        assert_eq!(interludes.just_served(group, at(0)), []);
+        interludes.see(group, vec![Site::A], at(1));
+        interludes.see(group, vec![], at(10));
+        interludes.see(group, vec![], at(11));
+        assert_eq!(interludes.just_served(group, at(11)), [Site::A]);
+        assert_eq!(interludes.just_served(group, at(12)), []);
+    }
+}
