@@ -114,7 +114,8 @@ pub enum Reply {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     pub config: ConfigId,
-    pub committed: Index,
+    /// Left out by a member that is not yet trusted, which would be vouching for its own disk.
+    pub committed: Option<Index>,
     pub at_risk: Exposure,
 }
 

@@ -77,7 +77,7 @@ pub enum Wait {
     Disk,
 }
 
-/// Acknowledged writes that only one site holds; a lower bound.
+/// Writes that only one site holds, and that may have been acknowledged; a lower bound.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Exposure {
     pub writes: u64,

@@ -12,7 +12,7 @@ use crate::config::{Config, Era};
 use crate::extent::Piece;
 use crate::ids::{GroupId, NodeId, VolumeId};
 use crate::layout::{Layout, ResyncLimit, Seat};
-use crate::log::{Entry, Index, Log, Settled, Tail, View};
+use crate::log::{Entry, Index, Log, Settled, Tail, View, Write};
 use crate::membership::{Allegiance, Image, Pledge};
 use crate::message::Basis;
 use crate::status::Exposure;
@@ -183,6 +183,26 @@ impl AtRisk {
     pub(super) fn is_exposed(&self) -> bool {
         self.after.is_some()
     }
+
+    fn count(&mut self, view: View, write: &Write) {
+        if self.after.is_some_and(|safe| view > safe) {
+            self.total.writes += u64::from(write.first);
+            self.total.bytes += write.piece.extent().len;
+        }
+    }
+
+    /// What the total will be once the tail of `log` has settled.
+    pub(super) fn with_tail_of(mut self, log: &Log) -> Exposure {
+        if self.is_exposed() && log.unsettled().next().is_some() {
+            let mut log = log.clone();
+            while log.committed().index < log.end().index {
+                if let Some(Settled::Write(view, write)) = log.settle_next() {
+                    self.count(view, &write);
+                }
+            }
+        }
+        self.total
+    }
 }
 
 impl Copy {
@@ -235,10 +255,7 @@ impl Copy {
             self.missed.values_mut().for_each(|missed| missed.note(&settled));
             match settled {
                 Settled::Write(view, write) => {
-                    if self.at_risk.after.is_some_and(|safe| view > safe) {
-                        self.at_risk.total.writes += u64::from(write.first);
-                        self.at_risk.total.bytes += write.piece.extent().len;
-                    }
+                    self.at_risk.count(view, &write);
                     changes.push(Change::Write { volume: write.volume, piece: write.piece });
                 }
                 Settled::Deleted(volume) => changes.push(Change::DropVolume { volume }),

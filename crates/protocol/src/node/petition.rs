@@ -10,6 +10,7 @@ use crate::ids::{Lsn, Peer, WitnessId};
 use crate::log::Index;
 use crate::membership::{Pledge, Poll, Report, Ruling};
 use crate::message::{Note, Progress};
+use crate::status::Exposure;
 use crate::time::Instant;
 
 /// How long our witness may be silent before we also turn to the others.
@@ -150,12 +151,18 @@ impl Petition {
     }
 
     /// Tells every witness, so that a standby's figures stay true as well.
-    pub(super) fn report_progress(&mut self, cx: &mut Cx) {
-        let Some(config) = cx.membership() else { return };
+    ///
+    /// A member that is not `trusted` tells only what is at risk. Even an old disk's count is a
+    /// lower bound, and trust may be long in coming to a survivor whose witness has lost the count.
+    pub(super) fn report_progress(&mut self, cx: &mut Cx, trusted: bool, at_risk: Exposure) {
+        let has_something_to_tell = trusted || at_risk != Exposure::default();
+        let Some(config) = cx.membership().filter(|_| has_something_to_tell) else { return };
         let period = config.sole_site().map_or(PROGRESS_PERIOD, |_| PROGRESS_PERIOD_EXPOSED);
-        let committed = cx.copy.log.committed().index;
-        let progress = Progress { config: config.id, committed, at_risk: cx.copy.at_risk.total };
-        let urgent = self.progress.is_none_or(|last| last.config != progress.config);
+        let committed = trusted.then(|| cx.copy.log.committed().index);
+        let progress = Progress { config: config.id, committed, at_risk };
+        let urgent = self
+            .progress
+            .is_none_or(|last| last.config != config.id || last.committed.is_some() != trusted);
         let news = urgent.then(|| Note::InForce {
             config: Box::new(config.clone()),
             sworn: cx.copy.allegiance.sworn,

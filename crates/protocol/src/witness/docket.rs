@@ -21,12 +21,12 @@ pub struct Docket {
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Reached {
-    committed: Index,
+    committed: Option<Index>,
     at_risk: Exposure,
 }
 
 impl Reached {
-    fn raise(&mut self, committed: Index, at_risk: Exposure) {
+    fn raise(&mut self, committed: Option<Index>, at_risk: Exposure) {
         self.committed = self.committed.max(committed);
         self.at_risk.writes = self.at_risk.writes.max(at_risk.writes);
         self.at_risk.bytes = self.at_risk.bytes.max(at_risk.bytes);
@@ -76,7 +76,7 @@ impl Docket {
     /// How far the log of `node` must reach if its disk has not been rolled back.
     pub(super) fn voucher(&self, node: NodeId) -> Option<Index> {
         let reached = self.shard_of(node).and_then(|shard| self.shards.get(&shard));
-        reached.map(|reached| reached.committed)
+        reached?.committed
     }
 
     pub(super) fn at_risk(&self) -> Exposure {

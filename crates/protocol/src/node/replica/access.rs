@@ -86,7 +86,7 @@ impl Replica {
             config: copy.allegiance.in_force.clone().filter(|_| durable || copy.layout.founded),
             state: self.state(now, copy, host),
             volumes: copy.log.volumes().iter().map(|(volume, size)| (*volume, *size)).collect(),
-            at_risk: copy.at_risk.total,
+            at_risk: self.at_risk(copy),
             resyncs: self.sources.status(now, copy),
             verify: self.verifier.status(),
             scrub: self.verifier.scrubbed(),

@@ -17,6 +17,7 @@ use crate::log::View;
 use crate::membership::Fitness;
 use crate::message::{Attempt, Note, Reply, ResyncNote, Route, Stance, Standing, Ticket, ViewNote};
 use crate::session::Change;
+use crate::status::Exposure;
 use crate::store::Answer;
 use crate::time::{Instant, TICK};
 
@@ -45,6 +46,9 @@ pub(super) struct Replica {
     standing: Option<Standing>,
     view: Option<OpenView>,
     left_view_unannounced: bool,
+    /// A write is answered before its commit is durable. So until a view has settled the tail that
+    /// this run began with, any write in it may have been acknowledged.
+    tail_in_doubt: bool,
     /// A promotion that we have been granted, and when we heard of it.
     promotion: Option<(ConfigId, Instant)>,
     /// The last grant adopted in this run. The disk cannot have been swapped since.
@@ -78,6 +82,7 @@ impl Replica {
             standing: None,
             view: None,
             left_view_unannounced: false,
+            tail_in_doubt: true,
             promotion: None,
             adopted: None,
             isolated_since: None,
@@ -114,9 +119,12 @@ impl Replica {
             }
         }
         self.joiner.advance(cx);
-        if self.trust == Fitness::Trusted {
-            self.petition.report_progress(cx);
-        }
+        let at_risk = self.at_risk(cx.copy);
+        self.petition.report_progress(cx, self.trust == Fitness::Trusted, at_risk);
+    }
+
+    fn at_risk(&self, copy: &Copy) -> Exposure {
+        if self.tail_in_doubt { copy.at_risk.with_tail_of(&copy.log) } else { copy.at_risk.total }
     }
 
     /// Works out afresh where the copy stands, and tells whoever needs to know.
@@ -139,6 +147,7 @@ impl Replica {
         let was_established = view.is_established();
         view.commit(cx, &self.mates);
         self.stirred |= view.is_established() != was_established;
+        self.tail_in_doubt &= !view.is_established();
         view.serve(cx, may_serve);
         view.mend_in_turn(cx, |cx| self.unmended.pop().or_else(|| self.sources.next_doubt(cx)));
         let mending = view.is_mending_unasked() || !self.unmended.is_empty();

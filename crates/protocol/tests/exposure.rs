@@ -1,0 +1,124 @@
+//! P2 when a survivor has restarted, and the witness has lost its count and cannot confirm it.
+
+use std::time::Duration;
+
+use twinsite_protocol::config::Config;
+use twinsite_protocol::extent::{Content, Piece};
+use twinsite_protocol::ids::{
+    Boot, GatewayId, GroupId, Lsn, NodeId, Peer, ShardIndex, Site, VolumeId, WitnessId,
+};
+use twinsite_protocol::layout::{Layout, Resume, Seat, WhenStale};
+use twinsite_protocol::log::{Entry, Index, Origin, RequestId, View, Write};
+use twinsite_protocol::membership::Pledge;
+use twinsite_protocol::message::{Message, Note};
+use twinsite_protocol::node::{Ledger, Node, NodeInput, NodeOptions, NodeOutput, Record, Step};
+use twinsite_protocol::status::Exposure;
+use twinsite_protocol::time::{Instant, TICK, WallTime};
+use twinsite_protocol::witness::{SaveId, Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::{Effect, Event, Machine};
+
+const GROUP: GroupId = GroupId(0);
+const VOLUME: VolumeId = VolumeId(0);
+const SURVIVOR: NodeId = NodeId(0);
+const WITNESS: WitnessId = WitnessId(0);
+
+fn write(request: u64) -> Step {
+    let (id, low_water) = (RequestId(request), RequestId(0));
+    let origin = Origin { gateway: GatewayId(0), boot: Boot(1), id, low_water };
+    let piece = Piece { offset: 0, content: Content::Data(vec![1; 512].into()) };
+    Step::Append(Entry::Write(Write { origin, volume: VOLUME, piece, first: true }))
+}
+
+/// The ledger of a copy that lost the other site, created a volume, and then took `steps`.
+fn survivor(steps: Vec<Step>) -> Ledger {
+    let seat = |site, node| Seat { shard: ShardIndex(0), site, node };
+    let layout = Layout {
+        group: GROUP,
+        revision: 1,
+        prefer: Site::A,
+        when_stale: WhenStale::Forward,
+        resume: Resume::Auto,
+        seats: vec![seat(Site::A, SURVIVOR), seat(Site::B, NodeId(1))],
+        vacating: Vec::new(),
+        founded: false,
+        volumes: Vec::new(),
+        deleted_volumes: Vec::new(),
+        verify: 0,
+        resync: Default::default(),
+    };
+    let mut alone = Config::first(&layout);
+    alone.id.epoch += 1;
+    alone.absent.extend(alone.members.pop());
+    (alone.losses, alone.exposed_since) = ([0, 1], Some(WallTime::default()));
+    let beginning = [
+        Step::Pledge(Box::new(Pledge::Adopt(alone.clone()))),
+        Step::Pledge(Box::new(Pledge::InForce(alone))),
+        Step::Enter(View { number: 1, nonce: 0 }, Box::default()),
+        Step::Append(Entry::Resize { volume: VOLUME, size: 4096 }),
+    ];
+    let mut ledger = Ledger::default();
+    ledger.apply(&Record::Layout(SURVIVOR, Box::new(layout)), &mut Vec::new());
+    for step in beginning.into_iter().chain(steps) {
+        ledger.apply(&Record::Step(GROUP, step), &mut Vec::new());
+    }
+    ledger
+}
+
+fn poll<M: Machine>(machine: &mut M, now: Instant) -> Vec<Effect<M::Output>> {
+    let mut effects = Vec::new();
+    machine.handle(now, Event::Tick);
+    machine.poll(now, &mut effects);
+    effects
+}
+
+/// What the survivor and an empty witness show, when the witness's disk hangs after one save.
+fn shown_after_restart(ledger: Ledger) -> [Exposure; 2] {
+    let mut now = Instant(0);
+    let scrub_pause = Duration::from_secs(3600);
+    let options = NodeOptions { id: SURVIVOR, witnesses: vec![WITNESS], seed: 1, scrub_pause };
+    let mut node = Node::new(options, ledger, Lsn(0), now);
+    let mut witness = Witness::new(WITNESS, 2, Vec::new(), now);
+    node.handle(now, Event::Connected(Peer::Witness(WITNESS)));
+    witness.handle(now, Event::Connected(Peer::Node(SURVIVOR)));
+    while now < Instant(0) + Duration::from_secs(2) {
+        now = now + TICK;
+        for effect in poll(&mut node, now) {
+            match effect {
+                Effect::Send(Peer::Witness(_), message) => {
+                    if let Message::Note(_, Note::Progress(progress)) = &message {
+                        assert_eq!(progress.committed, None, "it vouched for its own disk");
+                    }
+                    witness.handle(now, Event::Message(Peer::Node(SURVIVOR), message));
+                }
+                Effect::Local(NodeOutput::Journal(lsn, _)) => {
+                    node.handle(now, Event::Local(NodeInput::Synced(lsn)));
+                }
+                _ => {}
+            }
+        }
+        for effect in poll(&mut witness, now) {
+            match effect {
+                Effect::Send(_, message) => {
+                    node.handle(now, Event::Message(Peer::Witness(WITNESS), message));
+                }
+                Effect::Local(WitnessOutput::Save(first @ SaveId(1), ..)) => {
+                    witness.handle(now, Event::Local(WitnessInput::Saved(first)));
+                }
+                _ => {}
+            }
+        }
+    }
+    [node.status(now)[0].at_risk, witness.status(now)[0].at_risk]
+}
+
+#[test]
+fn a_survivor_that_is_not_yet_trusted_tells_its_count() {
+    let ledger = survivor(vec![write(1), write(2), Step::Commit(Index(3))]);
+    assert_eq!(shown_after_restart(ledger), [Exposure { writes: 2, bytes: 1024 }; 2]);
+}
+
+#[test]
+fn writes_whose_commit_was_lost_in_the_crash_count_once() {
+    let ledger = survivor(vec![write(1), Step::Commit(Index(2)), write(2), write(1), write(3)]);
+    assert_eq!(shown_after_restart(ledger), [Exposure { writes: 3, bytes: 1536 }; 2]);
+}
