@@ -154,3 +154,25 @@ fn what_is_given_up_stays_listed_after_the_copy_has_moved() {
     lab.admin("node remove a-node-0").succeeds();
     lab.expect_mirrored("g", "v", &scene.promoted);
 }
+
+#[test]
+fn an_ex_survivor_keeps_its_writes_though_its_sibling_was_admitted_first() {
+    let lab = Lab::up("--nodes-per-site 2");
+    lab.admin("group create g --prefer a --copies-per-site 2").succeeds();
+    lab.admin("volume create v --group g --size 1MiB").succeeds();
+    let promoted = lab.fill("a", "v", 0, MIB);
+    lab.split(&[("g", "a")]);
+    let diverged = lab.fill("a", "v", 0, MIB);
+    for step in ["kill a-node-0", "kill a-node-1", "wipe a-node-1", "heal"] {
+        lab.control(step).succeeds();
+    }
+    eventually("the group is unavailable", || lab.group("g")["state"] == "unavailable");
+    lab.admin("group promote g --site b --accept-data-loss").succeeds();
+
+    lab.control("start a-node-1").succeeds();
+    eventually("the sibling is admitted", || lab.group("g")["state"] == "degraded");
+    lab.control("start a-node-0").succeeds();
+    lab.expect_mirrored("g", "v", &promoted);
+    let exported = lab.report("group given-up g --export out");
+    Scene { lab, diverged, promoted }.expect_given_up(&exported["volumes"][0]);
+}

@@ -47,9 +47,11 @@ impl Farewell {
     pub(super) fn if_due(cx: &Cx) -> Option<Farewell> {
         let allegiance = &cx.copy.allegiance;
         let config = allegiance.in_force.as_ref()?;
-        let outlived = cx.copy.era != config.id.era && config.fallback.contains(&cx.host.id);
-        // One that had merely been left behind has nothing that the group lacks.
-        let ahead = cx.copy.deposed || cx.copy.at_risk.is_exposed();
+        let outlived = cx.copy.era != config.id.era;
+        // One that had merely been left behind has nothing that the group lacks. The fallback ends
+        // when any copy at this site is admitted, so a survivor must not depend on it.
+        let deposed = cx.copy.deposed && config.fallback.contains(&cx.host.id);
+        let ahead = deposed || cx.copy.at_risk.is_exposed();
         (outlived && ahead && allegiance.image != Image::Blank).then(Farewell::default)
     }
 
