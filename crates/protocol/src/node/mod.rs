@@ -299,7 +299,7 @@ impl Node {
     fn advance(&mut self, now: Instant, group: GroupId) {
         let redundant = self.with(now, group, |replica, cx| {
             replica.advance(cx);
-            replica.is_redundant(cx.copy).then(|| cx.copy.layout.clone())
+            replica.may_be_dropped(cx).then(|| cx.copy.layout.clone())
         });
         if let Some(layout) = redundant.flatten() {
             self.with(now, group, Replica::dissolve);

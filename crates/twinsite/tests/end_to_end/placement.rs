@@ -1,5 +1,7 @@
 //! Copies that move and groups that grow, under verified load at both sites.
 
+use std::io::Read;
+
 use std::collections::BTreeSet;
 
 use serde_json::Value;
@@ -265,4 +267,32 @@ fn a_group_that_outgrows_its_shard_gets_more_and_still_fails_over_as_one() {
     scene.lab.control("heal").succeeds();
     scene.wait_until_settled();
     scene.expect_identical_copies();
+}
+
+#[test]
+fn an_ex_survivor_that_has_been_replaced_keeps_its_whole_image_for_export() {
+    let lab = Lab::up("--nodes-per-site 2 --repair-after 1s");
+    lab.admin("group create g --prefer a").succeeds();
+    lab.admin("volume create v --group g --size 1TiB").succeeds();
+    lab.fill("a", "v", 0, 1 << 20);
+    let copies = lab.group("g")["copies"].clone();
+    let survivor = copies.as_array().unwrap().iter().find(|copy| copy["site"] == "a").unwrap();
+    let survivor = survivor["node"].as_str().unwrap();
+    lab.split(&[("g", "a")]);
+    let diverged = lab.fill("a", "v", 0, 3 << 20);
+    lab.control(&format!("kill {survivor}")).succeeds();
+    lab.control("heal").succeeds();
+    eventually("the group is unavailable", || lab.group("g")["state"] == "unavailable");
+    lab.admin("group promote g --site b --accept-data-loss").succeeds();
+    eventually("the survivor is replaced", || lab.group("g")["state"] == "in-sync");
+
+    lab.control(&format!("start {survivor}")).succeeds();
+    eventually("its image is kept", || {
+        lab.report("group given-up g")["volumes"][0]["bytes"] == 1u64 << 40
+    });
+    let exported = lab.report("group given-up g --export out");
+    let list = std::path::Path::new(exported["volumes"][0]["path"].as_str().unwrap());
+    let mut kept = vec![0; diverged.len()];
+    std::fs::File::open(list.with_extension("raw")).unwrap().read_exact(&mut kept).unwrap();
+    assert!(kept == diverged);
 }

@@ -206,8 +206,12 @@ impl Replica {
         }
     }
 
+    pub(super) fn may_be_dropped(&mut self, cx: &mut Cx) -> bool {
+        self.is_redundant(cx.copy) && self.joiner.part(cx)
+    }
+
     /// Whether the copy has lost its seat, and the witness agrees that the group has no use for it.
-    pub(super) fn is_redundant(&self, copy: &Copy) -> bool {
+    fn is_redundant(&self, copy: &Copy) -> bool {
         let (me, in_force) = (copy.seat, copy.allegiance.in_force.as_ref());
         let unneeded = |config: &Config| {
             let grant = self.petition.ruling_on(config).map(|ruling| ruling.grant.as_ref());

@@ -12,6 +12,7 @@ use crate::extent::{Extent, Piece};
 use crate::ids::{GroupId, VolumeId};
 use crate::membership::Image;
 use crate::message::{Attempt, ChunkId};
+use crate::node::Step;
 use crate::node::host::Cx;
 use crate::node::replica::Purpose;
 use crate::store::Query;
@@ -53,6 +54,27 @@ impl Farewell {
         let deposed = cx.copy.deposed && config.fallback.contains(&cx.host.id);
         let ahead = deposed || cx.copy.at_risk.is_exposed();
         (outlived && ahead && allegiance.image != Image::Blank).then(Farewell::default)
+    }
+
+    /// For an ex-survivor that has been replaced. No resync will show where it differs.
+    pub(super) fn of_whole_image(cx: &mut Cx) -> Farewell {
+        let allegiance = &cx.copy.allegiance;
+        let outlived = allegiance.in_force.as_ref().is_some_and(|it| it.id.era != cx.copy.era);
+        if !outlived || !cx.copy.at_risk.is_exposed() || allegiance.image == Image::Blank {
+            return Farewell::default();
+        }
+        // The tail may hold acknowledged writes, and only what is in the store is handed over.
+        cx.record(Step::Commit(cx.copy.log.end().index));
+        let lots = cx.copy.log.volumes().iter().map(|(volume, size)| Lot {
+            last: ChunkId(0),
+            volume: *volume,
+            extents: vec![Extent { offset: 0, len: *size }],
+        });
+        Farewell { lots: lots.collect(), ..Farewell::default() }
+    }
+
+    pub(super) fn is_over(&self) -> bool {
+        self.lots.is_empty()
     }
 
     pub(super) fn has_kept(&self, chunk: ChunkId) -> bool {

@@ -25,7 +25,12 @@ struct Intake {
 #[derive(Default)]
 pub(in crate::node) struct Joiner {
     intake: Option<Intake>,
+    /// Of a copy that is to be dropped instead.
+    parting: Option<Farewell>,
 }
+
+/// Stands for the attempt that a parting does not have.
+const PARTING: Attempt = Attempt(u32::MAX);
 
 fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, note: ResyncNote) {
     cx.send(to, Note::Resync(attempt, Box::new(note)));
@@ -34,6 +39,13 @@ fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, note: ResyncNote) {
 impl Joiner {
     pub(in crate::node) fn stop(&mut self) {
         self.intake = None;
+    }
+
+    /// Hands over whatever only this copy has, and says whether it may now be dropped.
+    pub(in crate::node) fn part(&mut self, cx: &mut Cx) -> bool {
+        let parting = self.parting.get_or_insert_with(|| Farewell::of_whole_image(cx));
+        parting.advance(cx, PARTING);
+        parting.is_over()
     }
 
     fn intake(&mut self, attempt: Attempt) -> Option<&mut Intake> {
@@ -65,6 +77,7 @@ impl Joiner {
             // Knowing the source's configuration, we know whether our last seal was admitted.
             let known = cx.copy.allegiance.in_force.as_ref().is_some_and(|it| it.id == config);
             if known && cx.membership().is_none() {
+                self.parting = None;
                 self.intake = Intake::begin(cx, from, attempt, staging, staged, basis);
                 if self.intake.is_none() {
                     send(cx, from, attempt, ResyncNote::Unrelated);
@@ -102,6 +115,11 @@ impl Joiner {
     }
 
     pub(in crate::node) fn handle_answer(&mut self, cx: &mut Cx, attempt: Attempt, answer: Answer) {
+        if let (PARTING, Some(parting), Answer::Read(pieces)) =
+            (attempt, &mut self.parting, &answer)
+        {
+            return parting.handle_read(cx, attempt, pieces.clone());
+        }
         let Some(intake) = self.intake(attempt) else { return };
         match (answer, &mut intake.farewell) {
             (Answer::Digest(ours), _) => {
@@ -113,7 +131,11 @@ impl Joiner {
     }
 
     pub(in crate::node) fn handle_given_up_saved(&mut self, attempt: Attempt) {
-        if let Some(farewell) = self.intake(attempt).and_then(|intake| intake.farewell.as_mut()) {
+        let farewell = match attempt {
+            PARTING => self.parting.as_mut(),
+            _ => self.intake(attempt).and_then(|intake| intake.farewell.as_mut()),
+        };
+        if let Some(farewell) = farewell {
             farewell.handle_saved();
         }
     }
