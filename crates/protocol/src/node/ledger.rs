@@ -119,6 +119,10 @@ impl Ledger {
         changes
     }
 
+    pub fn log_end(&self, group: GroupId) -> Option<Index> {
+        self.copy(group).map(|copy| copy.log.end().index)
+    }
+
     /// The ledger as a checkpoint holds it.
     pub fn decode(state: &[u8]) -> Result<Ledger, postcard::Error> {
         postcard::from_bytes(state)

@@ -74,7 +74,7 @@ impl Docket {
     }
 
     /// How far the log of `node` must reach if its disk has not been rolled back.
-    pub(super) fn voucher(&self, node: NodeId) -> Option<Index> {
+    pub fn voucher(&self, node: NodeId) -> Option<Index> {
         let reached = self.shard_of(node).and_then(|shard| self.shards.get(&shard));
         reached?.committed
     }

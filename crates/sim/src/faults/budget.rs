@@ -20,7 +20,8 @@ use std::time::Duration;
 use twinsite_protocol::ids::{GroupId, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::status::{CopyState, CopyStatus};
 
-use crate::agenda::{Time, ms};
+use super::harm::Snapshot;
+use crate::agenda::ms;
 use crate::evidence::{Evidence, Image};
 use crate::world::{Route, World};
 
@@ -95,12 +96,12 @@ pub(super) fn may_destroy_site(evidence: &Evidence) -> bool {
 }
 
 /// Whether the witness has had time to learn enough to see that `site` has gone back to `snapshot`.
-/// What it did learn is not asked, so that failing to tell it shows.
+/// What it did learn is asked only if it has been out of touch, so that failing to tell it shows.
 pub(super) fn rollback_shows(
     world: &World,
     evidence: &Evidence,
     site: Site,
-    snapshot: Time,
+    snapshot: &Snapshot,
 ) -> bool {
     let reported = world.now.saturating_sub(REPORTING_TIME);
     evidence.groups().all(|group| {
@@ -109,15 +110,25 @@ pub(super) fn rollback_shows(
             let verdict = evidence.verdict(group, WitnessId(0));
             let mut writes = evidence.history.writes(group);
             let route = Route { from: Peer::Node(seat.node), to: Peer::Witness(WitnessId(0)) };
-            world.is_in_touch(route, reported)
+            let has_saved_more = || {
+                let docket = world.saved_docket(WitnessId(0), group);
+                let docket = docket.filter(|it| {
+                    it.in_force().id.era == evidence.membership(group).newest().id.era
+                });
+                let disk = &snapshot.nodes[seat.node.0 as usize];
+                docket.and_then(|it| it.voucher(seat.node))
+                    > world.log_end_on(disk, seat.node, group)
+            };
+            world.is_awake(route.to)
                 && world.has_saved_all(WitnessId(0))
                 && verdict.is_some_and(|verdict| verdict.heard.contains(&seat.node))
                 && serving(world, group, seat.node).is_some()
                 && writes.any(|write| {
                     write.address.shard == seat.shard
-                        && write.issued > snapshot
+                        && write.issued > snapshot.taken
                         && write.acknowledged_before(reported)
                 })
+                && (world.is_in_touch(route, reported) || has_saved_more())
         })
     })
 }

@@ -47,8 +47,7 @@ impl Nemesis {
         if self.siege.is_some() || !self.budget.spend(Harm::Promotion, world, evidence) {
             return false;
         }
-        let shows =
-            |index: &usize| rollback_shows(world, evidence, site, self.snapshots[*index].taken);
+        let shows = |index: &usize| rollback_shows(world, evidence, site, &self.snapshots[*index]);
         let snapshot = (0..self.snapshots.len()).rfind(shows);
         self.switch_off(world, site);
         let mut next = world.dice.spread(ms(50)..=ms(3000));

@@ -39,6 +39,10 @@ impl World {
         &mut self.cabinets[usize::from(witness.0)].durable
     }
 
+    pub(crate) fn saved_docket(&self, witness: WitnessId, group: GroupId) -> Option<&Docket> {
+        self.cabinets[usize::from(witness.0)].durable.get(&group)
+    }
+
     pub(crate) fn has_saved_all(&self, witness: WitnessId) -> bool {
         self.cabinets[usize::from(witness.0)].unsaved.is_empty()
     }

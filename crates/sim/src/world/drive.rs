@@ -5,7 +5,8 @@
 use std::collections::VecDeque;
 
 use twinsite_protocol::extent::{Extent, Piece};
-use twinsite_protocol::ids::{NodeId, Peer, VolumeId};
+use twinsite_protocol::ids::{GroupId, NodeId, Peer, VolumeId};
+use twinsite_protocol::log::Index;
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
 use twinsite_protocol::store::{Asker, Change, QueryId, StoreOp};
 use twinsite_protocol::time::{DISK_PATIENCE, Instant};
@@ -318,6 +319,10 @@ impl World {
 
     pub(crate) fn salvage(&mut self, node: NodeId) -> Salvage {
         Salvage::new(self.copy_disk(node), self.drives[node.0 as usize].geometry, node)
+    }
+
+    pub(crate) fn log_end_on(&self, disk: &SimDisk, node: NodeId, group: GroupId) -> Option<Index> {
+        Salvage::new(disk.clone(), self.drives[node.0 as usize].geometry, node).log_end(group)
     }
 
     /// Gives a stopped node an old disk, or an empty one.

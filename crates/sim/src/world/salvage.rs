@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use twinsite_protocol::extent::{Extent, Piece};
 use twinsite_protocol::ids::{GroupId, NodeId, VolumeId};
+use twinsite_protocol::log::Index;
 use twinsite_protocol::node::{Node, NodeOptions};
 use twinsite_protocol::store::{Answer, Query};
 use twinsite_protocol::time::Instant;
@@ -23,6 +24,10 @@ impl Salvage {
 
     pub(crate) fn is_damaged(&self) -> bool {
         self.recovered.damaged
+    }
+
+    pub(super) fn log_end(&self, group: GroupId) -> Option<Index> {
+        self.recovered.ledger.log_end(group)
     }
 
     /// The groups of which a node would find volumes on the disk.
