@@ -4,6 +4,7 @@
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
+use twinsite_protocol::config::Era;
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Site, VolumeId, WitnessId};
 use twinsite_protocol::layout::{Layout, ResyncLimit};
 pub use twinsite_protocol::status::Changes;
@@ -14,10 +15,10 @@ use super::{Errand, GivenUpStatus, Listing, Parcel, Vitals};
 use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
-pub const NODE_PATH: &str = "/sync/5/node";
-pub const EXCERPT_PATH: &str = "/sync/1/excerpt";
-pub const GATEWAY_PATH: &str = "/sync/5/gateway";
-pub const WITNESS_PATH: &str = "/sync/3/witness";
+pub const NODE_PATH: &str = "/sync/6/node";
+pub const EXCERPT_PATH: &str = "/sync/2/excerpt";
+pub const GATEWAY_PATH: &str = "/sync/6/gateway";
+pub const WITNESS_PATH: &str = "/sync/4/witness";
 
 /// The longest that the manager holds a reply.
 pub const HOLD: Duration = Duration::from_millis(400);
@@ -124,6 +125,6 @@ pub enum GatewayOrder {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WitnessOrder {
-    Promote { group: GroupId, site: Site },
+    Promote { group: GroupId, site: Site, known: Era },
     DeleteGroup(GroupId),
 }

@@ -64,7 +64,9 @@ fn follow_manager(
     let obey = move |orders: Vec<WitnessOrder>| {
         for order in orders {
             courier.order(match order {
-                WitnessOrder::Promote { group, site } => WitnessInput::Promote { group, site },
+                WitnessOrder::Promote { group, site, known } => {
+                    WitnessInput::Promote { group, site, known }
+                }
                 WitnessOrder::DeleteGroup(group) => WitnessInput::DeleteGroup(group),
             });
         }

@@ -85,7 +85,10 @@ async fn ask_witness(
     site: Site,
 ) -> Result<Result<(), PromotionRefused>, Error> {
     let mut begun = false;
-    manager.update(|state| begun = state.orders.begin_promotion(witness, group, site));
+    manager.update(|state| {
+        let known = state.config(group).map(|config| config.id.era).unwrap_or_default();
+        begun = state.orders.begin_promotion(witness, group, site, known);
+    });
     if !begun {
         return Err(Error::PromotionUnderWay(name.clone()));
     }

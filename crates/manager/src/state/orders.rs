@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use twinsite_api::Name;
 use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, WitnessOrder};
 use twinsite_api::sync::{Delivery, Errand, Excerpt, Listing};
+use twinsite_protocol::config::Era;
 use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::ids::{GroupId, NodeId, Site, VolumeId, WitnessId};
 use twinsite_protocol::witness::PromotionRefused;
@@ -86,12 +87,13 @@ impl Orders {
         witness: WitnessId,
         group: GroupId,
         site: Site,
+        known: Era,
     ) -> bool {
         if self.witnesses.get(&group).is_some() {
             return false;
         }
         self.promotions.insert(group, None);
-        self.witnesses.set(group, (Some(witness), WitnessOrder::Promote { group, site }));
+        self.witnesses.set(group, (Some(witness), WitnessOrder::Promote { group, site, known }));
         true
     }
 

@@ -139,7 +139,7 @@ impl Deployment {
             let mut world = told.lock().unwrap();
             for order in orders {
                 world.witness_orders.push(order);
-                if let WitnessOrder::Promote { group, site } = order {
+                if let WitnessOrder::Promote { group, site, .. } = order {
                     witness.promotion(group, world.promote(site));
                 }
             }

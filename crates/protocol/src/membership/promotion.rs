@@ -19,10 +19,12 @@ pub enum PromotionRefused {
 }
 
 impl Case {
-    /// Grants the group to the images at `site`, in a new era that outranks every term.
+    /// Grants the group to the images at `site`, in a new era that outranks every term. It also
+    /// outranks `known`, the newest era that the manager has seen, of which we may not have heard.
     pub fn promote(
         &mut self,
         site: Site,
+        known: Era,
         circumstances: &Circumstances,
     ) -> Result<(), PromotionRefused> {
         let base = self.in_force.as_ref().ok_or(PromotionRefused::UnknownGroup)?;
@@ -57,7 +59,7 @@ impl Case {
         }
 
         let mut promoted = base.keeping(members);
-        let promotions = base.id.era.promotions.saturating_add(1);
+        let promotions = base.id.era.max(known).promotions.saturating_add(1);
         // If the survivor's own site goes on, the other's image is no newer than it was.
         promoted.exposed_since = base.exposed_since.filter(|_| base.has_site(site));
         self.start_term(circumstances);
@@ -70,14 +72,78 @@ impl Case {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::config::Term;
+    use crate::config::{Config, ConfigId, Term};
+    use crate::ids::{Boot, ShardIndex, WitnessId};
+    use crate::membership::{Allegiance, Image, Patience, Pledge, Poll, Report};
+    use crate::tables::Few;
+
+    fn seat(node: u32) -> Seat {
+        let site = if node == 0 { Site::B } else { Site::A };
+        Seat { shard: ShardIndex(0), site, node: NodeId(node) }
+    }
+
+    /// Node 0 is the survivor, and has gone.
+    fn base() -> Config {
+        Config {
+            id: ConfigId { term: Term { counter: 1, ..Term::default() }, ..ConfigId::default() },
+            prefer: Site::B,
+            members: Few::from_slice(&[seat(0)]),
+            absent: Few::from_slice(&[seat(1), seat(2)]),
+            fallback: Few::from_slice(&[NodeId(1), NodeId(2)]),
+            admissions: Few::new(),
+            losses: [1, 0],
+            exposed_since: None,
+        }
+    }
+
+    fn left_behind(node: u32) -> Allegiance {
+        Allegiance { image: Image::Stale, ..Allegiance::founder(NodeId(node), base()) }
+    }
+
+    /// A witness that hears only `copy` is told to promote it, and the copy adopts the grant.
+    fn promote(copy: &mut Allegiance, witness: u8, nonce: u32, known: Era) -> Era {
+        let (mut case, node) = (Case::remembered(base()), copy.node);
+        let circumstances = Circumstances {
+            witness: WitnessId(witness),
+            nonce,
+            wall: Default::default(),
+            connected: &|other| other == node,
+            patience: Patience::Fresh,
+        };
+        let report = Report {
+            seat: seat(node.0),
+            boot: Boot(1),
+            sworn: copy.sworn,
+            in_force: copy.in_force.clone(),
+            adopted: copy.adopted.clone(),
+            fitness: Fitness::Stale,
+            damaged: false,
+            answered: Poll(0),
+            suspects: Few::new(),
+            met: Few::new(),
+            joiners: Vec::new(),
+            departing: false,
+            wish: None,
+        };
+        case.hear(node, report);
+        case.promote(Site::A, known, &circumstances).unwrap();
+        let ruling = case.ruling(node, circumstances.connected).unwrap();
+        copy.apply(&copy.swear(&ruling).unwrap());
+        let grant = copy.grant_to_adopt(&ruling).unwrap().clone();
+        copy.apply(&Pledge::Adopt(grant.clone()));
+        grant.id.era
+    }
 
     #[test]
-    fn of_two_rival_promotions_the_later_term_wins_whatever_the_nonces() {
-        let era = |counter, nonce| Era {
-            promotions: 1,
-            term: Term { counter, nonce, ..Term::default() },
-        };
-        assert!(era(4, 0) > era(3, u32::MAX));
+    fn of_two_promotions_of_one_copy_the_later_wins_whatever_the_nonces() {
+        let mut copy = left_behind(1);
+        let first = promote(&mut copy, 1, u32::MAX, Era::default());
+        assert!(promote(&mut copy, 0, 0, Era::default()) > first);
+    }
+
+    #[test]
+    fn a_promotion_outranks_one_that_only_the_manager_has_heard_of() {
+        let first = promote(&mut left_behind(1), 1, u32::MAX, Era::default());
+        assert!(promote(&mut left_behind(2), 0, 0, first) > first);
     }
 }

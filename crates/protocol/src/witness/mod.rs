@@ -11,6 +11,7 @@ use std::time::Duration;
 pub use self::docket::Docket;
 use self::saves::Saves;
 use crate::alarms::Alarms;
+use crate::config::Era;
 use crate::config::Term;
 use crate::dice::Dice;
 use crate::ids::{GroupId, NodeId, Peer, Site, WitnessId, newtype};
@@ -56,6 +57,8 @@ pub enum WitnessInput {
     Promote {
         group: GroupId,
         site: Site,
+        /// The newest era that the manager knows to have been in force.
+        known: Era,
     },
     DeleteGroup(GroupId),
 }
@@ -229,8 +232,8 @@ impl Witness {
                 }
             }
             WitnessInput::WallTime(wall) => self.wall = wall,
-            WitnessInput::Promote { group, site } => {
-                let promote = |case: &mut Case, it: &Circumstances| case.promote(site, it);
+            WitnessInput::Promote { group, site, known } => {
+                let promote = |case: &mut Case, it: &Circumstances| case.promote(site, known, it);
                 let verdict = self.consider(group, Patience::Fresh, promote);
                 let verdict = verdict.unwrap_or(Err(PromotionRefused::UnknownGroup));
                 self.disk.outputs.push(WitnessOutput::Promotion(group, verdict));
@@ -263,7 +266,7 @@ impl Witness {
         if sabotage::active(Bug::JoinerClaims) {
             self.consider(group, patience, |case, circumstances| {
                 let survivor = case.in_force()?.sole_site().filter(|_| case.awaited().is_none())?;
-                case.promote(survivor.other(), circumstances).ok()
+                case.promote(survivor.other(), Era::default(), circumstances).ok()
             });
         }
         let rule = self.consider(group, patience, Case::deliberate)?;

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use twinsite_protocol::config::Era;
 use twinsite_protocol::ids::{GroupId, Peer, Site, WitnessId};
 use twinsite_protocol::witness::WitnessInput;
 
@@ -10,9 +11,9 @@ use crate::evidence::Evidence;
 use crate::trace::trace;
 use crate::world::{Input, World};
 
-/// For each group, the site last asked for and the witnesses not yet tried, the best placed last.
+/// For each group, the site last asked for, the newest era then, and the witnesses not yet tried, the best placed last.
 #[derive(Default)]
-pub(crate) struct Promotions(BTreeMap<GroupId, (Site, Vec<WitnessId>)>);
+pub(crate) struct Promotions(BTreeMap<GroupId, (Site, Era, Vec<WitnessId>)>);
 
 impl Promotions {
     pub(super) fn order(
@@ -29,16 +30,16 @@ impl Promotions {
         let awake = world.topology.witnesses().filter(|id| world.is_awake(Peer::Witness(*id)));
         let mut witnesses: Vec<_> = awake.collect();
         witnesses.sort_by_key(|id| (standing(*id), Reverse(*id)));
-        self.0.insert(group, (site, witnesses));
+        self.0.insert(group, (site, evidence.membership(group).newest().id.era, witnesses));
         self.ask_next(world, group);
     }
 
     /// At first, and whenever a witness has found no image.
     pub(crate) fn ask_next(&mut self, world: &mut World, group: GroupId) {
-        let Some((site, witnesses)) = self.0.get_mut(&group) else { return };
+        let Some((site, known, witnesses)) = self.0.get_mut(&group) else { return };
         if let Some(witness) = witnesses.pop() {
             trace!(world, "manager", "promote {group:?} at {site} by {witness:?}");
-            let order = WitnessInput::Promote { group, site: *site };
+            let order = WitnessInput::Promote { group, site: *site, known: *known };
             world.tell(Peer::Witness(witness), Input::Witness(order));
         }
     }
