@@ -1,7 +1,8 @@
 //! Replacing sectors that failed their checksum with another member's.
 //!
 //! The other member treats the fetch as a read, so its answer reflects every entry that had settled
-//! here when we asked. It is used unless an entry for the same sectors has settled here since.
+//! here when we asked. It is used unless an entry for the same sectors has settled here since, or is
+//! yet to: the answer may reflect that one already, and would put our image ahead of our log.
 
 use std::collections::VecDeque;
 
@@ -145,7 +146,9 @@ impl OpenView {
         let Some(job) = job.filter(|job| self.others.get(job.tried) == Some(&from)) else {
             return 0;
         };
-        let usable = !job.overwritten && cx.copy.log.volumes().contains_key(&job.volume);
+        let log = &cx.copy.log;
+        let settled = log.barrier(job.volume, &job.extents) <= log.committed().index;
+        let usable = settled && !job.overwritten && log.volumes().contains_key(&job.volume);
         let (lost, good): (Vec<_>, Vec<_>) =
             pieces.into_iter().filter(|_| usable).partition(Piece::is_lost);
         let mended = good.iter().map(|piece| piece.extent().len).sum();
