@@ -399,7 +399,9 @@ impl Case {
             return;
         }
         let choice = self.choose(answered).filter(|choice| {
-            self.is_troubled() && self.is_worth_granting(choice) && self.oaths_cover(choice)
+            self.is_troubled()
+                && self.is_worth_granting(choice)
+                && self.oaths_cover(&choice.members, answered)
         });
         match (choice, &self.in_force) {
             (Some(choice), Some(base)) => {
@@ -427,13 +429,13 @@ impl Case {
 
     /// A node that was rolled back may have forgotten its oath to us and be working with an older
     /// term. So whoever is removed must have sworn in the run that the winners last worked with.
-    fn oaths_cover(&self, choice: &Choice) -> bool {
-        let kept = |node| choice.members.iter().any(|seat| seat.node == node);
-        let reports = choice.members.iter().filter_map(|seat| self.present(seat.node));
+    pub(super) fn oaths_cover(&self, winners: &[Seat], answered: impl Fn(&Report) -> bool) -> bool {
+        let kept = |node| winners.iter().any(|seat| seat.node == node);
+        let reports = winners.iter().filter_map(|seat| self.present(seat.node));
         sabotage::active(Bug::SkipOaths)
             || reports.flat_map(|report| &report.met).all(|(node, boot)| {
                 kept(*node)
-                    || self.present(*node).is_some_and(|report| report.answered == self.poll)
+                    || self.present(*node).is_some_and(&answered)
                     || self.testimonies.get(node).is_some_and(|t| t.oaths.contains(boot))
             })
     }

@@ -35,8 +35,12 @@ impl Case {
         let trusted = |seat| fitness(seat) == Some(Fitness::Trusted);
         let current = |seat| trusted(seat) || fitness(seat) == Some(Fitness::Unvouched);
 
-        let can_go_on =
-            |site| base.is_covered_by(&base.members, |it| it.site == site && trusted(it));
+        // A site that is whole still waits for a member whose last run never swore to this term.
+        let can_go_on = |site| {
+            let at_site = base.members.iter().copied().filter(|seat| seat.site == site);
+            let winners: Vec<_> = at_site.filter(|seat| trusted(*seat)).collect();
+            base.is_covered_by(&winners, |_| true) && self.oaths_cover(&winners, |_| true)
+        };
         let needless = self.decides() && Site::BOTH.into_iter().any(can_go_on);
         let wrong_site = !base.has_site(site) && base.is_covered_by(&base.members, current);
         if let Some(seat) = base.members.iter().find(|s| current(**s) && (needless || wrong_site)) {
