@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::host::Cx;
 use super::ledger::Step;
-use crate::config::{Config, Era};
+use crate::config::{Config, Era, Term};
 use crate::ids::{Lsn, Peer, WitnessId};
 use crate::log::Index;
 use crate::membership::{Pledge, Poll, Report, Ruling};
@@ -31,6 +31,8 @@ pub(super) struct Petition {
     /// The furthest that such a witness has said the log reached. It outlasts the connection.
     voucher: Option<(Era, Option<Index>)>,
     undecided_since: Option<Instant>,
+    /// The highest term that any witness has told this run of.
+    highest_term: Option<Term>,
     answered: Poll,
     /// A report speaks only of what is durable, so none goes out before this is.
     pledged: Lsn,
@@ -46,6 +48,7 @@ impl Petition {
             confirmed: false,
             voucher: None,
             undecided_since: None,
+            highest_term: None,
             answered: Poll(0),
             pledged: Lsn(0),
             reported: BTreeMap::new(),
@@ -96,6 +99,7 @@ impl Petition {
 
     /// Takes in a ruling, and returns what it says is in force if we are bound to listen.
     pub(super) fn hear(&mut self, cx: &mut Cx, from: WitnessId, ruling: Ruling) -> Option<Config> {
+        self.highest_term = self.highest_term.max(Some(ruling.term));
         if let Some(oath) = cx.copy.allegiance.swear(&ruling) {
             self.pledge(cx, oath);
         }
@@ -123,14 +127,23 @@ impl Petition {
         let own = report.sworn.map(|sworn| sworn.witness).or(cx.host.witnesses.first().copied());
         let turning = cx.host.witnesses.len() > 1 && self.has_lost_faith(cx, own)
             || own.is_some_and(|own| !cx.host.witnesses.contains(&own));
+        let successor = self.successor(cx);
         for witness in &cx.host.witnesses {
             let peer = Peer::Witness(*witness);
-            let addressed = (turning || own == Some(*witness)) && cx.host.sessions.is_up(peer);
+            let wanted = turning || [own, successor].contains(&Some(*witness));
+            let addressed = wanted && cx.host.sessions.is_up(peer);
             if addressed && self.reported.get(witness).map(Box::as_ref) != Some(report) {
                 cx.host.sessions.send(peer, cx.group, Note::Report(Box::new(report.clone())));
                 self.reported.insert(*witness, Box::new(report.clone()));
             }
         }
+    }
+
+    /// The witness that the members may have gone to before they were lost. A copy that is out
+    /// reports there as well, since a promotion needs one witness to hear all of a site's images.
+    fn successor(&self, cx: &Cx) -> Option<WitnessId> {
+        let ruling = self.ruling().filter(|it| !it.hears_all && cx.membership().is_none())?;
+        self.highest_term.filter(|term| *term > ruling.term).map(|term| term.witness)
     }
 
     fn has_lost_faith(&mut self, cx: &mut Cx, own: Option<WitnessId>) -> bool {
