@@ -32,8 +32,10 @@ const ROUND_IN_BASES: u32 = 4;
 
 const AMBIENT_AFTER: Duration = Duration::from_millis(100);
 
-/// A part is let out this often whatever is in flight, which may belong to a shard that is stuck.
+/// After standing shut this long it lets out [`DRIP_BYTES`] whatever is in flight. That may belong to
+/// a shard that is stuck, or wait for a slow disk, whose syncs take no longer for carrying more.
 const DRIP: Duration = Duration::from_millis(50);
+const DRIP_BYTES: u64 = 8 * BULK_PART;
 
 /// When all bulk has taken longer than this for a whole [`CROWDED_AFTER`], it may have as much in
 /// flight as small writes have. They are then a queue of their own, and giving way would starve it.
@@ -44,6 +46,8 @@ pub(in crate::node) struct Sluice {
     in_flight: u64,
     limit: u64,
     last_taken: Instant,
+    /// What is left of the last drip.
+    drip: u64,
     base: Duration,
     /// Delay that stayed while we sent next to nothing, and so is not ours to cure.
     ambient: Duration,
@@ -71,6 +75,7 @@ impl Sluice {
             in_flight: 0,
             limit: 2 * LIMIT_MIN,
             last_taken,
+            drip: 0,
             base: Duration::MAX,
             ambient,
             company_until,
@@ -83,12 +88,17 @@ impl Sluice {
     /// `small` is the bytes of small writes in flight.
     pub(in crate::node) fn has_room(&self, now: Instant, small: u64) -> bool {
         let crowded = self.late_since.is_some_and(|since| now.since(since) > CROWDED_AFTER);
+        let dripping = self.drip > 0 || now.since(self.last_taken) >= DRIP;
         self.in_flight < self.limit
             || crowded && self.in_flight < small
-            || now.since(self.last_taken) >= DRIP && self.in_flight < 2 * LIMIT_MAX
+            || dripping && self.in_flight < 2 * LIMIT_MAX
     }
 
     pub(in crate::node) fn take(&mut self, now: Instant, bytes: u64) {
+        if self.in_flight >= self.limit && now.since(self.last_taken) >= DRIP {
+            self.drip = DRIP_BYTES;
+        }
+        self.drip = self.drip.saturating_sub(bytes);
         self.in_flight += bytes;
         self.last_taken = now;
         self.round.pressed |= self.in_flight >= self.limit;
@@ -218,6 +228,24 @@ mod tests {
             }
         }
         assert!(carried > 70_000_000 / 3, "{carried}");
+    }
+
+    #[test]
+    fn a_disk_that_turns_slow_still_gets_megabytes_a_second() {
+        const SYNC: u64 = 200_000;
+        let (mut sluice, mut flying, mut carried) = (Sluice::new(), VecDeque::new(), 0);
+        sluice.observe(Duration::from_millis(2));
+        for now in (0..2_000_000).step_by(1000) {
+            while let Some(sent) = flying.pop_front_if(|sent| *sent + SYNC <= now) {
+                sluice.complete(Instant(now), BULK_PART, Instant(sent));
+                carried += BULK_PART;
+            }
+            while sluice.has_room(Instant(now), 0) {
+                sluice.take(Instant(now), BULK_PART);
+                flying.push_back(now);
+            }
+        }
+        assert!(carried > 6 << 20, "{carried}");
     }
 
     #[test]
