@@ -125,6 +125,11 @@ impl Fault {
 }
 
 impl Scenario {
+    /// Whether stalls are timed under bulk, so that the disks must be able to take what is offered.
+    pub(crate) fn times_bulk(&self) -> bool {
+        self.load == Load::Bulk && !matches!(self.weather, Weather::Stormy { .. })
+    }
+
     pub(crate) fn draw(dice: &mut Dice) -> Scenario {
         let mut one_or_two = |chance_of_two| 1 + u32::from(dice.chance(chance_of_two));
         let (groups, shards, copies) = (one_or_two(0.2), one_or_two(0.2), one_or_two(0.2));

@@ -47,7 +47,7 @@ impl Simulation {
     pub(crate) fn new(seed: u64, decay: bool, trace: Trace) -> Simulation {
         let mut dice = Dice::new(seed);
         let scenario = if decay { Scenario::decay(&mut dice) } else { Scenario::draw(&mut dice) };
-        let mut world = World::new(scenario.topology, scenario.medium, dice, trace);
+        let mut world = World::new(&scenario, dice, trace);
         trace!(world, "seed", "{seed} {scenario:?}");
         Simulation {
             referee: Referee::default(),

@@ -60,8 +60,15 @@ struct Engine {
 }
 
 impl Drive {
-    pub(super) fn new(dice: &mut Dice) -> Drive {
-        let geometry = Geometry::TINY.with_journal_bytes(dice.one_of(&[16, 32, 64, 128]) << 10);
+    /// A tiny journal takes only one part of a long write in each sync. A `roomy` one has batches
+    /// of the real size.
+    pub(super) fn new(dice: &mut Dice, roomy: bool) -> Drive {
+        let ring = dice.one_of(&[16, 32, 64, 128]) << 10;
+        let batch_bytes = Geometry::PRODUCTION.batch_bytes;
+        let geometry = match roomy {
+            true => Geometry { batch_bytes, ..Geometry::TINY }.with_journal_bytes(128 * ring),
+            false => Geometry::TINY.with_journal_bytes(ring),
+        };
         Drive { disk: SimDisk::new(), geometry, sync_fails_until: Time::ZERO, engine: None }
     }
 }

@@ -30,6 +30,7 @@ pub(crate) use self::wire::Medium;
 use crate::agenda::{Agenda, Time, ms, us};
 use crate::coverage::{Coverage, Mark};
 use crate::dice::Dice;
+use crate::scenario::Scenario;
 use crate::topology::Topology;
 use crate::trace::Trace;
 
@@ -102,7 +103,8 @@ enum Happening {
 }
 
 impl World {
-    pub(crate) fn new(topology: Topology, medium: Medium, mut dice: Dice, trace: Trace) -> World {
+    pub(crate) fn new(scenario: &Scenario, mut dice: Dice, trace: Trace) -> World {
+        let (topology, medium, roomy) = (scenario.topology, scenario.medium, scenario.times_bulk());
         World {
             now: Time::ZERO,
             topology,
@@ -115,7 +117,7 @@ impl World {
             network: network::Network::new(topology, medium),
             processes: topology.peers().map(|_| Default::default()).collect(),
             disk_health: topology.peers().map(|_| DiskHealth::Good).collect(),
-            drives: topology.nodes().map(|_| drive::Drive::new(&mut dice)).collect(),
+            drives: topology.nodes().map(|_| drive::Drive::new(&mut dice, roomy)).collect(),
             cabinets: topology.witnesses().map(|_| Default::default()).collect(),
             dice,
         }
