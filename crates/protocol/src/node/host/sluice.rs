@@ -42,6 +42,15 @@ const DRIP_BYTES: u64 = 8 * BULK_PART;
 const LATE: Duration = Duration::from_millis(20);
 const CROWDED_AFTER: Duration = Duration::from_millis(100);
 
+/// When rounds differ by this much on average, a short queue cannot be told from noise, and backing
+/// off cures nothing. For a spell the limit is then at least [`LIMIT_IN_NOISE`].
+const NOISE: Duration = Duration::from_millis(2);
+const NOISY_SPELL: Duration = Duration::from_millis(500);
+const LIMIT_IN_NOISE: u64 = 16 * BULK_PART;
+
+/// Small writes that come more often than this are made way for even in noise.
+const CLOSE_COMPANY: Duration = Duration::from_millis(25);
+
 pub(in crate::node) struct Sluice {
     in_flight: u64,
     limit: u64,
@@ -56,6 +65,25 @@ pub(in crate::node) struct Sluice {
     at_ease: Instant,
     round: Round,
     late_since: Option<Instant>,
+    noise: Noise,
+}
+
+#[derive(Default)]
+struct Noise {
+    last_round: Option<Duration>,
+    level: Duration,
+    spell_until: Instant,
+}
+
+impl Noise {
+    fn observe(&mut self, now: Instant, round: Duration) {
+        let step = round.abs_diff(self.last_round.replace(round).unwrap_or(round));
+        // The cap keeps one long wait, or the start and end of a spell, from passing for noise.
+        self.level = (self.level * 7 + step.min(3 * NOISE)) / 8;
+        if self.level >= NOISE {
+            self.spell_until = now + NOISY_SPELL;
+        }
+    }
 }
 
 #[derive(Default)]
@@ -82,6 +110,7 @@ impl Sluice {
             at_ease,
             round,
             late_since: None,
+            noise: Noise::default(),
         }
     }
 
@@ -90,8 +119,13 @@ impl Sluice {
         let crowded = self.late_since.is_some_and(|since| now.since(since) > CROWDED_AFTER);
         let dripping = self.drip > 0 || now.since(self.last_taken) >= DRIP;
         self.in_flight < self.limit
+            || self.is_noisy(now) && self.in_flight < LIMIT_IN_NOISE
             || crowded && self.in_flight < small
             || dripping && self.in_flight < 2 * LIMIT_MAX
+    }
+
+    fn is_noisy(&self, now: Instant) -> bool {
+        now < self.noise.spell_until && now + COMPANY > self.company_until + CLOSE_COMPANY
     }
 
     pub(in crate::node) fn take(&mut self, now: Instant, bytes: u64) {
@@ -143,8 +177,10 @@ impl Sluice {
         self.round.total += took;
         self.round.parts += 1;
         if now.since(self.round.began) >= self.base * ROUND_IN_BASES {
+            let mean = self.round.total / self.round.parts;
+            self.noise.observe(now, mean);
             match now < self.company_until {
-                true => self.adjust(now, self.round.total / self.round.parts, QUEUE_IN_COMPANY),
+                true => self.adjust(now, mean, QUEUE_IN_COMPANY),
                 false => self.adjust(now, quickest, QUEUE_ALONE),
             }
             self.round = Round { began: now, ..Round::default() };
@@ -160,7 +196,7 @@ impl Sluice {
             let limit = (self.limit as f64 * fit) as u64 + BULK_PART / 4;
             self.limit = limit.clamp(LIMIT_MIN, LIMIT_MAX);
         }
-        if self.limit > LIMIT_MIN + BULK_PART / 4 || !self.round.pressed {
+        if self.limit > LIMIT_MIN + BULK_PART / 4 || !self.round.pressed || self.is_noisy(now) {
             self.at_ease = now;
         } else if now.since(self.at_ease) > AMBIENT_AFTER {
             // Hardly above the present delay. Nodes that each aimed well above it would squeeze the
@@ -179,6 +215,16 @@ mod tests {
     /// Senders that always have bulk share a link for 20 s, and one trip takes `delay` at best.
     /// Returns the share of the link that they used and its longest queue, over the second half.
     fn share_a_link(senders: usize, bytes_per_us: u64, delay: fn(u64) -> u64) -> (f64, u64) {
+        share_in_company(20, senders, bytes_per_us, delay)
+    }
+
+    /// The same, with a small write every `gap` microseconds.
+    fn share_in_company(
+        gap: u64,
+        senders: usize,
+        bytes_per_us: u64,
+        delay: fn(u64) -> u64,
+    ) -> (f64, u64) {
         let mut sluices: Vec<_> = (0..senders).map(|_| Sluice::new()).collect();
         sluices.iter_mut().for_each(|it| it.observe(Duration::from_micros(delay(0))));
         let mut flying = VecDeque::<(u64, usize, Instant)>::new();
@@ -188,7 +234,9 @@ mod tests {
                 sluices[who].complete(Instant(now), BULK_PART, sent);
             }
             for (who, sluice) in sluices.iter_mut().enumerate() {
-                sluice.make_way(Instant(now));
+                if now % gap == 0 {
+                    sluice.make_way(Instant(now));
+                }
                 while sluice.has_room(Instant(now), 0) {
                     sluice.take(Instant(now), BULK_PART);
                     busy_until = now.max(busy_until) + BULK_PART / bytes_per_us;
@@ -206,6 +254,27 @@ mod tests {
     fn it_fills_the_link_and_keeps_its_queue_short() {
         for (senders, bytes_per_us) in [(1, 1250), (1, 125), (4, 125), (16, 1250)] {
             let (used, queue) = share_a_link(senders, bytes_per_us, |_| 2000);
+            assert!(used > 0.95 && queue < 3000, "{senders} at {bytes_per_us}: {used}, {queue}");
+        }
+    }
+
+    /// One trip in about four is up to 15 ms late.
+    fn hiccups(now: u64) -> u64 {
+        let dice = now.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        2000 + if dice.is_multiple_of(4) { dice / 16 % 15_000 } else { 0 }
+    }
+
+    #[test]
+    fn noise_does_not_shut_it() {
+        let (used, _) = share_in_company(200_000, 1, 250, hiccups);
+        assert!(used > 0.2, "{used}");
+    }
+
+    #[test]
+    fn the_queue_is_short_again_after_noise() {
+        for (senders, bytes_per_us) in [(1, 125), (2, 125), (16, 1250)] {
+            let delay = |now| if now < 4_000_000 { hiccups(now) } else { 2000 };
+            let (used, queue) = share_in_company(200_000, senders, bytes_per_us, delay);
             assert!(used > 0.95 && queue < 3000, "{senders} at {bytes_per_us}: {used}, {queue}");
         }
     }
