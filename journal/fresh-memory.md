@@ -27,12 +27,17 @@ cache for reads.
 Keeping memory leaves the faults of the first two generations. With huge pages each stops the thread for several
 round trips, and at 10,000 writes a second that would go on for ten seconds. At 50,000 a second on a busy machine,
 turns over 1.2 ms numbered 280 and 363 with huge pages, and 22 and 18 without. **So nodes and gateways keep what
-they have touched, and use no huge pages.**
+they have touched, and gateways use no huge pages.**
+
+Nodes did without them too at first, and then saturated at 90,000, 106,000 and 84,000 writes a second. With them
+it was 113,000, 104,000 and 111,000, on another machine of the same kind, and in the same run the median at 65,000
+a second was lower by 0.1 to 0.5 ms. So a node has huge pages, and once it is busy a thread touches three quarters
+of a ring's worth ahead of need. That this thread helps is reasoned: on a noisy day, runs with and without it could
+not be told apart.
 
 What was left were two turns of 2 to 4 ms after each checkpoint: the allocator collecting 40,000 blocks that the
 checkpoint's thread had freed. Each new write now frees a block of the last generation instead.
 
 ## Costs
-A node that has been busy keeps about a ring's worth of memory for good. One that has just started is slower
-until it has touched that much: at 70,000 writes a second it fell behind for about three seconds. Touching it all
-at start was not built, because an idle node would then take half a gigabyte.
+A node that has been busy keeps about a ring's worth of memory for good, and is slower for its first second or two
+of load. Touching it all at start was not built, because an idle node would then take half a gigabyte.

@@ -85,3 +85,7 @@ when the benchmark saw no error.
   gateway that had lost power, so several power losses met little load. They now send keepalives, and run 4 was added.
 - The first benchmark at 10 machines reported 12,743 reads of zeros. We had started the next one, which zeroes the same
   volumes, before it had finished reading back. Alone, with the same seed and fault, it found none wrong in as many reads.
+
+**Since then** the larger target applies within a site, and across the link while no mirrored write has passed through the
+node for 5 s. A node with about 680 MB, emptied on an idle deployment of two nodes a site, was in sync again 3.6 s after it
+started. Across the link and under load, the small target and its starvation remain.
