@@ -30,4 +30,4 @@ lost power a second earlier and still counted as in reach. It now gives up when 
 **Another.** A node knew itself for an ex-survivor by being in the configuration's fallback, which ends when any copy at
 its site is admitted. With two copies a site, the second to catch up kept 184 KiB of 98.6 MiB; and if a sibling with an empty
 disk came first, nothing was kept at all. A copy's own record of having been exposed now suffices. One that has been
-replaced while it was away never resyncs, and still keeps nothing.
+replaced while it was away never resyncs, and was erased; it now keeps its whole image.
