@@ -152,7 +152,7 @@ impl Intake {
         basis: Option<Basis>,
     ) -> Option<Intake> {
         let (copy, farewell) = (&*cx.copy, Farewell::if_due(cx));
-        let resumable = copy.staging.as_ref().filter(|it| it.id == id && it.reached >= staged);
+        let resumable = copy.staging.as_ref().filter(|it| it.can_resume(id, staged));
         let start = |committed| (Step::Staging(StagingStep::Begin { id, committed }), ChunkId(0));
         let (step, reached) = match (resumable, basis) {
             (Some(staging), _) => (Step::Probe, staging.reached),

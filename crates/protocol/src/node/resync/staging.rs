@@ -49,8 +49,18 @@ pub struct Handover {
 pub(in crate::node) struct Staging {
     pub(super) id: StagingId,
     pub(super) reached: ChunkId,
+    /// Whether any of it came as lost.
+    has_losses: bool,
     volumes: BTreeSet<VolumeId>,
     sealed: Option<Box<Handover>>,
+}
+
+impl Staging {
+    /// Whether a source that has counted chunks up to `staged` can go on with this layer. Later ones
+    /// may be another source's, and have put lost sectors over what this one takes to be good.
+    pub(super) fn can_resume(&self, id: StagingId, staged: ChunkId) -> bool {
+        self.id == id && (self.reached == staged || self.reached > staged && !self.has_losses)
+    }
 }
 
 impl Copy {
@@ -62,10 +72,12 @@ impl Copy {
                 self.discard_staged(changes);
                 self.commit(*committed, changes);
                 let (reached, volumes) = (ChunkId(0), BTreeSet::new());
-                self.staging = Some(Staging { id: *id, reached, volumes, sealed: None });
+                self.staging =
+                    Some(Staging { id: *id, reached, has_losses: false, volumes, sealed: None });
             }
             (StagingStep::Chunk { id, volume, pieces }, Some(staging)) => {
                 (staging.reached, staging.sealed) = (*id, None);
+                staging.has_losses |= pieces.iter().any(Piece::is_lost);
                 staging.volumes.insert(*volume);
                 let (volume, pieces) = (*volume, pieces.clone());
                 if sabotage::active(Bug::ResyncInPlace) {
