@@ -125,9 +125,9 @@ impl Fault {
 }
 
 impl Scenario {
-    /// Whether stalls are timed under bulk, so that the disks must be able to take what is offered.
+    /// Whether stalls are timed under bulk on a slow disk, which must be able to take what is offered.
     pub(crate) fn times_bulk(&self) -> bool {
-        self.load == Load::Bulk && !matches!(self.weather, Weather::Stormy { .. })
+        self.load == Load::Bulk && matches!(self.weather, Weather::Benign(Fault::SlowDisk))
     }
 
     pub(crate) fn draw(dice: &mut Dice) -> Scenario {
