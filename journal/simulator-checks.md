@@ -61,3 +61,36 @@ earlier write optional. What it serves must then stay, and the copies must end u
 
 Still out of reach: more than two groups, so the bound on groups per poll; throughput that would fill
 a shard's window; and harm to a witness's disk and a node's at the same time.
+
+## A million seeds
+Seeds 0 to 999,999 are 16.5 billion events and 6,900 simulated hours, and take about 7 core-hours. The first such run
+(`ec2d3fb`) failed 25 seeds, after tens of thousands had passed. So "a few thousand pass" says little.
+
+| Seeds | Cause | Done |
+|---|---|---|
+| 7 | A restarted survivor reported its exposure only once trusted, and trust could not come | It reports at once |
+| 3 | Rival promotions through two witnesses were ordered by a random nonce | Ordered by term, and above the manager's newest |
+| 4 | Two states in which not even a promotion was granted | Both can be promoted |
+| 1 | A mend put an image ahead of its log, and `verify` raised a false alarm | It waits for the log |
+| 6 | The sluice took jitter for a queue, and large writes stalled at a clean stop | A floor in noise |
+| 2 | Large writes timed out on a slow disk | A larger drip; and the simulator's batches were too small to carry the load at all |
+| 2 | A rollback that the witness had not yet heard of, or not yet saved | Undetectable. The simulator no longer causes it, and docs/promises.md names it |
+
+The second run (`0a5af76`) failed 3, and 50,000 seeds with `--decay` failed none:
+- A source that took over again resumed a layer in which another had staged a lost block. Fixed.
+- A write was taken 1.01 s into an isolation, where the checker allows 1 s. A cut had just healed and delivered heartbeats
+  from a witness that had died meanwhile, so the lease was good. The checker overlooks that, and is unchanged.
+- A read stalled 0.8 s during a clean stop, where 0.5 s is allowed. Not diagnosed.
+
+The rarest of the 157 states that are counted, by the seeds in a million that reached them:
+
+| Seeds | State |
+|---|---|
+| 3,696 | A damaged log is vouched for by another member |
+| 4,845 | A cut within one site is arbitrated |
+| 6,899 | A lone survivor's disks are emptied |
+| 10,323 | A promotion is refused because a current copy is reachable |
+| 11,024 | A disk is rolled back in a calamity |
+| 14,423 | A resync waits for room |
+| 15,158 | A new term inherits a grant that all had adopted |
+| 16,246 | A resync finds a block lost at every member |
