@@ -35,7 +35,7 @@ within a few hundred inputs:
 It takes a bug in the writer, or bad memory before the checksum is taken, to make such a file. A
 senseless batch is now an error, and a senseless checkpoint counts as a damaged copy. A test that is
 too strict would be worse than none, so debug builds apply it to every checkpoint that they write. The
-inputs are in `crates/storage/tests/storage/forgery`.
+inputs are in `crates/io/storage/tests/storage/forgery`.
 
 ## Wrong guesses, and gaps
 - libFuzzer did not find the hello's magic in 17 million tries. The harness now supplies it.

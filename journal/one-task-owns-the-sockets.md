@@ -5,7 +5,7 @@ product. A machine must also never see an event of a connection that it has clos
 
 **What a hop costs.** Round trip of one small message between two threads over loopback, 20,000
 rounds, three runs each, release build, on a 32-core virtual machine with a load average of about 3.
-The driver's figures come from `crates/net/tests/driver.rs`.
+The driver's figures come from `crates/io/net/tests/driver.rs`.
 
 | | p50 | p99 |
 |---|---|---|

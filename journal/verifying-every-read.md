@@ -13,7 +13,7 @@ must never accuse a correct store, must catch a stale one, and must keep up with
 - *Keep, for each block, the writes that real-time order has not yet ruled out.* Memory grows only
   with the blocks touched and the requests in flight.
 
-**Chosen.** The last; `crates/bench/src/check/history.rs` has its two rules. A property test runs
+**Chosen.** The last; `crates/tools/bench/src/check/history.rs` has its two rules. A property test runs
 it against a correct register with arbitrary overlap, and whole runs against servers that lose,
 misplace, tear or damage writes must fail. It is sound but not complete: it does not compare reads
 that overlap each other, nor order across blocks (P4).
