@@ -57,7 +57,8 @@ impl Checkpointer {
             }
             let quiet = now - changed_at >= QUIET;
             let overdue = unsaved > 0 && (quiet || now - saved_at >= UNSAVED_AGE_MAX);
-            let chores = store.has_chores() && (quiet || now - saved_at >= QUIET);
+            let chores = (store.has_chores() || store.has_unsaved_drop())
+                && (quiet || now - saved_at >= QUIET);
             if (overdue || chores) && now - saved_at >= took * REST_BETWEEN_SAVES {
                 self.journal.send(JournalJob::WantCheckpoint).ok();
             }

@@ -48,6 +48,8 @@ pub struct Store {
     gathering: Generation,
     /// The changes since the last checkpoint began.
     unsaved: u64,
+    /// Whether one of those dropped a volume that held something.
+    unsaved_drop: bool,
     /// The generation that a checkpoint is saving.
     sealed: Option<Arc<Generation>>,
     spent: Spent,
@@ -75,6 +77,7 @@ impl Store {
             stacks: snapshot.stacks.clone(),
             gathering: Generation::new(),
             unsaved: 0,
+            unsaved_drop: false,
             sealed: None,
             spent: Spent::default(),
             former: Weak::new(),
@@ -99,7 +102,10 @@ impl Store {
             }
             Change::AdmitStaged { group } => self.stacks_mut().admit(group),
             Change::DiscardStaged { group } => self.stacks_mut().discard(group),
-            Change::DropVolume { volume } => self.stacks_mut().drop_volume(volume),
+            Change::DropVolume { volume } => {
+                self.unsaved_drop |= !self.stacks.image(volume).is_empty();
+                self.stacks_mut().drop_volume(volume);
+            }
         }
     }
 
@@ -111,6 +117,11 @@ impl Store {
     /// How many changes only the journal holds, and no checkpoint has begun to save.
     pub fn unsaved(&self) -> u64 {
         self.unsaved
+    }
+
+    /// Whether a volume has been dropped whose space only the next checkpoint can begin to free.
+    pub(crate) fn has_unsaved_drop(&self) -> bool {
+        self.unsaved_drop
     }
 
     /// Whether a checkpoint would fold a layer or give space back, even with nothing unsaved.
@@ -141,7 +152,7 @@ impl Store {
     pub(crate) fn begin_checkpoint(&mut self) -> Sealed {
         let generation = Arc::new(std::mem::take(&mut self.gathering));
         assert!(self.sealed.replace(generation.clone()).is_none(), "one checkpoint at a time");
-        self.unsaved = 0;
+        (self.unsaved, self.unsaved_drop) = (0, false);
         let (stacks, snapshot) = (self.stacks.clone(), self.snapshot.clone());
         Sealed { stacks, generation, snapshot, chain: self.chain }
     }

@@ -155,6 +155,22 @@ fn dropping_a_volume_asks_for_a_checkpoint_which_frees_its_space() {
 }
 
 #[test]
+fn a_dropped_volume_does_not_wait_for_other_changes_to_cease() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = Node::open(dir.path());
+    let write = |volume| Op::Write { volume, sectors: 0..1, value: Sector::Data(1) };
+    node.change(&write(0));
+    node.change(&Op::Drop { volume: 0 });
+    // Other changes are saved after a minute, which is twice as many rounds.
+    let is_due = (0..300).any(|_| {
+        node.change(&write(1));
+        std::thread::sleep(Duration::from_millis(100));
+        node.inputs.try_iter().any(|input| matches!(input, Ok(NodeInput::CheckpointDue)))
+    });
+    assert!(is_due);
+}
+
+#[test]
 fn a_full_or_hung_disk_stalls_until_it_works_again() {
     let healthy = DiskFaults::default();
     for faults in [DiskFaults { full: true, ..healthy }, DiskFaults { hang: true, ..healthy }] {
