@@ -46,7 +46,7 @@ pub struct CopyStatus {
     pub resyncs: Vec<ResyncStatus>,
     /// The latest comparison that this copy ran as its shard's sequencer.
     pub verify: Option<VerifyStatus>,
-    /// What its last finished background scrub found.
+    /// What its last finished sweep found, whether that was the scrub or a requested comparison.
     pub scrub: Option<VerifyStatus>,
     /// It went on alone after a restart, with no position at the witness to check its disk
     /// against. If that disk was old, writes have been lost.

@@ -1,6 +1,7 @@
 //! What the operator on call is shown, and asked.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use serde_json::json;
 
@@ -84,6 +85,34 @@ fn the_advice_follows_the_failure() {
     advises(&["Do not promote", "Start a-node-0"]);
     lab.control("kill a-node-0").succeeds();
     advises(&["`twinsite group promote g --site b`", "Start a-node-0"]);
+}
+
+/// The volume is too large for the scrub to get through meanwhile.
+#[test]
+fn status_warns_of_lost_blocks_as_soon_as_verify_has_found_them() {
+    let lab = Lab::with_volume("64MiB");
+    let data = lab.fill("a", "v", 0, 64 * MIB);
+    let rot = |node: &str| {
+        let path = lab.path(&format!("lab/{node}/data.0"));
+        let stored = fs::read(&path).unwrap_or_default();
+        if let Some(block) = stored.chunks(4096).position(|block| *block == data[..4096]) {
+            let file = fs::File::options().write(true).open(path).unwrap();
+            file.write_all_at(b"rot", block as u64 * 4096).unwrap();
+            return true;
+        }
+        false
+    };
+    for node in ["a-node-0", "b-node-0"] {
+        eventually("the block has reached the store", || rot(node));
+    }
+    let verifies = || lab.admin("group verify g").output().unwrap().status.success();
+    eventually("the block is found to be lost", || !verifies());
+    assert!(lab.group("g")["warnings"][0].as_str().unwrap().contains("1 block(s) with no good"));
+    assert_eq!(lab.report("status")["summary"]["health"], "warning");
+
+    lab.fill("a", "v", 0, MIB);
+    assert!(verifies());
+    assert_eq!(lab.group("g")["warnings"], json!([]));
 }
 
 #[test]

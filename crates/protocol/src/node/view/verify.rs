@@ -21,7 +21,7 @@ pub(super) fn digest_query(volume: VolumeId, from: u64) -> Query {
 }
 
 /// One walk over all of a shard's volumes.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Sweep {
     next: (VolumeId, u64),
     findings: VerifyStatus,
@@ -80,6 +80,11 @@ impl Verifier {
         self.comparison = sweep.step(cx, view);
         if self.comparison.is_none() {
             sweep.findings.done = true;
+            self.scrubbed = Some(sweep.findings);
+            // A scrub that is under way holds older findings, so it ends with these instead.
+            if self.scrub.next != Sweep::default().next {
+                self.scrub = *sweep;
+            }
             cx.record(Step::Verified(request));
         }
     }

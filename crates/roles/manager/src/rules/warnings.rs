@@ -11,12 +11,12 @@ pub(crate) fn describe(group: &Name, node: &str, finding: Finding) -> String {
              position to check its disk against; if that disk was rolled back, writes are missing"
         ),
         Finding::Lost(blocks) => format!(
-            "the scrub on {node} found {blocks} block(s) with no good copy; restore them from a \
-             backup, or write them again"
+            "{node} found {blocks} block(s) with no good copy; restore them from a backup, or \
+             write them again"
         ),
         Finding::Different(blocks) => format!(
-            "the scrub on {node} found {blocks} block(s) that differ between copies; this is a \
-             bug, so keep the disks and report it"
+            "{node} found {blocks} block(s) that differ between copies; this is a bug, so keep \
+             the disks and report it"
         ),
         Finding::GivenUp(_) => format!(
             "{node} has returned after a promotion, and keeps the extents that it gives up; see \
