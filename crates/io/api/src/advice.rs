@@ -64,6 +64,7 @@ pub fn of(status: &Status, surroundings: Surroundings) -> Vec<Advice> {
     let lesser = troubled.split_off(&Trouble::NoRoom);
     let advise = |(trouble, groups): (_, Vec<_>)| advise(trouble, &groups);
     let mut advice: Vec<_> = troubled.into_iter().map(advise).collect();
+    advice.extend(full_nodes(&status.full_nodes));
     advice.extend(silences(status));
     if status.roles.catalog == CatalogState::Down {
         advice.push(Advice::lesser("The catalog is down", CATALOG_DOWN));
@@ -236,6 +237,14 @@ fn remedy(trouble: Trouble, groups: &[&GroupView]) -> String {
             format!("Export or discard what {them} gave up: `twinsite group given-up {name}`.")
         }
     }
+}
+
+fn full_nodes(names: &[String]) -> Option<Advice> {
+    let text = format!(
+        "Free space on {}: writes there get ENOSPC. Delete a volume, trim, or enlarge the disk.",
+        some_of(names.iter().map(String::as_str))
+    );
+    (!names.is_empty()).then(|| Advice::urgent("Writes are refused for lack of space", text))
 }
 
 /// Processes that do not report. If that is all of a site, the site is named instead.

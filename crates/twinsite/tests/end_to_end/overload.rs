@@ -38,8 +38,11 @@ fn mirrors_that_fill_together_refuse_writes_and_let_space_be_freed() {
         junk.call(TRIM, 0, MIB, &[]).unwrap();
         lab.expect_contents(site, "v", &data);
     }
+    lab.expect_status_says(&["WARNING", "Free space on a-node-0", "b-node-0: writes there get"]);
     lab.admin("volume delete junk").succeeds();
     lab.control("disk-fault a none").succeeds();
     eventually("writes are taken again", || lab.connect("a", "v").write(0, &data).is_ok());
     lab.expect_mirrored("g", "v", &data);
+    lab.control("disk-fault b none").succeeds();
+    lab.expect_status_says(&["health: OK"]);
 }

@@ -12,6 +12,8 @@ use crate::Name;
 pub struct Status {
     pub groups: Vec<GroupView>,
     pub resync: ResyncControl,
+    /// Those that are down to their reserve of space, so that writes through them get `ENOSPC`.
+    pub full_nodes: Vec<String>,
     #[serde(flatten)]
     pub roles: Roles,
 }
@@ -129,7 +131,7 @@ pub struct CopyView {
     pub repaired_bytes: u64,
     /// It carried on alone after a restart, and nobody could check that its disk was not older.
     pub possible_loss: bool,
-    /// From the last background scrub that it finished.
+    /// From the last background scrub or `group verify` that it finished.
     pub scrub: Option<Scrub>,
 }
 

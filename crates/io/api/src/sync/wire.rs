@@ -15,7 +15,7 @@ use super::{Errand, GivenUpStatus, Listing, Parcel, Vitals};
 use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
-pub const NODE_PATH: &str = "/sync/6/node";
+pub const NODE_PATH: &str = "/sync/7/node";
 pub const EXCERPT_PATH: &str = "/sync/2/excerpt";
 pub const GATEWAY_PATH: &str = "/sync/6/gateway";
 pub const WITNESS_PATH: &str = "/sync/4/witness";
@@ -88,6 +88,8 @@ pub struct DiskUse {
     pub capacity_bytes: u64,
     /// What the node may yet take.
     pub free_bytes: u64,
+    /// Only its reserve is left, so writes through it get `ENOSPC`.
+    pub refuses_writes: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

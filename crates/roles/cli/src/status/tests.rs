@@ -55,6 +55,7 @@ fn deployment(groups: impl IntoIterator<Item = GroupView>) -> Report {
     let status = json!({
         "groups": Vec::from_iter(groups),
         "resync": {"paused": false},
+        "full_nodes": [],
         "nodes": both,
         "gateways": both,
         "witnesses": [role(None)],

@@ -43,23 +43,9 @@ impl Space {
     /// Has a thread report the room now and ever after. Asking a disk that has hung may block.
     pub(super) fn watch(self, report: impl Fn(NodeInput) + Send + 'static) -> io::Result<()> {
         let watch = move || {
-            let mut was_nearly_full = false;
             loop {
                 match self.measure() {
-                    Ok((disk, nearly_full)) => {
-                        *self.last_seen.lock().expect("nothing panics while it is held") =
-                            Some(disk);
-                        report(NodeInput::FreeSpace(disk.free_bytes));
-                        if std::mem::replace(&mut was_nearly_full, nearly_full) != nearly_full {
-                            match nearly_full {
-                                true => {
-                                    tracing::warn!("the disk is nearly full: writes get ENOSPC")
-                                }
-                                false => tracing::info!("the disk has room for writes again"),
-                            }
-                            report(NodeInput::NearlyFull(nearly_full));
-                        }
-                    }
+                    Ok(disk) => self.note(disk, &report),
                     Err(error) => tracing::warn!(%error, "cannot tell how much space is free"),
                 }
                 std::thread::sleep(PERIOD);
@@ -78,15 +64,26 @@ impl Space {
         if self.faults().full { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
     }
 
-    /// Also says whether the disk is down to its reserve.
-    fn measure(&self) -> io::Result<(DiskUse, bool)> {
+    fn note(&self, disk: DiskUse, report: impl Fn(NodeInput)) {
+        let before = self.last_seen.lock().expect("nothing panics while it is held").replace(disk);
+        report(NodeInput::FreeSpace(disk.free_bytes));
+        if before.unwrap_or_default().refuses_writes != disk.refuses_writes {
+            match disk.refuses_writes {
+                true => tracing::warn!("the disk is nearly full: writes get ENOSPC"),
+                false => tracing::info!("the disk has room for writes again"),
+            }
+            report(NodeInput::NearlyFull(disk.refuses_writes));
+        }
+    }
+
+    fn measure(&self) -> io::Result<DiskUse> {
         let (stats, faults) = (rustix::fs::statvfs(&self.dir)?, self.faults());
         let capacity_bytes = stats.f_blocks * stats.f_frsize;
         let available = if faults.nearly_full { 0 } else { stats.f_bavail * stats.f_frsize };
         let for_hosts = available.checked_sub(reserve(capacity_bytes, self.journal_bytes));
         let room = for_hosts.unwrap_or(0).saturating_sub(capacity_bytes / IN_SERVICE_PARTS);
         let free_bytes = room.min(faults.free_bytes.unwrap_or(u64::MAX));
-        Ok((DiskUse { capacity_bytes, free_bytes }, for_hosts.is_none()))
+        Ok(DiskUse { capacity_bytes, free_bytes, refuses_writes: for_hosts.is_none() })
     }
 
     fn faults(&self) -> DiskFaults {

@@ -35,7 +35,13 @@ pub(crate) async fn await_introductions(manager: &Manager) {
 
 pub(crate) fn status(state: &State) -> Status {
     let groups = state.wanted.groups().map(|group| health::view(state, group)).collect();
-    Status { groups, resync: state.resync_control, roles: roles(state) }
+    let is_full = |node| {
+        state.reports.hears(node, state.now)
+            && state.reports.disk(node).is_some_and(|disk| disk.refuses_writes)
+    };
+    let full = state.fleet.present().filter(|node| is_full(node.id));
+    let full_nodes = full.map(|node| node.name.clone()).collect();
+    Status { groups, resync: state.resync_control, full_nodes, roles: roles(state) }
 }
 
 pub(crate) fn roles(state: &State) -> Roles {
