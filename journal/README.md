@@ -1,0 +1,68 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, and the wrong guesses. Each was
+written when the decision was made, so its figures are of that day. The present ones are in
+[docs/performance.md](../docs/performance.md).
+
+## A write's path
+- [far-write-without-early-acknowledgement](far-write-without-early-acknowledgement.md): the far site gets a write's number first, and journals once.
+- [writes-expire](writes-expire.md): why a write that failed can never land on top of a later one.
+- [small-writes-pass-bulk](small-writes-pass-bulk.md): keeping a journal's writes fast beside large ones.
+- [bulk-on-a-noisy-path](bulk-on-a-noisy-path.md): telling a hiccup from a queue.
+- [gateway-budget](gateway-budget.md): sharing a gateway's memory, so that one stalled group stops no other.
+- [nbd-on-the-gateways-thread](nbd-on-the-gateways-thread.md): an NBD server with no task for each request.
+- [one-task-owns-the-sockets](one-task-owns-the-sockets.md): what a hop between threads costs, and how it is avoided.
+- [fresh-memory](fresh-memory.md): the tail was page faults, not the disk.
+
+## Storage
+- [store-layout](store-layout.md): copied on write, not written in place.
+- [checkpoints-at-scale](checkpoints-at-scale.md): what changes when a node holds terabytes, or fills up.
+- [threads-or-io-uring](threads-or-io-uring.md): why the journal has a thread.
+- [power-loss-as-kill](power-loss-as-kill.md): making a kill lose what was not synced, without root.
+
+## Membership and scale
+- [membership-by-reports](membership-by-reports.md): members report, and the witness chooses.
+- [stampede](stampede.md): deciding 12,000 groups at once.
+- [idle-wake-ups](idle-wake-ups.md): what an idle node wakes for.
+
+## Resync
+- [blocks-not-regions](blocks-not-regions.md): what the survivor remembers.
+- [staging-not-undo](staging-not-undo.md): keeping a joiner's old image whole.
+- [mirroring-late](mirroring-late.md): when live writes begin to cross again.
+- [freeze-and-seal](freeze-and-seal.md): how a resync ends while writes go on.
+- [pacing-resync](pacing-resync.md): yielding to live writes, by delay.
+- [sharing-the-resync-cap](sharing-the-resync-cap.md): one cap among many nodes.
+- [rot-and-resync](rot-and-resync.md): not passing a rotten block on.
+- [given-up-extents](given-up-extents.md): where an ex-survivor's writes go after a promotion.
+
+## Connections and trust
+- [mutual-tls](mutual-tls.md): what a certificate says, and what TLS costs a write.
+- [rotating-credentials](rotating-credentials.md): a new authority without a restart.
+- [three-way-handshake](three-way-handshake.md): why an old hello cannot replace a live connection.
+- [patience-for-handshakes](patience-for-handshakes.md): the livelock that a short timeout caused.
+- [hanging-up](hanging-up.md): closing connections that no shard needs.
+- [compressing-the-link](compressing-the-link.md): LZ4, only while it pays.
+
+## The manager, and operators
+- [manager-exchange](manager-exchange.md): one call carries a role's reports and its orders.
+- [catalog-deletes-only-by-tombstone](catalog-deletes-only-by-tombstone.md): why an old catalog harms nothing.
+- [catalog-on-etcd](catalog-on-etcd.md): one active manager of several, and a log in etcd.
+- [status-names-causes](status-names-causes.md): one cut link, not 12,000 sick groups.
+- [console-asks-for-a-page](console-asks-for-a-page.md): a live view that does not slow the manager.
+- [counting-on-the-write-path](counting-on-the-write-path.md): metrics that share no memory.
+- [openapi-from-the-routes](openapi-from-the-routes.md): a document that cannot drift.
+
+## Being sure
+- [simulator-checks](simulator-checks.md): judging a run in milliseconds, and what a million seeds found.
+- [checking-membership](checking-membership.md): every interleaving of the real code, within bounds.
+- [audit-checks-a-record](audit-checks-a-record.md): linearizability from outside, without a search.
+- [separate-machines](separate-machines.md): the audit with real losses of power.
+- [fuzzing-the-decoders](fuzzing-the-decoders.md): getting past checksums and magic numbers.
+- [guests-for-tests](guests-for-tests.md): QEMU and PostgreSQL, unpacked and not installed.
+- [lab-processes](lab-processes.md): how the lab keeps track of processes and ports.
+
+## Measuring
+- [the-first-version](the-first-version.md): the figures that later ones are compared with.
+- [link-timing](link-timing.md): an emulated link that keeps time to 0.1 ms.
+- [open-loop-pacing](open-loop-pacing.md): pacing the load, and what the floor is.
+- [verifying-every-read](verifying-every-read.md): checking answers at full speed.
