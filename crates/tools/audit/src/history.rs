@@ -68,6 +68,9 @@ pub struct Volume {
     pub group: GroupId,
     /// How much of the volume is audited, from its start.
     pub sectors: u64,
+    /// Whether what is written to it compresses, so that the link's compression comes into play.
+    #[serde(default)]
+    pub compressible: bool,
 }
 
 /// What a sector holds.
@@ -263,10 +266,38 @@ impl History {
     pub fn add_group(&mut self, name: String, volumes: Vec<String>, sectors: u64) -> GroupId {
         let group = GroupId(self.groups.len());
         let first = self.volumes.len();
-        self.volumes.extend(volumes.into_iter().map(|name| Volume { name, group, sectors }));
+        let volume = |name| Volume { name, group, sectors, compressible: false };
+        self.volumes.extend(volumes.into_iter().map(volume));
         let volumes = (first..self.volumes.len()).map(VolumeId).collect();
         self.groups.push(Group { name, volumes });
         group
+    }
+
+    /// What a sequel must know of this history, which ends with images and with no fault in force:
+    /// just the writes that each group's last image holds, as if made when the run began.
+    pub fn sequel(&self) -> History {
+        let (groups, volumes) = (self.groups.clone(), self.volumes.clone());
+        let mut sequel = History { groups, volumes, ..History::default() };
+        for (index, group) in self.groups.iter().enumerate() {
+            let last = self.images.iter().rfind(|image| image.group == GroupId(index));
+            let image = last.expect("the history ends with images");
+            for (&volume, Values(runs)) in group.volumes.iter().zip(&image.volumes) {
+                let mut sectors = 0..0;
+                for &(value, count) in runs {
+                    sectors = sectors.end..sectors.end + count as u64;
+                    sequel.ops.extend(matches!(value, Value::Data(_)).then(|| Op {
+                        site: image.site,
+                        volume,
+                        sectors: sectors.clone(),
+                        action: Action::Write(value),
+                        start: Time::ZERO,
+                        end: Time::ZERO,
+                        outcome: Outcome::Done,
+                    }));
+                }
+            }
+        }
+        sequel
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

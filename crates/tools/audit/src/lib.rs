@@ -7,9 +7,11 @@
 //! - [`record`] makes one, given only NBD addresses.
 //! - [`check`] judges one, given nothing else.
 //! - [`scenarios`] stage faults in a lab, through the command line, while clients record.
+//! - [`soak`] does so at random for hours in one lab, and watches its processes for leaks.
 
 pub mod check;
 pub mod history;
 pub mod record;
 pub mod scenarios;
+pub mod soak;
 mod stage;

@@ -13,6 +13,7 @@ use twinsite_audit::check::check;
 use twinsite_audit::history::{History, Outage, Site, Time};
 use twinsite_audit::record::{BUSY_SECTORS, Load, MIB, Pattern, Recorder, Request};
 use twinsite_audit::scenarios::{ALL, Options, Scenario};
+use twinsite_audit::soak::Soak;
 
 /// Checks twinsite against its promises, from the outside.
 #[derive(Parser)]
@@ -21,6 +22,8 @@ enum Command {
     List,
     /// Stage faults in labs on this machine, under load, and check what clients saw.
     Run(Run),
+    /// Draw faults at random in one lab for a long time, and watch its processes for leaks.
+    Soak(Soak),
     /// Load any deployment while you stage the faults, and check what clients saw.
     /// OVERWRITES the first 2 MiB of each volume, or as much as --scatter says.
     Record(Record),
@@ -80,6 +83,7 @@ fn main() -> Result<ExitCode> {
             true
         }
         Command::Run(run) => run.run()?,
+        Command::Soak(soak) => soak.run()?,
         Command::Record(record) => record.run()?,
         Command::Check { history } => judge(&history)?,
     };

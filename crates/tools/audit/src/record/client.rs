@@ -12,6 +12,8 @@ pub enum Request {
     Read,
     Write,
     Zero,
+    /// twinsite reads a trimmed range as zeros, so the record does not tell the two apart.
+    Trim,
 }
 
 /// Keeps its connection through errors, as a virtual machine would, and reopens a broken one.
@@ -59,6 +61,7 @@ impl<'r> Client<'r> {
         let (command, written) = match request {
             Request::Read => (Command::Read, None),
             Request::Zero => (Command::WriteZeroes, Some(Value::Zeros)),
+            Request::Trim => (Command::Trim, Some(Value::Zeros)),
             Request::Write => {
                 let id = self.recorder.next_write();
                 for sector in sectors.clone() {

@@ -33,6 +33,8 @@ pub enum Pattern {
     /// 4 KiB to 256 KiB with no pause, anywhere in the volume, so that most of it lies untouched
     /// for longer than a journal remembers.
     Scatter,
+    /// Likewise, but from 512 B, with trims, and so slowly that a lost write is not soon replaced.
+    Roam,
 }
 
 impl Pattern {
@@ -101,9 +103,12 @@ impl Worker {
                 continue;
             }
             self.step += 1;
-            if !matches!(self.pattern, Pattern::Flood | Pattern::Scatter) {
-                thread::sleep(THINK_TIME.mul_f64(self.rng.random_range(0.0..2.0)));
-            }
+            let think_time = match self.pattern {
+                Pattern::Flood | Pattern::Scatter => continue,
+                Pattern::Roam => 5 * THINK_TIME,
+                Pattern::Hot | Pattern::Mixed | Pattern::Chain => THINK_TIME,
+            };
+            thread::sleep(think_time.mul_f64(self.rng.random_range(0.0..2.0)));
         }
     }
 
@@ -137,6 +142,12 @@ impl Worker {
             Pattern::Scatter => {
                 let length = 8 << self.rng.random_range(0..=6);
                 (self.any_request(), self.somewhere(0..volume_sectors, length))
+            }
+            Pattern::Roam => {
+                let length = 1 << self.rng.random_range(0..=9);
+                let trim = self.rng.random_bool(0.05);
+                let request = if trim { Request::Trim } else { self.any_request() };
+                (request, self.somewhere(0..volume_sectors, length))
             }
         }
     }

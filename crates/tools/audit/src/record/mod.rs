@@ -154,7 +154,7 @@ impl Recorder {
     }
 
     fn place(&self, volume: VolumeId, sector: u64) -> Place {
-        Place { run: self.run, volume, sector }
+        Place { run: self.run, volume, sector, compressible: self.volume(volume).compressible }
     }
 
     fn next_write(&self) -> WriteId {

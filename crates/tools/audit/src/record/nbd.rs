@@ -26,6 +26,7 @@ const PROBE_EVERY: Duration = Duration::from_secs(1);
 pub(super) enum Command {
     Read = 0,
     Write = 1,
+    Trim = 4,
     WriteZeroes = 6,
 }
 

@@ -11,6 +11,7 @@ pub(super) struct Place {
     pub(super) run: u64,
     pub(super) volume: VolumeId,
     pub(super) sector: u64,
+    pub(super) compressible: bool,
 }
 
 const HEADER: usize = 24;
@@ -22,14 +23,16 @@ impl Place {
         words.as_flattened().try_into().expect("three words")
     }
 
-    /// The header, the write's id, then incompressible filler that follows from both.
+    /// The header, the write's id, then filler that follows from both.
     pub(super) fn encode(self, WriteId(id): WriteId) -> [u8; SECTOR] {
         let mut bytes = [0; SECTOR];
         bytes[..HEADER].copy_from_slice(&self.header());
         bytes[HEADER..HEADER + 8].copy_from_slice(&id.to_le_bytes());
         let mut state = scramble(scramble(self.run ^ id) ^ self.sector);
         for word in bytes[HEADER + 8..].chunks_exact_mut(8) {
-            state = scramble(state);
+            if !self.compressible {
+                state = scramble(state);
+            }
             word.copy_from_slice(&state.to_le_bytes());
         }
         bytes
@@ -56,7 +59,7 @@ fn scramble(state: u64) -> u64 {
 mod tests {
     use super::*;
 
-    const HERE: Place = Place { run: 7, volume: VolumeId(1), sector: 2 };
+    const HERE: Place = Place { run: 7, volume: VolumeId(1), sector: 2, compressible: false };
 
     #[test]
     fn a_sector_names_its_write() {

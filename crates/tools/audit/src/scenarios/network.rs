@@ -8,10 +8,7 @@ use serde_json::Value;
 use super::{LINK, NODES};
 use crate::history::{Rule, Site, State};
 use crate::record::eventually;
-use crate::stage::{At, Fault, PAST_ANY_LEASE, Stage};
-
-/// Long enough that `status`, which may be five seconds old, must count what is at risk.
-pub(super) const PAST_REPORTING_LAG: Duration = Duration::from_secs(6);
+use crate::stage::{At, Fault, PAST_ANY_LEASE, PAST_REPORTING_LAG, Stage};
 
 pub(super) fn link_cut(stage: &mut Stage) -> Result<()> {
     let cut = stage.inject(LINK)?;

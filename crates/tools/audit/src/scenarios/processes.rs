@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 
-use super::network::PAST_REPORTING_LAG;
 use super::{LINK, NODES};
 use crate::history::{Rule, Site, State};
-use crate::stage::{At, Fault, PAST_ANY_LEASE, Stage};
+use crate::stage::{At, Fault, PAST_ANY_LEASE, PAST_REPORTING_LAG, Stage};
 
 pub(super) fn site_loss(stage: &mut Stage) -> Result<()> {
     for (fault, survivor) in [(Fault::Kill("a"), Site::B), (Fault::PowerLoss("b"), Site::A)] {

@@ -3,10 +3,9 @@
 use anyhow::{Result, ensure};
 
 use super::LINK;
-use super::network::PAST_REPORTING_LAG;
 use crate::history::{AcceptedLoss, GroupId, Rule, Site, VolumeId};
 use crate::record::{BUSY_SECTORS, MIB, Request, SECTOR, eventually};
-use crate::stage::{At, Fault, Moment, PAST_ANY_LEASE, Plan, Stage};
+use crate::stage::{At, Fault, Moment, PAST_ANY_LEASE, PAST_REPORTING_LAG, Plan, Stage};
 
 /// One group that prefers site a, with 96 MiB of cold space.
 pub(super) const ROOMY: Plan =

@@ -8,10 +8,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use super::disks::write_cold_data;
-use super::network::PAST_REPORTING_LAG;
 use crate::history::Rule;
 use crate::stage::disks::OldDisk;
-use crate::stage::{Fault, Stage};
+use crate::stage::{Fault, PAST_REPORTING_LAG, Stage};
 
 const EPISODES: usize = 12;
 

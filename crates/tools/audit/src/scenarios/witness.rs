@@ -1,16 +1,11 @@
 //! A witness that is away, forgetful or replaced.
 
-use std::time::Duration;
-
 use anyhow::Result;
 
 use super::LINK;
 use crate::history::{Rule, Site};
 use crate::stage::disks::OldDisk;
-use crate::stage::{At, Fault, PAST_ANY_LEASE, Stage};
-
-/// A survivor may finish the lease it already holds, which is about a second long.
-const LAST_LEASE: Duration = Duration::from_secs(2);
+use crate::stage::{At, Fault, LAST_LEASE, PAST_ANY_LEASE, Stage};
 
 fn witness(stage: &Stage) -> Result<String> {
     Ok(stage.lab.named("witness")?.remove(0))

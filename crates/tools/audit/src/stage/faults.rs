@@ -12,6 +12,8 @@ pub(crate) enum Fault<'a> {
     /// Drops what the first sends to the second.
     OneWayCut(&'a str, &'a str),
     Kill(&'a str),
+    /// A process is told to stop.
+    Stop(&'a str),
     PowerLoss(&'a str),
     Pause(&'a str),
     /// A node, and `hang`, `full` or `fail-sync`.
@@ -25,10 +27,21 @@ pub(crate) struct Moment {
     pub(crate) after: Time,
 }
 
-impl Fault<'_> {
+impl<'a> Fault<'a> {
+    /// The process or site that it strikes, unless it is a cut.
+    pub(crate) fn victim(self) -> Option<&'a str> {
+        match self {
+            Fault::Cut(..) | Fault::OneWayCut(..) => None,
+            Fault::Kill(name) | Fault::Stop(name) | Fault::PowerLoss(name) => Some(name),
+            Fault::Pause(name) | Fault::Disk(name, _) => Some(name),
+        }
+    }
+
     /// The site in which this fault stops a process of `role`, if any.
     fn silences(self, role: &str) -> Option<Site> {
-        let (Fault::Kill(name) | Fault::PowerLoss(name) | Fault::Pause(name)) = self else {
+        let (Fault::Kill(name) | Fault::Stop(name) | Fault::PowerLoss(name) | Fault::Pause(name)) =
+            self
+        else {
             return None;
         };
         Site::BOTH
@@ -39,6 +52,7 @@ impl Fault<'_> {
 
 impl Stage {
     pub(crate) fn inject(&self, fault: Fault) -> Result<Moment> {
+        self.faults.set(self.faults.get() + 1);
         let outage = |site| Outage { site, during: self.now()..Time::MAX };
         self.recorder.history().outages.extend(fault.silences("gateway").map(outage));
         self.recorder.history().node_outages.extend(fault.silences("node").map(outage));
@@ -46,6 +60,7 @@ impl Stage {
             Fault::Cut(x, y) => self.control("cut", &[x, y]),
             Fault::OneWayCut(x, y) => self.control("cut", &[x, y, "--one-way"]),
             Fault::Kill(name) => self.control("kill", &[name]),
+            Fault::Stop(name) => self.act(&format!("stop {name}"), || self.lab.stop(name)),
             Fault::PowerLoss(name) => self.control("power-loss", &[name]),
             Fault::Pause(name) => self.control("pause", &[name]),
             Fault::Disk(name, kind) => self.control("disk-fault", &[name, kind]),
@@ -55,7 +70,9 @@ impl Stage {
     pub(crate) fn undo(&self, fault: Fault) -> Result<Moment> {
         let moment = match fault {
             Fault::Cut(x, y) | Fault::OneWayCut(x, y) => self.control("heal", &[x, y]),
-            Fault::Kill(name) | Fault::PowerLoss(name) => self.control("start", &[name]),
+            Fault::Kill(name) | Fault::Stop(name) | Fault::PowerLoss(name) => {
+                self.control("start", &[name])
+            }
             Fault::Pause(name) => self.control("resume", &[name]),
             Fault::Disk(name, _) => self.control("disk-fault", &[name, "none"]),
         }?;
@@ -69,14 +86,24 @@ impl Stage {
         Ok(moment)
     }
 
+    /// How many have been injected.
+    pub(crate) fn faults(&self) -> usize {
+        self.faults.get()
+    }
+
     pub(crate) fn wipe(&self, name: &str) -> Result<Moment> {
         self.control("wipe", &[name])
     }
 
     fn control(&self, verb: &str, args: &[&str]) -> Result<Moment> {
+        let what = format!("lab {verb} {}", args.join(" "));
+        self.act(&what, || self.lab.control(verb, args).map(drop))
+    }
+
+    fn act(&self, what: &str, act: impl FnOnce() -> Result<()>) -> Result<Moment> {
         let before = self.now();
-        self.note(&format!("lab {verb} {}", args.join(" ")));
-        self.lab.control(verb, args)?;
+        self.note(what);
+        act()?;
         Ok(Moment { before, after: self.now() })
     }
 }

@@ -8,9 +8,11 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 
 use crate::history::{AtRisk, Site, State};
+use crate::record::eventually;
 
 /// A command that takes longer has hung.
 const COMMAND_LIMIT: Duration = Duration::from_secs(300);
@@ -20,8 +22,22 @@ pub(crate) struct Process {
     pub(crate) name: String,
     pub(crate) role: String,
     pub(crate) dir: PathBuf,
-    site: Option<String>,
+    pub(crate) site: Option<String>,
+    pub(crate) pid: Option<i32>,
     nbd: Option<SocketAddr>,
+}
+
+impl Process {
+    /// A figure from the kernel's account of it. Only a live process has a `VmRSS`.
+    pub(crate) fn status(&self, field: &str) -> Option<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid?)).ok()?;
+        let line = status.lines().find_map(|line| line.strip_prefix(field)?.strip_prefix(':'))?;
+        line.split_whitespace().next()?.parse().ok()
+    }
+
+    pub(crate) fn descriptors(&self) -> Option<u64> {
+        Some(fs::read_dir(format!("/proc/{}/fd", self.pid?)).ok()?.count() as u64)
+    }
 }
 
 #[derive(Debug, Deserialize)]
@@ -97,8 +113,25 @@ impl Lab {
     }
 
     pub(crate) fn folder_of(&self, name: &str) -> Result<PathBuf> {
+        Ok(self.process(name)?.dir)
+    }
+
+    /// Tells a process to stop, as a supervisor would, and waits until it has.
+    pub(crate) fn stop(&self, name: &str) -> Result<()> {
+        let process = self.process(name)?;
+        let pid = process.pid.and_then(Pid::from_raw);
+        kill_process(pid.with_context(|| format!("{name} is not running"))?, Signal::TERM)?;
+        eventually("a process to stop", || {
+            ensure!(process.status("VmRSS").is_none(), "{name} still runs");
+            Ok(())
+        })?;
+        // Its last thread may still hold its folder.
+        self.control("kill", &[name]).map(drop)
+    }
+
+    fn process(&self, name: &str) -> Result<Process> {
         let process = self.processes()?.into_iter().find(|process| process.name == name);
-        Ok(process.with_context(|| format!("lab.json does not list {name}"))?.dir)
+        process.with_context(|| format!("lab.json does not list {name}"))
     }
 
     pub(crate) fn gateways(&self) -> Result<[SocketAddr; 2]> {

@@ -10,7 +10,7 @@ mod plan;
 mod pulse;
 mod sampler;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
@@ -19,7 +19,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 
 pub(crate) use self::faults::{Fault, Moment};
-pub(crate) use self::lab::{GroupStatus, Lab};
+pub(crate) use self::lab::{GroupStatus, Lab, Process};
 pub(crate) use self::plan::{CROWD_SECTORS, Plan};
 use self::pulse::Pulse;
 use self::sampler::Sampler;
@@ -28,6 +28,12 @@ use crate::record::{Load, Pattern, Recorder, eventually};
 
 /// Faults last at least this long, so that every lease runs out and every timer fires.
 pub(crate) const PAST_ANY_LEASE: Duration = Duration::from_secs(3);
+
+/// Long enough that `status`, which may be five seconds old, must count what is at risk.
+pub(crate) const PAST_REPORTING_LAG: Duration = Duration::from_secs(6);
+
+/// A survivor may finish the lease it already holds, which is about a second long.
+pub(crate) const LAST_LEASE: Duration = Duration::from_secs(2);
 
 /// Where a group is expected to take writes.
 #[derive(Clone, Copy, Debug)]
@@ -48,7 +54,9 @@ pub(crate) struct Stage {
     /// The groups under load.
     pub(crate) groups: Vec<GroupId>,
     pub(crate) seed: u64,
+    patterns: &'static [Pattern],
     preferred: Vec<Site>,
+    faults: Cell<usize>,
     diary: RefCell<Vec<String>>,
 }
 
@@ -66,7 +74,9 @@ impl Stage {
             recorder,
             groups: (0..plan.groups.len()).map(GroupId).collect(),
             seed,
+            patterns: plan.patterns,
             preferred,
+            faults: Cell::default(),
             diary: RefCell::default(),
         })
     }
@@ -75,9 +85,17 @@ impl Stage {
     pub(crate) fn strike(self) -> (History, Vec<String>) {
         let Stage { load, _sampler, pulse, lab, recorder, diary, .. } = self;
         drop((load, _sampler, lab));
-        let diary = [diary.into_inner(), pulse.finish()].concat();
+        let diary = [diary.into_inner(), pulse.findings()].concat();
         let history = std::mem::take(&mut *recorder.history());
         (history, diary)
+    }
+
+    /// Hands over the record and the diary so far, and goes on from the images just taken.
+    pub(crate) fn turn_page(&self) -> (History, Vec<String>) {
+        let mut history = self.recorder.history();
+        let sequel = history.sequel();
+        let diary = [self.diary.take(), self.pulse.findings()].concat();
+        (std::mem::replace(&mut history, sequel), diary)
     }
 
     pub(crate) fn now(&self) -> Time {
@@ -97,7 +115,7 @@ impl Stage {
     }
 
     pub(crate) fn start_load(&mut self) {
-        self.load = Some(Load::start(&self.recorder, &self.groups, &Pattern::ORDINARY, self.seed));
+        self.load = Some(Load::start(&self.recorder, &self.groups, self.patterns, self.seed));
     }
 
     pub(crate) fn stop_load(&mut self) {

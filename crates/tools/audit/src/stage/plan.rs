@@ -8,7 +8,7 @@ use anyhow::Result;
 
 use super::Lab;
 use crate::history::{History, Site};
-use crate::record::{BUSY_SECTORS, SECTOR};
+use crate::record::{BUSY_SECTORS, Pattern, SECTOR};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Plan {
@@ -19,6 +19,9 @@ pub(crate) struct Plan {
     /// The groups under load, by preferred site and `--when-stale`. Each has two volumes.
     pub(crate) groups: &'static [(Site, &'static str)],
     pub(crate) volume_sectors: u64,
+    pub(crate) patterns: &'static [Pattern],
+    /// Whether each group's second volume gets data that compresses.
+    pub(crate) compressible: bool,
     /// How many idle groups to add, over which [`CROWD_VOLUMES`] are spread.
     pub(crate) crowd: usize,
 }
@@ -41,6 +44,8 @@ impl Plan {
             (Site::B, "forward"),
         ],
         volume_sectors: 2 * BUSY_SECTORS,
+        patterns: &Pattern::ORDINARY,
+        compressible: false,
         crowd: 0,
     };
 
@@ -60,6 +65,7 @@ impl Plan {
                 lab.admin(&["volume", "create", volume, "--group", &name, "--size", &size])?;
             }
             history.add_group(name, volumes.into(), self.volume_sectors);
+            history.volumes.last_mut().expect("just added").compressible = self.compressible;
             preferred.push(site);
         }
         let mut rows = String::from("group,volume,size_bytes,prefer_site\n");

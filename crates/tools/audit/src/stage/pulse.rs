@@ -6,8 +6,8 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::{self, RecvTimeoutError, Sender};
-use std::thread::{self, JoinHandle};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread;
 use std::time::Duration;
 
 use crate::history::Time;
@@ -16,21 +16,22 @@ use crate::record::Recorder;
 const INTERVAL: Duration = Duration::from_millis(200);
 const WORTH_NOTING: Duration = Duration::from_secs(1);
 
+/// Watches until dropped.
 pub(super) struct Pulse {
-    stop: Sender<()>,
-    thread: JoinHandle<Vec<String>>,
+    _stop: Sender<()>,
+    findings: Receiver<String>,
 }
 
 impl Pulse {
     pub(super) fn start(folder: &Path, recorder: Arc<Recorder>) -> io::Result<Pulse> {
         let file = tempfile::tempfile_in(folder)?;
         let (stop, stopped) = mpsc::channel();
-        let thread = thread::spawn(move || {
-            let mut findings = Vec::new();
-            let mut lap = |what: &str, began: Time| {
+        let (found, findings) = mpsc::channel();
+        thread::spawn(move || {
+            let lap = |what: &str, began: Time| {
                 let now = recorder.now();
                 if now - began > WORTH_NOTING {
-                    findings.push(format!("{what} took from {began:.3?} to {now:.3?}"));
+                    let _ = found.send(format!("{what} took from {began:.3?} to {now:.3?}"));
                 }
                 now
             };
@@ -41,13 +42,12 @@ impl Pulse {
                 let _ = file.write_all_at(&[0; 512], 0).and_then(|()| file.sync_data());
                 now = lap("the disk stood still: a small sync", now);
             }
-            findings
         });
-        Ok(Pulse { stop, thread })
+        Ok(Pulse { _stop: stop, findings })
     }
 
-    pub(super) fn finish(self) -> Vec<String> {
-        drop(self.stop);
-        self.thread.join().expect("the pulse panicked")
+    /// Those since the last call.
+    pub(super) fn findings(&self) -> Vec<String> {
+        self.findings.try_iter().collect()
     }
 }

@@ -1,0 +1,98 @@
+//! Faults that overlap. Service is not owed meanwhile, but every answer must be right.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::cast::{Cast, cut};
+use crate::history::{Rule, Site};
+use crate::stage::{Fault, LAST_LEASE, Moment, Stage};
+
+const LINK: [&str; 2] = ["a", "b"];
+
+pub(super) fn storm(stage: &mut Stage, cast: &Cast, rng: &mut StdRng) -> Result<()> {
+    let mut in_force: Vec<(Fault, Moment)> = Vec::new();
+    for _ in 0..rng.random_range(2..=6) {
+        let fault = draw(cast, rng);
+        if !in_force.iter().any(|&(other, _)| clash(fault, other)) {
+            in_force.push((fault, stage.inject(fault)?));
+            stage.hold(a_while(rng));
+        }
+    }
+    owe_isolation(stage, &in_force);
+    in_force.shuffle(rng);
+    for (fault, moment) in in_force {
+        if ends(fault) == Some(LINK) {
+            stage.owed(Rule::OneWinner, moment.after);
+        }
+        stage.undo(fault)?;
+        stage.hold(a_while(rng) / 2);
+    }
+    // Otherwise the next faults land on a system that is still recovering.
+    if rng.random_bool(0.5) { stage.converges() } else { Ok(()) }
+}
+
+fn draw<'c>(cast: &'c Cast, rng: &mut StdRng) -> Fault<'c> {
+    let site = *LINK.choose(rng).expect("not empty");
+    let node = cast.any(rng, &["node"]);
+    match rng.random_range(0..14) {
+        0..3 => cut(rng, "a", "b"),
+        3..5 => cut(rng, site, "witness"),
+        5 => {
+            let other = cast.any(rng, &["node", "gateway", "witness", "manager"]);
+            if other.name == node.name {
+                cut(rng, "a", "b")
+            } else {
+                cut(rng, &node.name, &other.name)
+            }
+        }
+        6 => cast.site_loss(rng, site),
+        7 => Fault::Disk(&node.name, ["full", "nearly-full", "low-space"][rng.random_range(0..3)]),
+        8..11 => cast.loss(rng, node),
+        _ => {
+            let process = cast.any(rng, &["gateway", "witness", "manager", "catalog"]);
+            cast.loss(rng, process)
+        }
+    }
+}
+
+/// Whether undoing one fault might undo the other, or the lab would refuse both at once.
+fn clash(one: Fault, other: Fault) -> bool {
+    let overlap = |x: &str, y: &str| x == y || within(x, y) || within(y, x);
+    match (one.victim(), other.victim(), ends(one), ends(other)) {
+        (Some(x), Some(y), ..) => overlap(x, y),
+        (.., Some(x), Some(y)) => x == y,
+        _ => false,
+    }
+}
+
+fn within(name: &str, site: &str) -> bool {
+    name.strip_prefix(site).is_some_and(|rest| rest.starts_with('-'))
+}
+
+/// What a cut parts, in order.
+fn ends(fault: Fault<'_>) -> Option<[&str; 2]> {
+    let (Fault::Cut(x, y) | Fault::OneWayCut(x, y)) = fault else { return None };
+    Some([x.min(y), x.max(y)])
+}
+
+/// A site that cannot both send to and hear its peer or the witness must refuse writes (P7).
+fn owe_isolation(stage: &Stage, in_force: &[(Fault, Moment)]) {
+    let cut_since = |pair| in_force.iter().find(|(fault, _)| ends(*fault) == Some(pair));
+    for site in Site::BOTH {
+        if let (Some((_, one)), Some((_, other))) =
+            (cut_since(LINK), cut_since([site.name(), "witness"]))
+        {
+            stage.owed(Rule::Isolated(site), one.after.max(other.after) + LAST_LEASE);
+        }
+    }
+}
+
+/// Often about as long as a lease or an arbitration, where the races are.
+pub(super) fn a_while(rng: &mut StdRng) -> Duration {
+    let longest = *[100, 1500, 1500, 3000].choose(rng).expect("not empty");
+    Duration::from_millis(rng.random_range(0..longest))
+}
