@@ -5,15 +5,16 @@ use std::fs::File;
 use std::io::{BufReader, BufWriter, Write};
 use std::ops::Range;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
+use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
 /// Time since the run began, on the one monotonic clock that all its clients share.
 pub type Time = Duration;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Site {
     A,
@@ -245,9 +246,20 @@ pub struct AcceptedLoss {
     pub during: Range<Time>,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Run {
+    /// Stamped on every sector written.
+    pub id: u64,
+    /// What the wall clock said at [`Time::ZERO`].
+    pub began: SystemTime,
+}
+
 /// Every volume starts out as zeros.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
+    /// None until something is recorded.
+    #[serde(default)]
+    pub run: Option<Run>,
     pub groups: Vec<Group>,
     pub volumes: Vec<Volume>,
     pub ops: Vec<Op>,
@@ -277,7 +289,7 @@ impl History {
     /// just the writes that each group's last image holds, as if made when the run began.
     pub fn sequel(&self) -> History {
         let (groups, volumes) = (self.groups.clone(), self.volumes.clone());
-        let mut sequel = History { groups, volumes, ..History::default() };
+        let mut sequel = History { run: self.run, groups, volumes, ..History::default() };
         for (index, group) in self.groups.iter().enumerate() {
             let last = self.images.iter().rfind(|image| image.group == GroupId(index));
             let image = last.expect("the history ends with images");

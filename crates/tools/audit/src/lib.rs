@@ -8,7 +8,9 @@
 //! - [`check`] judges one, given nothing else.
 //! - [`scenarios`] stage faults in a lab, through the command line, while clients record.
 //! - [`soak`] does so at random for hours in one lab, and watches its processes for leaks.
+//! - [`apart`] records a deployment on separate machines, whose faults somebody else stages.
 
+pub mod apart;
 pub mod check;
 pub mod history;
 pub mod record;

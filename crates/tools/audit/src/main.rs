@@ -1,17 +1,14 @@
 //! The audit's command line.
 
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
-use std::thread;
-use std::time::Duration;
+use std::{fs, thread};
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
+use twinsite_audit::apart::{Record, notes};
 use twinsite_audit::check::check;
-use twinsite_audit::history::{History, Outage, Site, Time};
-use twinsite_audit::record::{BUSY_SECTORS, Load, MIB, Pattern, Recorder, Request};
+use twinsite_audit::history::History;
 use twinsite_audit::scenarios::{ALL, Options, Scenario};
 use twinsite_audit::soak::Soak;
 
@@ -26,9 +23,20 @@ enum Command {
     Soak(Soak),
     /// Load any deployment while you stage the faults, and check what clients saw.
     /// OVERWRITES the first 2 MiB of each volume, or as much as --scatter says.
-    Record(Record),
+    Record {
+        #[command(flatten)]
+        record: Record,
+        /// Leave the checking for later, when there are notes.
+        #[arg(long)]
+        no_check: bool,
+    },
     /// Check a saved history.
-    Check { history: PathBuf },
+    Check {
+        history: PathBuf,
+        /// What the faults that you staged implied.
+        #[arg(long, value_name = "FILE", long_help = notes::FORMAT)]
+        notes: Option<PathBuf>,
+    },
 }
 
 #[derive(Args)]
@@ -48,34 +56,6 @@ struct Run {
     verbose: bool,
 }
 
-#[derive(Args)]
-struct Record {
-    /// The NBD address of a gateway at site a.
-    #[arg(long)]
-    site_a: SocketAddr,
-    /// The NBD address of a gateway at site b.
-    #[arg(long)]
-    site_b: SocketAddr,
-    /// The volumes of one group, separated by commas. Repeat for more groups.
-    #[arg(long, required = true)]
-    group: Vec<String>,
-    /// How long to run the load. Undo all faults by then.
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
-    duration: Duration,
-    /// Also read and write with no pause all over this many MiB of each volume.
-    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(2..=1024))]
-    scatter: Option<u64>,
-    /// Excuse late answers and broken connections, because gateways will be stopped too.
-    #[arg(long)]
-    gateways_may_stop: bool,
-    /// Decides the clients' requests.
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
-    /// Where to save the history.
-    #[arg(long, default_value = "history.json")]
-    out: PathBuf,
-}
-
 fn main() -> Result<ExitCode> {
     let passed = match Command::parse() {
         Command::List => {
@@ -84,8 +64,12 @@ fn main() -> Result<ExitCode> {
         }
         Command::Run(run) => run.run()?,
         Command::Soak(soak) => soak.run()?,
-        Command::Record(record) => record.run()?,
-        Command::Check { history } => judge(&history)?,
+        Command::Record { record, no_check } => {
+            let final_reads = record.run()?;
+            let passed = no_check || judge(&record.out, None)?;
+            final_reads.map(|()| passed)?
+        }
+        Command::Check { history, notes } => judge(&history, notes.as_deref())?,
     };
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
@@ -120,40 +104,14 @@ impl Run {
     }
 }
 
-impl Record {
-    fn run(self) -> Result<bool> {
-        let mut history = History::default();
-        let sectors = self.scatter.map_or(BUSY_SECTORS, |mebibytes| mebibytes * MIB);
-        for volumes in &self.group {
-            history.add_group(
-                volumes.clone(),
-                volumes.split(',').map(Into::into).collect(),
-                sectors,
-            );
-        }
-        if self.gateways_may_stop {
-            history.outages =
-                Site::BOTH.map(|site| Outage { site, during: Time::ZERO..Time::MAX }).into();
-        }
-        let recorder = Arc::new(Recorder::new(history, [self.site_a, self.site_b]));
-        let groups = recorder.group_ids();
-        for &volume in groups.iter().flat_map(|&group| &recorder.group(group).volumes) {
-            recorder.sweep(Site::A, volume, Request::Zero, 0..sectors)?;
-        }
-        let mut patterns = Pattern::ORDINARY.to_vec();
-        patterns.extend(self.scatter.map(|_| Pattern::Scatter));
-        let load = Load::start(&recorder, &groups, &patterns, self.seed);
-        thread::sleep(self.duration);
-        drop(load);
-        let images = recorder.take_images(&groups, &Site::BOTH);
-        recorder.history().save(&self.out)?;
-        let passed = judge(&self.out)?;
-        images.map(|()| passed)
+fn judge(history: &Path, notes: Option<&Path>) -> Result<bool> {
+    let mut history = History::load(history)?;
+    if let Some(path) = notes {
+        let text =
+            fs::read_to_string(path).with_context(|| format!("reading {}", path.display()))?;
+        notes::apply(&text, &mut history)?;
     }
-}
-
-fn judge(history: &Path) -> Result<bool> {
-    let verdict = check(&History::load(history)?);
+    let verdict = check(&history);
     println!("{verdict}");
     Ok(verdict.violations.is_empty())
 }

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail};
 
@@ -20,7 +20,7 @@ pub use self::load::{BUSY_SECTORS, Load, Pattern};
 use self::sector::Place;
 pub use self::sector::SECTOR;
 use crate::history::{
-    Group, GroupId, History, Image, Op, Site, Time, Values, Volume, VolumeId, WriteId,
+    Group, GroupId, History, Image, Op, Run, Site, Time, Values, Volume, VolumeId, WriteId,
 };
 
 /// Sectors in a mebibyte.
@@ -55,14 +55,18 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    /// `history` names the volumes, and `gateways` are those of sites a and b.
-    pub fn new(history: History, gateways: [SocketAddr; 2]) -> Recorder {
+    /// `history` names the volumes, and may hold a record to go on with. `gateways` are those of
+    /// sites a and b.
+    pub fn new(mut history: History, gateways: [SocketAddr; 2]) -> Recorder {
+        let run = *history.run.get_or_insert(Run { id: rand::random(), began: SystemTime::now() });
+        // A wall clock that was set back must not put what follows before what went before.
+        let last = history.ops.iter().map(|op| op.end).max().unwrap_or_default();
         Recorder {
-            run: rand::random(),
-            began: Instant::now(),
+            run: run.id,
+            began: Instant::now() - run.began.elapsed().unwrap_or_default().max(last),
             groups: history.groups.clone(),
             volumes: history.volumes.clone(),
-            writes: AtomicU64::new(1),
+            writes: AtomicU64::new(history.ops.len() as u64 + 1),
             gateways: Mutex::new(gateways),
             history: Mutex::new(history),
             progress: Mutex::default(),

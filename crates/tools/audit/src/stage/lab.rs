@@ -80,12 +80,9 @@ impl Lab {
     }
 
     pub(crate) fn status(&self) -> Result<Vec<GroupStatus>> {
-        #[derive(Deserialize)]
-        struct Status {
-            groups: Vec<GroupStatus>,
-        }
-        let status: Status = serde_json::from_str(&self.admin(&["status", "--json"])?)?;
-        Ok(status.groups)
+        status_from(
+            Command::new(&self.binary).arg("--lab").arg(&self.dir).args(["status", "--json"]),
+        )
     }
 
     /// The bytes that have crossed the link away from `site`.
@@ -150,6 +147,15 @@ impl Drop for Lab {
             eprintln!("the lab in {} may still be running: {error:#}", self.dir.display());
         }
     }
+}
+
+/// Runs a command that prints `status --json`.
+pub(crate) fn status_from(command: &mut Command) -> Result<Vec<GroupStatus>> {
+    #[derive(Deserialize)]
+    struct Status {
+        groups: Vec<GroupStatus>,
+    }
+    Ok(serde_json::from_str::<Status>(&run(command)?)?.groups)
 }
 
 /// Output goes to files, because a detached lab could hold a pipe open for ever.

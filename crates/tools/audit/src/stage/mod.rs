@@ -19,10 +19,10 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 
 pub(crate) use self::faults::{Fault, Moment};
-pub(crate) use self::lab::{GroupStatus, Lab, Process};
+pub(crate) use self::lab::{GroupStatus, Lab, Process, status_from};
 pub(crate) use self::plan::{CROWD_SECTORS, Plan};
 use self::pulse::Pulse;
-use self::sampler::Sampler;
+pub(crate) use self::sampler::Sampler;
 use crate::history::{Duty, GroupId, History, Rule, Site, State, Time};
 use crate::record::{Load, Pattern, Recorder, eventually};
 
@@ -66,9 +66,10 @@ impl Stage {
         let lab = Arc::new(Lab::up(binary, &folder.join("lab"), &options)?);
         let (history, preferred) = plan.create(&lab, folder)?;
         let recorder = Arc::new(Recorder::new(history, lab.gateways()?));
+        let sampled = lab.clone();
         Ok(Stage {
             load: None,
-            _sampler: Sampler::start(lab.clone(), recorder.clone()),
+            _sampler: Sampler::start(move || sampled.status(), recorder.clone()),
             pulse: Pulse::start(folder, recorder.clone())?,
             lab,
             recorder,

@@ -6,17 +6,22 @@ use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use super::Lab;
+use anyhow::Result;
+
+use super::GroupStatus;
 use crate::history::Sample;
 use crate::record::Recorder;
 
 const INTERVAL: Duration = Duration::from_millis(300);
 
 /// Samples until dropped.
-pub(super) struct Sampler(Option<(Sender<()>, JoinHandle<()>)>);
+pub(crate) struct Sampler(Option<(Sender<()>, JoinHandle<()>)>);
 
 impl Sampler {
-    pub(super) fn start(lab: Arc<Lab>, recorder: Arc<Recorder>) -> Sampler {
+    pub(crate) fn start(
+        status: impl Fn() -> Result<Vec<GroupStatus>> + Send + 'static,
+        recorder: Arc<Recorder>,
+    ) -> Sampler {
         let (stop, stopped) = mpsc::channel();
         let thread = thread::spawn(move || {
             let ids = recorder.group_ids().into_iter();
@@ -24,7 +29,7 @@ impl Sampler {
             while stopped.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout) {
                 let asked = recorder.now();
                 // The manager may be down on purpose. A duty that needs samples fails without any.
-                let Ok(groups) = lab.status() else { continue };
+                let Ok(groups) = status() else { continue };
                 let during = asked..recorder.now();
                 recorder.history().samples.extend(groups.iter().filter_map(|status| {
                     let (group, during) = (*ids.get(&status.name)?, during.clone());
