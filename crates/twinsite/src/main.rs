@@ -14,16 +14,8 @@ use twinsite_cli::Target;
 #[derive(Parser)]
 #[command(name = "twinsite", version)]
 struct Cli {
-    /// Administer the lab in this folder.
-    #[arg(long, global = true, value_name = "DIR", conflicts_with = "api")]
-    lab: Option<PathBuf>,
-    /// Administer the deployment whose manager is at this address. Put commas between several.
-    /// The default is TWINSITE_API.
-    #[arg(long, global = true, value_name = "URL")]
-    api: Option<String>,
-    /// For --api: an admin's or a viewer's credential, or for a plain URL on loopback the file with its token.
-    #[arg(long, global = true, value_name = "FILE", env = "TWINSITE_CREDENTIAL")]
-    credential: Option<PathBuf>,
+    #[command(flatten)]
+    target: Target,
     /// How logs are written to stderr.
     #[arg(long, global = true, value_name = "FORMAT", env = "TWINSITE_LOG_FORMAT")]
     #[arg(value_enum, default_value_t)]
@@ -92,24 +84,15 @@ fn run(cli: Cli) -> anyhow::Result<()> {
     match cli.command {
         Command::Node(NodeArgs { run, manage }) => match (run, manage) {
             (Some(args), None) => twinsite_daemon::node::run(&args),
-            (None, Some(command)) => twinsite_cli::node::run(
-                &Target { lab: cli.lab, api: cli.api, credential: cli.credential },
-                command,
-            ),
+            (None, Some(command)) => twinsite_cli::node::run(&cli.target, command),
             _ => anyhow::bail!("give either --config FILE, to run a node, or a command"),
         },
         Command::Gateway(args) => twinsite_daemon::gateway::run(&args),
         Command::Witness(args) => twinsite_daemon::witness::run(&args),
-        Command::Bench(args) => twinsite_bench::run(&args, cli.lab.as_deref()),
+        Command::Bench(args) => twinsite_bench::run(&args, cli.target.lab.as_deref()),
         Command::Manager(args) => twinsite_manager::run(&args),
-        Command::Admin(command) => twinsite_cli::run(
-            &Target { lab: cli.lab, api: cli.api, credential: cli.credential },
-            command,
-        ),
-        Command::Console(args) => {
-            let target = Target { lab: cli.lab, api: cli.api, credential: cli.credential };
-            twinsite_manager::relay::run(target.client()?, &args)
-        }
+        Command::Admin(command) => twinsite_cli::run(&cli.target, command),
+        Command::Console(args) => twinsite_manager::relay::run(cli.target.client()?, &args),
         Command::Certificates(args) => twinsite_identity::command::run(&args),
         Command::Link(args) => twinsite_link::run(args),
         Command::Lab(args) => twinsite_lab::run(args),

@@ -15,9 +15,7 @@ mod size;
 mod status;
 mod target;
 mod volume;
-mod witness;
-
-use std::time::Duration;
+mod wait;
 
 use output::Format;
 pub use target::Target;
@@ -49,34 +47,9 @@ pub enum Command {
     Catalog(catalog::Command),
     /// Wait for something to come about.
     #[command(subcommand)]
-    Wait(Wait),
+    Wait(wait::Condition),
     /// Show the latest arbitrations, warnings and administrative acts, oldest first.
     Events(events::Args),
-}
-
-#[derive(Debug, clap::Subcommand)]
-pub enum Wait {
-    /// Wait until every copy of every group is current and in service. Takes a second at least.
-    InSync {
-        #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
-        timeout: Duration,
-        #[command(flatten)]
-        format: Format,
-    },
-    /// Wait until a witness could arbitrate for every group. Takes two seconds at least.
-    Witness {
-        #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
-        timeout: Duration,
-        #[command(flatten)]
-        format: Format,
-    },
-    /// Wait until repair, draining and rebalancing have nothing left to move, and all is in sync.
-    Settled {
-        #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
-        timeout: Duration,
-        #[command(flatten)]
-        format: Format,
-    },
 }
 
 pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
@@ -88,13 +61,7 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
         Command::Volume(args) => volume::run(&client, args),
         Command::Resync(args) => resync::run(&client, args),
         Command::Catalog(command) => catalog::run(&client, command),
-        Command::Wait(Wait::InSync { timeout, format }) => {
-            resync::progress::during(&client, format, || client.wait_in_sync(timeout))?;
-            format
-                .print(&serde_json::json!({"in_sync": true}), |_| "All groups are in sync.".into())
-        }
-        Command::Wait(Wait::Settled { timeout, format }) => node::wait(&client, timeout, format),
-        Command::Wait(Wait::Witness { timeout, format }) => witness::wait(&client, timeout, format),
+        Command::Wait(condition) => wait::run(&client, condition),
         Command::Rebalance { format } => node::rebalance(&client, format),
         Command::Events(args) => events::run(&client, args),
     }

@@ -1,20 +1,13 @@
-//! `twinsite node`, `twinsite rebalance` and `twinsite wait settled`.
+//! `twinsite node` and `twinsite rebalance`.
 
-use std::time::{Duration, Instant};
-
-use anyhow::bail;
-use serde_json::json;
 use twinsite_api::Name;
 use twinsite_api::admin::{AddNode, Client, Duty, NodeView, Nodes, Presence};
 use twinsite_protocol::ids::{NodeId, Site};
 
 use crate::confirm::Consent;
 use crate::output::{Format, table};
-use crate::progress::{self, BAR};
-use crate::resync;
 use crate::{Target, size};
 
-const POLL: Duration = Duration::from_millis(250);
 const UNTIL_DONE: &str = "`twinsite wait settled` waits until the copies have moved.";
 
 #[derive(Debug, clap::Subcommand)]
@@ -89,33 +82,6 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
 
 pub(crate) fn rebalance(client: &Client, format: Format) -> anyhow::Result<()> {
     format.print(&client.rebalance()?, |_| format!("Rebalancing. {UNTIL_DONE}"))
-}
-
-pub(crate) fn wait(client: &Client, timeout: Duration, format: Format) -> anyhow::Result<()> {
-    let began = Instant::now();
-    let bar = progress::bar(format, BAR, 1);
-    loop {
-        let nodes = client.nodes()?;
-        if nodes.is_settled() {
-            break;
-        }
-        if began.elapsed() >= timeout {
-            let node = nodes.nodes.iter().find(|node| !node.is_settled());
-            let place = node.map_or(String::new(), |node| format!(" off {}", node.name));
-            bail!("timed out with copies still to move{place}; see `twinsite node list`");
-        }
-        let left = nodes.nodes.iter().map(NodeView::copies_to_move).sum::<usize>() as u64;
-        let total = bar.length().unwrap_or_default().max(left);
-        bar.set_length(total);
-        bar.set_position(total - left);
-        let bound = if nodes.rebalancing { " for now; rebalancing may move more" } else { "" };
-        bar.set_message(format!("Copies still to move: {left}{bound}."));
-        std::thread::sleep(POLL);
-    }
-    drop(bar);
-    let rest = timeout.saturating_sub(began.elapsed());
-    resync::progress::during(client, format, || client.wait_in_sync(rest))?;
-    format.print(&json!({"settled": true}), |_| "All copies are in place and in sync.".into())
 }
 
 fn list(nodes: &Nodes) -> String {

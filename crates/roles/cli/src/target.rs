@@ -5,12 +5,18 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail};
 use twinsite_api::admin::Client;
 
-/// The `--lab`, `--api` and `--credential` options.
-#[derive(Debug)]
+#[derive(Debug, clap::Args)]
 pub struct Target {
+    /// Administer the lab in this folder.
+    #[arg(long, global = true, value_name = "DIR", conflicts_with = "api")]
     pub lab: Option<PathBuf>,
-    pub api: Option<String>,
-    pub credential: Option<PathBuf>,
+    /// Administer the deployment whose manager is at this address. Put commas between several.
+    /// The default is TWINSITE_API.
+    #[arg(long, global = true, value_name = "URL")]
+    api: Option<String>,
+    /// For --api: an admin's or a viewer's credential, or for a plain URL on loopback the file with its token.
+    #[arg(long, global = true, value_name = "FILE", env = "TWINSITE_CREDENTIAL")]
+    credential: Option<PathBuf>,
 }
 
 impl Target {

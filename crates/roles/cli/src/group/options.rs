@@ -1,0 +1,51 @@
+//! The flags that `group create` and `volume import` share.
+
+use twinsite_api::admin::{GroupOptions, ResumeMode};
+use twinsite_protocol::layout::WhenStale;
+
+/// How a new group is to be kept.
+#[derive(Debug, clap::Args)]
+pub(crate) struct Options {
+    /// Each copy is on a node of its own.
+    #[arg(long, default_value_t = 1, value_name = "1|2")]
+    copies_per_site: u8,
+    /// Start with the volumes spread over this many sets of nodes. A big group gets more unasked.
+    #[arg(long, default_value_t = 1)]
+    shards: u16,
+    /// What a gateway does when only the other site has a current copy.
+    #[arg(long, value_enum, default_value = "forward")]
+    when_stale: WhenStaleOption,
+    /// When the hosts of a site that lost may use the group again.
+    #[arg(long, value_enum, default_value = "auto")]
+    resume: ResumeOption,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum WhenStaleOption {
+    /// Send the request to the other site.
+    Forward,
+    /// Return an I/O error.
+    Refuse,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum ResumeOption {
+    /// As soon as they can.
+    Auto,
+    /// After `group resume`, so that you can first rid them of stale caches.
+    Manual,
+}
+
+impl From<Options> for GroupOptions {
+    fn from(Options { copies_per_site, shards, when_stale, resume }: Options) -> GroupOptions {
+        let when_stale = match when_stale {
+            WhenStaleOption::Forward => WhenStale::Forward,
+            WhenStaleOption::Refuse => WhenStale::Refuse,
+        };
+        let resume = match resume {
+            ResumeOption::Auto => ResumeMode::Auto,
+            ResumeOption::Manual => ResumeMode::Manual,
+        };
+        GroupOptions { copies_per_site, shards, when_stale, resume }
+    }
+}

@@ -1,0 +1,73 @@
+//! `twinsite group verify`.
+
+use anyhow::ensure;
+use indicatif::ProgressBar;
+use twinsite_api::Name;
+use twinsite_api::admin::{Client, Verification};
+
+use crate::output::{Format, count};
+use crate::progress::{self, SPINNER};
+
+pub(super) fn run(client: &Client, name: &Name, format: Format) -> anyhow::Result<()> {
+    let look = |bar: &ProgressBar| {
+        client.verified_so_far(name).iter().for_each(|it| bar.set_message(so_far(it)));
+    };
+    let spinner = progress::bar(format, SPINNER, 0);
+    let verification = progress::during(spinner, look, || client.verify(name))?;
+    format.print(&verification, findings)?;
+    judge(name, &verification)
+}
+
+fn so_far(found: &Verification) -> String {
+    format!("Compared {} so far.", count(found.blocks_compared, "block"))
+}
+
+fn findings(found: &Verification) -> String {
+    format!(
+        "Compared {} on {} of {} copies: {} damaged and mended, {} lost, {} different.",
+        count(found.blocks_compared, "block"),
+        found.copies_compared,
+        found.copies_wanted,
+        found.blocks_damaged,
+        found.blocks_lost,
+        found.blocks_different
+    )
+}
+
+fn judge(name: &Name, found: &Verification) -> anyhow::Result<()> {
+    ensure!(
+        found.blocks_different == 0,
+        "the copies of group {name} differ in {}; this is a bug, so keep the disks and report it",
+        count(found.blocks_different, "block")
+    );
+    ensure!(
+        found.blocks_lost == 0,
+        "group {name} has {} with no good copy in reach; restore from a backup, or write them again",
+        count(found.blocks_lost, "block")
+    );
+    ensure!(
+        found.copies_compared >= found.copies_wanted,
+        "not all the copies of group {name} could be compared; repeat this after \
+         `twinsite wait in-sync`"
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_complete_comparison_without_loss_passes() {
+        let clean = Verification { copies_compared: 2, copies_wanted: 2, ..Default::default() };
+        for (found, passes) in [
+            (clean, true),
+            (Verification { blocks_damaged: 3, ..clean }, true),
+            (Verification { blocks_lost: 1, ..clean }, false),
+            (Verification { blocks_different: 1, ..clean }, false),
+            (Verification { copies_compared: 1, ..clean }, false),
+        ] {
+            assert_eq!(judge(&"g".parse().unwrap(), &found).is_ok(), passes, "{found:?}");
+        }
+    }
+}
