@@ -59,12 +59,9 @@ impl<Status: Clone + PartialEq> Tracker<Status> {
             self.unconfirmed.extend(self.latest.keys());
         }
 
-        let mut changes = Changes { changed: Vec::new(), gone: Vec::new() };
+        let mut changes = Changes::default();
         for group in &self.unconfirmed {
-            match self.latest.get(group) {
-                Some(status) => changes.changed.push(status.clone()),
-                None => changes.gone.push(*group),
-            }
+            changes.note(*group, self.latest.get(group).cloned());
         }
         changes
     }

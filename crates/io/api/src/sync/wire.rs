@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::config::Era;
-use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Site, VolumeId, WitnessId};
+use twinsite_protocol::ids::{GroupId, Site, VolumeId};
 use twinsite_protocol::layout::{Layout, ResyncLimit};
 pub use twinsite_protocol::status::Changes;
 use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
@@ -22,10 +22,6 @@ pub const WITNESS_PATH: &str = "/sync/4/witness";
 
 /// The longest that the manager holds a reply.
 pub const HOLD: Duration = Duration::from_millis(400);
-
-pub type NodeCall = Call<NodeId, NodeNews>;
-pub type GatewayCall = Call<GatewayId, ()>;
-pub type WitnessCall = Call<WitnessId, WitnessNews>;
 
 /// One run of a process, drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,70 +1,16 @@
-//! A blocking client for operators and their tools.
+//! One method for each operation of the API.
 
-use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use twinsite_identity::Role;
 use twinsite_protocol::ids::Site;
 use ureq::http::Method;
 
-use super::*;
-use crate::standing::{Standing, canvass, listed};
+use super::{CHANGE_TIMEOUT, READ_TIMEOUT};
+use crate::Name;
+use crate::admin::*;
 use crate::sync::Excerpt;
-use crate::{Name, transport};
-
-/// What the console polls. It is no part of the stable API.
-pub const OVERVIEW_PATH: &str = "/console/overview";
-
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-const READ_TIMEOUT: Duration = Duration::from_secs(15);
-/// Longer than the manager works on any change that makes no progress.
-const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
-/// Long enough for etcd to elect a leader, and for a lost manager's lease to run out after that.
-const SUCCESSION_PATIENCE: Duration = Duration::from_secs(20);
-const SUCCESSION_POLL: Duration = Duration::from_millis(100);
-
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    #[error(
-        "no answer from the manager at {url}: {reason}; check that it is running, and that the credential is of its cluster (I/O and failover go on without it)"
-    )]
-    Unreachable { url: String, reason: ureq::Error },
-    #[error("{message}")]
-    Refused { status: u16, message: String },
-    #[error("{url} did not answer as a twinsite manager does: {reason}")]
-    Garbled { url: String, reason: String },
-}
-
-#[derive(Clone)]
-pub struct Client {
-    /// Of each manager.
-    urls: Vec<String>,
-    agent: ureq::Agent,
-    token: Option<String>,
-}
 
 impl Client {
-    /// For the manager at `HOST:PORT`, or for the active one of several with commas between them.
-    pub fn new(address: &str, access: Access) -> Client {
-        let (scheme, agent, token) = match access {
-            Access::Credential(it) => {
-                ("https", transport::tls_agent(&it, Role::Manager, CONNECT_TIMEOUT), None)
-            }
-            Access::Token(token) => ("http", transport::plain_agent(CONNECT_TIMEOUT), Some(token)),
-        };
-        let urls = listed(address).map(|address| format!("{scheme}://{address}")).collect();
-        Client { urls, agent, token }
-    }
-
-    /// `file` holds an admin's credential for an `https://` URL, and the token for an `http://` one.
-    pub fn open(urls: &str, file: &Path) -> Result<Client, AccessError> {
-        let loaded = listed(urls).map(|url| Access::load(url, file));
-        let (addresses, mut accesses): (Vec<_>, Vec<_>) = loaded.collect::<Result<_, _>>()?;
-        Ok(Client::new(&addresses.join(","), accesses.swap_remove(0)))
-    }
-
     pub fn status(&self) -> Result<Status, Error> {
         self.get("status")
     }
@@ -227,101 +173,9 @@ impl Client {
         self.call(Method::POST, "catalog", backup, Some(CHANGE_TIMEOUT))
     }
 
-    /// The manager to ask. It waits out a succession, and failing that picks one to explain.
-    fn locate(&self) -> &str {
-        let began = Instant::now();
-        while self.urls.len() > 1 {
-            let found = canvass(&self.agent, &self.urls, self.token.as_deref());
-            let Some(&(best, index)) = found.last() else { break };
-            let successor_due = found.iter().any(|(it, _)| *it == Standing::Standby);
-            let will_do = best.is_active() || best > Standing::Standby && !successor_due;
-            if will_do || began.elapsed() >= SUCCESSION_PATIENCE {
-                return &self.urls[index];
-            }
-            std::thread::sleep(SUCCESSION_POLL);
-        }
-        &self.urls[0]
-    }
-
-    fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        self.call(Method::GET, path, (), Some(READ_TIMEOUT))
-    }
-
-    fn delete<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        self.call(Method::DELETE, path, (), Some(CHANGE_TIMEOUT))
-    }
-
-    fn post<T: DeserializeOwned>(
-        &self,
-        path: &str,
-        body: &impl Serialize,
-        timeout: Option<Duration>,
-    ) -> Result<T, Error> {
-        let body = serde_json::to_vec(body).expect("requests are plain data");
-        self.call(Method::POST, path, body, timeout)
-    }
-
-    fn call<T: DeserializeOwned>(
-        &self,
-        method: Method,
-        path: &str,
-        body: impl ureq::AsSendBody,
-        timeout: Option<Duration>,
-    ) -> Result<T, Error> {
-        let reply = self.exchange(method, path, body, timeout)?;
-        serde_json::from_slice(&reply).map_err(|reason| self.garbled(reason))
-    }
-
     /// What the console shows, as the manager sent it.
     pub fn overview(&self, query: &str) -> Result<Vec<u8>, Error> {
         self.exchange_at(Method::GET, &format!("{OVERVIEW_PATH}?{query}"), (), Some(READ_TIMEOUT))
-    }
-
-    fn garbled(&self, reason: impl ToString) -> Error {
-        Error::Garbled { url: self.urls.join(","), reason: reason.to_string() }
-    }
-
-    fn exchange(
-        &self,
-        method: Method,
-        path: &str,
-        body: impl ureq::AsSendBody,
-        timeout: Option<Duration>,
-    ) -> Result<Vec<u8>, Error> {
-        self.exchange_at(method, &format!("/v1/{path}"), body, timeout)
-    }
-
-    fn exchange_at(
-        &self,
-        method: Method,
-        path: &str,
-        body: impl ureq::AsSendBody,
-        timeout: Option<Duration>,
-    ) -> Result<Vec<u8>, Error> {
-        let url = self.locate();
-        let unreachable = |reason| Error::Unreachable { url: url.to_owned(), reason };
-        let mut request = ureq::http::Request::builder();
-        if let Some(token) = &self.token {
-            request = request.header("authorization", format!("Bearer {token}"));
-        }
-        let request = request
-            .method(method)
-            .uri(format!("{url}{path}"))
-            .header("content-type", "application/json")
-            .body(body)
-            .map_err(|reason| unreachable(reason.into()))?;
-        let request = self.agent.configure_request(request).timeout_global(timeout).build();
-        let mut response = self.agent.run(request).map_err(unreachable)?;
-        let body = crate::read_body(&mut response).map_err(unreachable)?;
-        let status = response.status();
-        if !status.is_success() {
-            let message = match serde_json::from_slice::<ErrorBody>(&body) {
-                Ok(body) => body.error,
-                Err(_) => format!("{url} answered {status}"),
-            };
-            return Err(Error::Refused { status: status.as_u16(), message });
-        }
-        Ok(body)
     }
 }
 

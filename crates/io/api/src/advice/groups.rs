@@ -1,37 +1,14 @@
-//! What to do. Thousands of groups have a few causes between them, and each cause is named once.
-
-use std::collections::BTreeMap;
+//! What is wrong with a group, and the remedy for all those that share the trouble.
 
 use twinsite_protocol::ids::Site;
 
-use crate::admin::{
-    CatalogState, Condition, CopyView, GroupState, GroupView, ResyncPhase, RoleView, Status,
-};
+use super::Advice;
+use crate::admin::{Condition, CopyView, GroupState, GroupView, ResyncPhase, Status};
 use crate::words::{self, count, some_of};
-
-#[derive(Clone, Debug)]
-pub struct Advice {
-    /// The cause, in a few words.
-    pub headline: String,
-    /// Stands without the headline. Commands are between backticks.
-    pub text: String,
-    /// Whether it cannot wait for the morning.
-    pub urgent: bool,
-}
-
-impl Advice {
-    pub fn urgent(headline: impl Into<String>, text: impl Into<String>) -> Advice {
-        Advice { headline: headline.into(), text: text.into(), urgent: true }
-    }
-
-    pub fn lesser(headline: impl Into<String>, text: impl Into<String>) -> Advice {
-        Advice { urgent: false, ..Advice::urgent(headline, text) }
-    }
-}
 
 /// What may be wrong with a group, the most urgent first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Trouble {
+pub(super) enum Trouble {
     /// Only the manager has lost its current copies, so it may well be serving.
     Unseen,
     /// Its current copies are silent, and this site has an older image.
@@ -50,33 +27,6 @@ enum Trouble {
     Warned,
     NoWitness,
     GivenUp,
-}
-
-/// The most urgent first.
-pub fn of(status: &Status, surroundings: Surroundings) -> Vec<Advice> {
-    if is_blind(status) {
-        return vec![Advice::urgent("The manager hears from neither site", BLIND)];
-    }
-    let mut troubled = BTreeMap::<_, Vec<_>>::new();
-    for group in &status.groups {
-        troubles(group, surroundings).for_each(|it| troubled.entry(it).or_default().push(group));
-    }
-    let lesser = troubled.split_off(&Trouble::NoRoom);
-    let advise = |(trouble, groups): (_, Vec<_>)| advise(trouble, &groups);
-    let mut advice: Vec<_> = troubled.into_iter().map(advise).collect();
-    advice.extend(full_nodes(&status.full_nodes));
-    advice.extend(silences(status));
-    if status.roles.catalog == CatalogState::Down {
-        advice.push(Advice::lesser("The catalog is down", CATALOG_DOWN));
-    }
-    advice.extend(status.resync.paused.then(|| Advice::lesser("Resync is paused", ALL_PAUSED)));
-    advice.extend(lesser.into_iter().map(advise));
-    advice
-}
-
-/// With no word from any node, every group looks unavailable whether or not it is.
-pub fn is_blind(status: &Status) -> bool {
-    status.roles.nodes.iter().all(|node| !node.reachable)
 }
 
 /// What other groups say of a group's trouble.
@@ -100,7 +50,7 @@ impl Surroundings {
     }
 }
 
-fn troubles(group: &GroupView, around: Surroundings) -> impl Iterator<Item = Trouble> {
+pub(super) fn troubles(group: &GroupView, around: Surroundings) -> impl Iterator<Item = Trouble> {
     let has = |condition| group.copies.iter().any(|copy| copy.condition == condition);
     let is_down = group.state == GroupState::Unavailable;
     let cut = if around.link_works { Trouble::CutNode } else { Trouble::CutLink };
@@ -142,7 +92,7 @@ fn outage(group: &GroupView) -> Trouble {
     }
 }
 
-fn advise(trouble: Trouble, groups: &[&GroupView]) -> Advice {
+pub(super) fn advise(trouble: Trouble, groups: &[&GroupView]) -> Advice {
     let (text, them) = (remedy(trouble, groups), count(groups.len() as u64, "group"));
     match trouble {
         Trouble::Unseen => Advice::urgent(format!("The manager has lost sight of {them}"), text),
@@ -238,71 +188,3 @@ fn remedy(trouble: Trouble, groups: &[&GroupView]) -> String {
         }
     }
 }
-
-fn full_nodes(names: &[String]) -> Option<Advice> {
-    let text = format!(
-        "Free space on {}: writes there get ENOSPC. Delete a volume, trim, or enlarge the disk.",
-        some_of(names.iter().map(String::as_str))
-    );
-    (!names.is_empty()).then(|| Advice::urgent("Writes are refused for lack of space", text))
-}
-
-/// Processes that do not report. If that is all of a site, the site is named instead.
-fn silences(status: &Status) -> Vec<Advice> {
-    let roles = &status.roles;
-    let is_dark = |site| roles.nodes.iter().all(|it| it.site != Some(site) || !it.reachable);
-    let (mut advice, mut silent) = (Vec::new(), Vec::new());
-    for site in Site::BOTH {
-        let is_missed = |role: &&RoleView| role.site == Some(site) && !role.reachable;
-        let mut gateways = roles.gateways.iter().filter(|it| it.site == Some(site));
-        if is_dark(site) && !gateways.any(|gateway| gateway.reachable) {
-            advice.push(dark_site(site, &status.groups));
-        } else {
-            silent.extend(roles.nodes.iter().chain(&roles.gateways).filter(is_missed));
-        }
-    }
-    if roles.witnesses.iter().any(|witness| witness.reachable) {
-        silent.extend(roles.witnesses.iter().filter(|witness| !witness.reachable));
-    } else {
-        advice.insert(0, Advice::urgent("No witness", NO_WITNESS));
-    }
-    if !silent.is_empty() {
-        let names = some_of(silent.iter().map(|role| &*role.name));
-        let text = format!("Start {names}, or mend the network: not reporting.");
-        advice.push(Advice::lesser(format!("Silent: {names}"), text));
-    }
-    advice
-}
-
-/// A host that runs at both sites at once ruins its file systems, so silence is not taken for death.
-fn dark_site(site: Site, groups: &[GroupView]) -> Advice {
-    // The other site serves these, which it could not without leases from this one.
-    let still_counts_on_it = |group: &GroupView| group.state == GroupState::Degraded;
-    if groups.iter().any(still_counts_on_it) {
-        let text = format!(
-            "Mend the manager's path to site {site}. Nothing there reports, but its copies have not \
-             been voted out. Unless that changes in seconds it is serving, so leave its hosts be."
-        );
-        Advice::lesser(format!("The manager does not hear from site {site}"), text)
-    } else {
-        let text = format!(
-            "Bring back site {site}, or the network to it: nothing there reports. Once its hosts are \
-             surely off, they can be started at site {}, for the groups that serve there.",
-            site.other()
-        );
-        Advice::urgent(format!("Site {site} is down or cut off"), text)
-    }
-}
-
-const BLIND: &str = "No node reports to this manager. If hosts still have I/O, it is the manager's \
-    site that is cut off: mend the network to it, and restart nothing meanwhile. If not, start the \
-    nodes of both sites.";
-
-const CATALOG_DOWN: &str = "The catalog is down: bring a majority of etcd's members within reach. \
-    I/O, failover, resync and `group promote` work, but nothing can be created or changed.";
-
-const ALL_PAUSED: &str =
-    "Resync is paused, so no group regains its second site: `twinsite resync resume`.";
-
-const NO_WITNESS: &str = "Start the witness, or mend the network to it, and restart nothing else: \
-    without it no group survives another failure.";

@@ -1,0 +1,65 @@
+//! Advice about processes and sites, whatever has become of their groups.
+
+use twinsite_protocol::ids::Site;
+
+use super::Advice;
+use crate::admin::{GroupState, GroupView, RoleView, Status};
+use crate::words::some_of;
+
+const NO_WITNESS: &str = "Start the witness, or mend the network to it, and restart nothing else: \
+    without it no group survives another failure.";
+
+pub(super) fn full_nodes(names: &[String]) -> Option<Advice> {
+    let text = format!(
+        "Free space on {}: writes there get ENOSPC. Delete a volume, trim, or enlarge the disk.",
+        some_of(names.iter().map(String::as_str))
+    );
+    (!names.is_empty()).then(|| Advice::urgent("Writes are refused for lack of space", text))
+}
+
+/// Processes that do not report. If that is all of a site, the site is named instead.
+pub(super) fn silences(status: &Status) -> Vec<Advice> {
+    let roles = &status.roles;
+    let is_dark = |site| roles.nodes.iter().all(|it| it.site != Some(site) || !it.reachable);
+    let (mut advice, mut silent) = (Vec::new(), Vec::new());
+    for site in Site::BOTH {
+        let is_missed = |role: &&RoleView| role.site == Some(site) && !role.reachable;
+        let mut gateways = roles.gateways.iter().filter(|it| it.site == Some(site));
+        if is_dark(site) && !gateways.any(|gateway| gateway.reachable) {
+            advice.push(dark_site(site, &status.groups));
+        } else {
+            silent.extend(roles.nodes.iter().chain(&roles.gateways).filter(is_missed));
+        }
+    }
+    if roles.witnesses.iter().any(|witness| witness.reachable) {
+        silent.extend(roles.witnesses.iter().filter(|witness| !witness.reachable));
+    } else {
+        advice.insert(0, Advice::urgent("No witness", NO_WITNESS));
+    }
+    if !silent.is_empty() {
+        let names = some_of(silent.iter().map(|role| &*role.name));
+        let text = format!("Start {names}, or mend the network: not reporting.");
+        advice.push(Advice::lesser(format!("Silent: {names}"), text));
+    }
+    advice
+}
+
+/// A host that runs at both sites at once ruins its file systems, so silence is not taken for death.
+fn dark_site(site: Site, groups: &[GroupView]) -> Advice {
+    // The other site serves these, which it could not without leases from this one.
+    let still_counts_on_it = |group: &GroupView| group.state == GroupState::Degraded;
+    if groups.iter().any(still_counts_on_it) {
+        let text = format!(
+            "Mend the manager's path to site {site}. Nothing there reports, but its copies have not \
+             been voted out. Unless that changes in seconds it is serving, so leave its hosts be."
+        );
+        Advice::lesser(format!("The manager does not hear from site {site}"), text)
+    } else {
+        let text = format!(
+            "Bring back site {site}, or the network to it: nothing there reports. Once its hosts are \
+             surely off, they can be started at site {}, for the groups that serve there.",
+            site.other()
+        );
+        Advice::urgent(format!("Site {site} is down or cut off"), text)
+    }
+}
