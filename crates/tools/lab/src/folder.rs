@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use serde::Serialize;
 
+use crate::manifest::Manifest;
 use crate::plan::{Member, Role};
 
 #[derive(Clone)]
@@ -48,7 +49,7 @@ impl Folder {
     }
 
     pub(crate) fn manifest(&self) -> PathBuf {
-        self.0.join(crate::Manifest::FILE)
+        self.0.join(Manifest::FILE)
     }
 
     pub(crate) fn disk(&self, member: &Member) -> PathBuf {

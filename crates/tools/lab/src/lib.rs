@@ -19,5 +19,3 @@ mod wait;
 
 pub use args::Args;
 pub use commands::run;
-pub use manifest::{Floor, Manifest, ProcessEntry};
-pub use plan::Role;

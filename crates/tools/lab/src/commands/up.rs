@@ -16,9 +16,10 @@ use super::processes::{self, Launch, Manner};
 use crate::args::Up;
 use crate::folder::Folder;
 use crate::lab::{Lab, State};
+use crate::manifest::Manifest;
 use crate::plan::{Catalog, Member, Role, Topology, names};
 use crate::process::catalog;
-use crate::{Manifest, wait};
+use crate::wait;
 
 /// Long enough for every node to write out its journal on a slow, busy disk.
 const READY_PATIENCE: Duration = Duration::from_secs(300);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use twinsite_link::{LinkSettings, Place, Shape};
-use twinsite_protocol::ids::{GatewayId, NodeId, Peer};
+use twinsite_protocol::ids::{GatewayId, NodeId, Peer, WitnessId};
 use twinsite_settings::{
     EtcdSettings, GatewaySettings, LocalApi, ManagerSettings, NbdTls, NodeEntry, NodeSettings,
     WitnessEntry, WitnessSettings,
@@ -23,36 +23,11 @@ pub(crate) struct Configs<'a> {
 
 impl Configs<'_> {
     pub(crate) fn toml(&self, member: &Member) -> Result<String, toml::ser::Error> {
-        let (dir, listen) = (self.folder.disk(member), member.address.to_string());
-        let credential = self.folder.credential(&member.name);
         match member.peer {
             Some(Peer::Node(id)) => toml::to_string(&self.node(member, id)),
             Some(Peer::Gateway(id)) => toml::to_string(&self.gateway(member, id)),
-            Some(Peer::Witness(id)) => toml::to_string(&WitnessSettings {
-                id,
-                dir,
-                credential,
-                listen,
-                manager: self.manager(member),
-                metrics: member.metrics(),
-            }),
-            None if member.role == Role::Manager => {
-                let local = Some(LocalApi {
-                    listen: member.local_api(),
-                    token_file: self.folder.token(),
-                    viewer_token_file: Some(self.folder.viewer_token()),
-                });
-                toml::to_string(&ManagerSettings {
-                    dir,
-                    credential,
-                    listen,
-                    local,
-                    metrics: member.metrics(),
-                    repair_after_seconds: self.repair_after.map(|span| span.as_secs()),
-                    etcd: self.etcd(member),
-                    nodes: self.nodes(member),
-                })
-            }
+            Some(Peer::Witness(id)) => toml::to_string(&self.witness(member, id)),
+            None if member.role == Role::Manager => toml::to_string(&self.manager(member)),
             None => toml::to_string(&LinkSettings {
                 control: member.address,
                 cuts_file: self.folder.cuts(member),
@@ -68,7 +43,7 @@ impl Configs<'_> {
             dir: self.folder.disk(member),
             credential: self.folder.credential(&member.name),
             listen: member.address.to_string(),
-            manager: self.manager(member),
+            manager: self.managers(member),
             metrics: member.metrics(),
             journal_bytes: self.journal_bytes,
             compress: self.compress,
@@ -90,9 +65,37 @@ impl Configs<'_> {
             nbd_tls: NbdTls::Offered,
             serve_unattached: true,
             metrics: member.metrics(),
-            manager: self.manager(member),
+            manager: self.managers(member),
             compress: self.compress,
             cuts_file: Some(self.folder.cuts(member)),
+            nodes: self.nodes(member),
+        }
+    }
+
+    fn witness(&self, member: &Member, id: WitnessId) -> WitnessSettings {
+        WitnessSettings {
+            id,
+            dir: self.folder.disk(member),
+            credential: self.folder.credential(&member.name),
+            listen: member.address.to_string(),
+            manager: self.managers(member),
+            metrics: member.metrics(),
+        }
+    }
+
+    fn manager(&self, member: &Member) -> ManagerSettings {
+        ManagerSettings {
+            dir: self.folder.disk(member),
+            credential: self.folder.credential(&member.name),
+            listen: member.address.to_string(),
+            local: Some(LocalApi {
+                listen: member.local_api(),
+                token_file: self.folder.token(),
+                viewer_token_file: Some(self.folder.viewer_token()),
+            }),
+            metrics: member.metrics(),
+            repair_after_seconds: self.repair_after.map(|span| span.as_secs()),
+            etcd: self.etcd(member),
             nodes: self.nodes(member),
         }
     }
@@ -107,7 +110,7 @@ impl Configs<'_> {
         })
     }
 
-    fn manager(&self, viewer: &Member) -> String {
+    fn managers(&self, viewer: &Member) -> String {
         let addresses = self.plan.managers().map(|it| self.plan.address(viewer, it).to_string());
         Vec::from_iter(addresses).join(",")
     }
