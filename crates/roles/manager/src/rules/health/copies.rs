@@ -1,0 +1,101 @@
+//! How each copy of a group is doing, and whom it waits for.
+
+use twinsite_api::admin::{Condition, CopyView, Scrub};
+use twinsite_protocol::ids::NodeId;
+use twinsite_protocol::layout::Seat;
+use twinsite_protocol::status::{CopyState, Wait};
+
+use super::Evidence;
+
+impl Evidence<'_> {
+    pub(super) fn copy_view(&self, seat: Seat) -> CopyView {
+        let copy = self.copy(seat.node);
+        CopyView {
+            node: self.fleet.name(seat.node),
+            site: seat.site,
+            shard: seat.shard.0,
+            in_sync: self.is_in_sync(seat),
+            condition: self.condition(seat),
+            heard_by_witness: self.is_heard_by_witness(seat.node),
+            leaving: !self.group.wants(seat.node),
+            repaired_bytes: copy.map_or(0, |copy| copy.repaired_bytes),
+            possible_loss: copy.is_some_and(|copy| copy.unvouched),
+            scrub: copy.and_then(|copy| copy.scrub).map(|found| Scrub {
+                blocks_compared: found.blocks_compared,
+                blocks_damaged: found.blocks_damaged,
+                blocks_lost: found.blocks_lost,
+                blocks_different: found.blocks_different,
+            }),
+        }
+    }
+
+    fn is_heard_by_witness(&self, node: NodeId) -> bool {
+        self.docket.is_some_and(|docket| docket.heard.contains(&node))
+    }
+
+    fn condition(&self, seat: Seat) -> Condition {
+        let Some(copy) = self.copy(seat.node) else { return Condition::Silent };
+        let is_member = self.is_member(seat.node);
+        match copy.state {
+            _ if self.is_in_sync(seat) => Condition::Serving,
+            CopyState::Waiting(Wait::Disk) => Condition::Stalled,
+            _ if self.progress_of(seat.node).is_some() => Condition::CatchingUp,
+            CopyState::Waiting(Wait::Promotion) if is_member => Condition::OldDisk,
+            CopyState::Waiting(_) if is_member => Condition::Waiting,
+            _ if self.may_have_begun_to_catch_up(seat.node) => Condition::CutOff,
+            _ => Condition::Behind,
+        }
+    }
+
+    pub(super) fn complaint(&self, seat: Seat) -> String {
+        let node = seat.node;
+        match (self.condition(seat), self.copy(node).map(|copy| &copy.state)) {
+            (Condition::Serving, _) => "serves",
+            (Condition::Silent, _) if self.is_heard_by_witness(node) => {
+                "is not reporting, though the witness hears it"
+            }
+            (Condition::Silent, _) => "is not reporting",
+            (Condition::Stalled, _) => "waits for its disk",
+            (Condition::OldDisk, _) => "has an old disk, and waits for `group promote`",
+            (Condition::CatchingUp, _) => self.progress_of(node).unwrap_or("is catching up"),
+            (Condition::CutOff, _) => "is behind, and cut off from the current copy",
+            (Condition::Behind, _) => "is not current",
+            (Condition::Waiting, Some(CopyState::Waiting(Wait::Members(members)))) => {
+                let names: Vec<_> = members.iter().map(|node| self.fleet.name(*node)).collect();
+                return format!("waits for {}", names.join(" and "));
+            }
+            (Condition::Waiting, _) => "waits for the witness",
+        }
+        .to_owned()
+    }
+
+    pub(super) fn waiting_for(&self) -> Vec<String> {
+        let members = self.group.holders().filter(|seat| self.is_member(seat.node));
+        let mut names: Vec<_> = members.flat_map(|seat| self.awaited_by(seat.node)).collect();
+        names.sort();
+        names.dedup();
+        names
+    }
+
+    fn awaited_by(&self, member: NodeId) -> Vec<String> {
+        let names = |nodes: &[NodeId]| nodes.iter().map(|node| self.fleet.name(*node)).collect();
+        match self.copy(member).map(|copy| &copy.state) {
+            Some(CopyState::Serving) => Vec::new(),
+            None | Some(CopyState::Waiting(Wait::Disk)) => names(&[member]),
+            Some(CopyState::Waiting(Wait::Members(members))) => names(members),
+            Some(CopyState::Waiting(Wait::Witness)) => match self.docket {
+                Some(docket) if !docket.waiting_for.is_empty() => names(&docket.waiting_for),
+                _ => vec!["witness".to_owned()],
+            },
+            Some(CopyState::Out) if self.another_member_may_be_current() => Vec::new(),
+            Some(CopyState::Out | CopyState::Waiting(Wait::Promotion)) => {
+                vec!["operator".to_owned()]
+            }
+        }
+    }
+
+    fn another_member_may_be_current(&self) -> bool {
+        let mut members = self.group.holders().filter(|seat| self.is_member(seat.node));
+        members.any(|seat| self.copy(seat.node).is_none_or(|copy| copy.state != CopyState::Out))
+    }
+}
