@@ -20,7 +20,7 @@ pub fn read(path: &Path) -> Result<String, Error> {
     read().map_err(|error| error.in_file(path))
 }
 
-/// A crash leaves the old contents or the new.
+/// A crash leaves the old contents or the new, and the new once this has returned.
 pub fn write(path: &Path, text: &str) -> Result<(), Error> {
     let draft = path.with_added_extension("draft");
     let write = || -> io::Result<()> {
@@ -29,7 +29,8 @@ pub fn write(path: &Path, text: &str) -> Result<(), Error> {
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        fs::rename(&draft, path)
+        fs::rename(&draft, path)?;
+        File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
     };
     write().map_err(|error| Error::from(error).in_file(path))
 }
