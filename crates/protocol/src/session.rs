@@ -3,7 +3,7 @@
 //! Each end of a connection sends a [`Beat`] ten times a second, with a reading of its own clock
 //! and an echo of the other's. An echo of my reading `t` is a lease until `t + LEASE`: until then
 //! the peer will act on nothing that contradicts what it has told me. One lease covers every group
-//! that the pair shares. To take something back the peer says so with [`Sessions::revoke`], and its
+//! that the pair shares. To take something back the peer says so with `Sessions::revoke`, and its
 //! later beats are void until I have received that message.
 //!
 //! A process beats to all its peers in one **round**, and starts a round early if it hears a beat

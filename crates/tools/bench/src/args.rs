@@ -17,7 +17,7 @@ use crate::resync::ResyncArgs;
 #[derive(Args, Debug)]
 pub struct BenchArgs {
     #[command(subcommand)]
-    pub(crate) helper: Option<Helper>,
+    pub(crate) command: Option<Command>,
     /// Print the report as JSON.
     #[arg(long)]
     pub(crate) json: bool,
@@ -36,7 +36,7 @@ pub struct BenchArgs {
 }
 
 #[derive(Subcommand, Debug)]
-pub(crate) enum Helper {
+pub(crate) enum Command {
     /// Serve the floor: a bare NBD server that makes each write durable, and replies.
     FloorServer(FloorArgs),
     /// Pass connections on to a floor server, as one more hop on the way.

@@ -30,10 +30,10 @@ pub use report::Report;
 /// Runs the command. `lab` is the global `--lab`.
 pub fn run(args: &BenchArgs, lab: Option<&Path>) -> anyhow::Result<()> {
     allow_many_connections();
-    match &args.helper {
-        Some(args::Helper::FloorServer(floor)) => return floor::run(floor),
-        Some(args::Helper::FloorRelay(relay)) => return floor::relay::run(relay),
-        Some(args::Helper::Resync(resync)) => return resync::run(resync, &*catch_interrupts()?),
+    match &args.command {
+        Some(args::Command::FloorServer(floor)) => return floor::run(floor),
+        Some(args::Command::FloorRelay(relay)) => return floor::relay::run(relay),
+        Some(args::Command::Resync(resync)) => return resync::run(resync, &*catch_interrupts()?),
         None => {}
     }
     let report = measure(args, lab, &*catch_interrupts()?)?;

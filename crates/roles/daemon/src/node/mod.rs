@@ -120,10 +120,8 @@ fn addresses(settings: &NodeSettings) -> BTreeMap<Peer, String> {
 }
 
 fn compression(settings: &NodeSettings) -> Compression {
-    let me = settings.nodes.iter().find(|node| node.id == settings.id);
-    me.map_or(Compression::Off, |me| {
-        process::compression(settings.compress, me.site, &settings.nodes)
-    })
+    let from = |site| process::compression(settings.compress, site, &settings.nodes);
+    settings.site().map_or(Compression::Off, from)
 }
 
 fn follow_manager(
