@@ -16,7 +16,7 @@ pub(super) struct Parcel {
 }
 
 pub(super) struct Path {
-    /// The node's resync window bounds it.
+    /// Those of frozen shards come first. The node's resync window bounds it.
     waiting: VecDeque<Parcel>,
     pub(super) throttle: Throttle,
     pub(super) crosses_link: bool,
@@ -37,7 +37,20 @@ impl Default for Path {
 
 impl Path {
     pub(super) fn enqueue(&mut self, parcel: Parcel) {
-        self.waiting.push_back(parcel);
+        let place = match parcel.urgency {
+            Urgency::Frozen => self.waiting.partition_point(|it| it.urgency == Urgency::Frozen),
+            _ => self.waiting.len(),
+        };
+        self.waiting.insert(place, parcel);
+    }
+
+    /// The shard has frozen, so hosts now wait for the chunks that it read before.
+    pub(super) fn hasten(&mut self, group: GroupId) {
+        let parcels = self.waiting.make_contiguous();
+        for parcel in parcels.iter_mut().filter(|parcel| parcel.group == group) {
+            parcel.urgency = Urgency::Frozen;
+        }
+        parcels.sort_by_key(|parcel| parcel.urgency != Urgency::Frozen);
     }
 
     pub(super) fn send(&mut self, now: Instant, to: Peer, sessions: &mut Sessions) {
@@ -47,5 +60,25 @@ impl Path {
         {
             sessions.send(to, parcel.group, parcel.note);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frozen_shard_passes_the_others_and_each_keeps_its_own_order() {
+        let mut path = Path::default();
+        let parcel = |bytes, urgency| {
+            let group = GroupId(bytes / 10);
+            Parcel { group, note: Note::Receipt, bytes, urgency }
+        };
+        for bytes in [10, 20, 11, 21, 12] {
+            path.enqueue(parcel(bytes, Urgency::Background));
+        }
+        path.hasten(GroupId(2));
+        path.enqueue(parcel(22, Urgency::Frozen));
+        assert!(path.waiting.iter().map(|parcel| parcel.bytes).eq([20, 21, 22, 10, 11, 12]));
     }
 }

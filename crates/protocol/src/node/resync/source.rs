@@ -198,11 +198,15 @@ impl Source {
         if self.obstacle.is_some() || cx.host.resync.is_held_by_cap(cx.now) {
             self.pace.relent();
         }
+        let was_frozen = self.urgency == Urgency::Frozen;
         self.urgency = match self.pace.is_pressing(self.missed(cx).data_bytes()) {
             _ if frozen && self.is_near() => Urgency::Frozen,
             true => Urgency::Pressing,
             false => Urgency::Background,
         };
+        if self.urgency == Urgency::Frozen && !was_frozen {
+            cx.host.resync.path(self.joiner).hasten(cx.group);
+        }
 
         if self.urgency == Urgency::Frozen && remaining == 0 && self.sent.is_empty() {
             let seal = Seal(cx.host.dice.wide());
