@@ -65,7 +65,7 @@ impl Referee {
             p8_humble_resync::on_success(evidence, &request, server)?;
         }
         if request.is_write() {
-            self.isolation.on_acknowledgement(&request)?;
+            self.isolation.on_acknowledgement(world, &request)?;
             if world.dice.chance(DURABILITY_SAMPLE) {
                 p1_durable::on_acknowledgement(world, evidence, &request)?;
             }

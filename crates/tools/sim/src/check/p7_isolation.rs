@@ -22,16 +22,23 @@ impl Isolation {
     /// To be called after every change to the network, and every start or stop.
     pub(crate) fn survey(&mut self, world: &World) {
         for site in Site::BOTH {
-            let mute = ways_out(world, site).all(|route| world.is_cut(route));
-            let deaf = ways_out(world, site).all(|route| world.is_cut(route.back()));
+            let to_the_living = || ways_out(world, site).filter(|route| world.is_up(route.to));
+            let mute = to_the_living().all(|route| world.is_cut(route));
+            let deaf = to_the_living().all(|route| world.is_cut(route.back()));
             for (since, alone) in self.0[site.index()].iter_mut().zip([mute, deaf]) {
                 *since = alone.then(|| since.unwrap_or(world.now));
             }
         }
     }
 
-    pub(crate) fn on_acknowledgement(&self, write: &Request) -> Verdict {
-        let since = self.0[write.site().index()].into_iter().flatten().min();
+    pub(crate) fn on_acknowledgement(&self, world: &World, write: &Request) -> Verdict {
+        let [mute, deaf] = self.0[write.site().index()];
+        // A cut that heals delivers what it held, even from a sender that has died meanwhile. The
+        // site has then heard the outside up to the moment when that was sent.
+        let heard = |route: Route| world.last_delivered(route.back());
+        let deaf =
+            deaf.map(|since| ways_out(world, write.site()).map(heard).fold(since, Time::max));
+        let since = mute.into_iter().chain(deaf).min();
         require!(
             since.is_none_or(|since| write.issued < since + GRACE),
             "P7 an isolated site took a write",
@@ -41,10 +48,10 @@ impl Isolation {
     }
 }
 
-/// The routes from a site to the living nodes and witnesses elsewhere.
+/// The routes from a site to the nodes and witnesses elsewhere.
 fn ways_out(world: &World, site: Site) -> impl Iterator<Item = Route> {
     let topology = world.topology;
-    let others = topology.peers().filter(move |to| site_of(*to) != Some(site) && world.is_up(*to));
+    let others = topology.peers().filter(move |to| site_of(*to) != Some(site));
     let routes_to = move |to| topology.peers_at(Some(site)).map(move |from| Route { from, to });
     others.flat_map(routes_to).filter(|route| {
         matches!((route.from, route.to), (_, Peer::Node(_)) | (Peer::Node(_), Peer::Witness(_)))

@@ -58,6 +58,8 @@ struct Path {
     obstacles: Vec<Obstacle>,
     /// When it last connected, or was last relieved of an obstacle or a pause.
     disturbed: Time,
+    /// When the newest message to have arrived was sent.
+    delivered: Time,
     lanes: [Pipe; 2],
 }
 
@@ -69,6 +71,7 @@ struct Pipe {
 }
 
 struct Packet {
+    sent: Time,
     due: Time,
     connection: u64,
     /// A packet without a message closes the connection.
@@ -134,6 +137,11 @@ impl World {
 
     pub(crate) fn is_cut(&self, route: Route) -> bool {
         self.network.paths[self.network.index(route)].blocks(Lane::Beat)
+    }
+
+    /// When the newest message that has come this way was sent.
+    pub(crate) fn last_delivered(&self, route: Route) -> Time {
+        self.network.paths[self.network.index(route)].delivered
     }
 
     /// Whether the two ends have been free to talk ever since `time`.
@@ -245,7 +253,7 @@ impl World {
         let (message, sent) = message.map(carry).unzip();
         let due = sent.unwrap_or(self.now) + self.latency(route);
         let pipe = &mut self.network.path(route).lanes[lane as usize];
-        pipe.packets.push_back(Packet { due, connection, message });
+        pipe.packets.push_back(Packet { sent: self.now, due, connection, message });
         if !std::mem::replace(&mut pipe.moving, true) {
             self.agenda.add(due, Happening::Arrival(route, lane));
         }
@@ -282,6 +290,8 @@ impl World {
         let known = self.network.path(route.back()).connection == Some(packet.connection);
         match packet.message {
             Some(message) if known => {
+                let delivered = &mut self.network.path(route).delivered;
+                *delivered = packet.sent.max(*delivered);
                 if lane == Lane::Data {
                     trace!(self, "recv", "{}>{} {message:?}", Name(route.from), Name(route.to));
                 } else if self.trace_beats {
