@@ -33,10 +33,12 @@ pub enum Bug {
     SkipOaths,
     /// A joiner is sealed before the other members have been asked for what it was sent as lost.
     SealInDoubt,
+    /// A witness keeps the shards' progress only in memory.
+    UnsavedProgress,
 }
 
 impl Bug {
-    pub const ALL: [Bug; 14] = [
+    pub const ALL: [Bug; 15] = [
         Bug::AckBeforeSync,
         Bug::CommitAlone,
         Bug::SkipLeaseWait,
@@ -51,6 +53,7 @@ impl Bug {
         Bug::TrustOwnDisk,
         Bug::SkipOaths,
         Bug::SealInDoubt,
+        Bug::UnsavedProgress,
     ];
 }
 

@@ -204,7 +204,8 @@ impl Witness {
         while let Some(group) = self.alarms.pop_due(now) {
             self.stirred.push(group);
         }
-        if now >= self.next_progress_save && self.disk.is_idle() {
+        let due = now >= self.next_progress_save && !sabotage::active(Bug::UnsavedProgress);
+        if due && self.disk.is_idle() {
             self.next_progress_save = now + SAVE_PERIOD;
             for group in std::mem::take(&mut self.progressed) {
                 self.disk.save(now, group, self.files.get(&group).and_then(|it| it.docket.clone()));

@@ -248,6 +248,7 @@ impl Simulation {
             self.referee.on_group(&self.world, &self.evidence, witness, status)?;
         }
         self.evidence.verdicts[usize::from(witness.0)] = groups;
+        self.nemesis.watch(&self.world, &self.evidence);
         Ok(())
     }
 

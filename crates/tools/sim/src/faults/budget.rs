@@ -21,12 +21,13 @@ use twinsite_protocol::ids::{GroupId, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::status::{CopyState, CopyStatus};
 
 use super::harm::Snapshot;
+use super::vouchers::Vouchers;
 use crate::agenda::ms;
 use crate::evidence::{Evidence, Image};
 use crate::world::{Route, World};
 
 /// A write that is this old has been reported to the witness by a survivor that still serves.
-const REPORTING_TIME: Duration = ms(2000);
+pub(super) const REPORTING_TIME: Duration = ms(2000);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Harm {
@@ -95,42 +96,50 @@ pub(super) fn may_destroy_site(evidence: &Evidence) -> bool {
     evidence.groups().all(|group| evidence.membership(group).newest().sole_site().is_some())
 }
 
-/// Whether the witness has had time to learn enough to see that `site` has gone back to `snapshot`.
-/// What it did learn is asked only if it has been out of touch, so that failing to tell it shows.
+/// Whether the witness should be able to see that `site` has gone back to `snapshot`.
 pub(super) fn rollback_shows(
     world: &World,
     evidence: &Evidence,
+    vouchers: &Vouchers,
     site: Site,
     snapshot: &Snapshot,
 ) -> bool {
-    let reported = world.now.saturating_sub(REPORTING_TIME);
     evidence.groups().all(|group| {
         let members = &evidence.membership(group).newest().members;
         members.iter().filter(|seat| seat.site == site).all(|seat| {
-            let verdict = evidence.verdict(group, WitnessId(0));
-            let mut writes = evidence.history.writes(group);
-            let route = Route { from: Peer::Node(seat.node), to: Peer::Witness(WitnessId(0)) };
-            let has_saved_more = || {
-                let docket = world.saved_docket(WitnessId(0), group);
-                let docket = docket.filter(|it| {
-                    it.in_force().id.era == evidence.membership(group).newest().id.era
-                });
-                let disk = &snapshot.nodes[seat.node.0 as usize];
-                docket.and_then(|it| it.voucher(seat.node))
-                    > world.log_end_on(disk, seat.node, group)
+            let undone = || {
+                let writes = evidence.history.writes(group);
+                writes.filter(|it| it.address.shard == seat.shard && it.issued > snapshot.taken)
             };
-            world.is_awake(route.to)
-                && world.has_saved_all(WitnessId(0))
-                && verdict.is_some_and(|verdict| verdict.heard.contains(&seat.node))
-                && serving(world, group, seat.node).is_some()
-                && writes.any(|write| {
-                    write.address.shard == seat.shard
-                        && write.issued > snapshot.taken
-                        && write.acknowledged_before(reported)
-                })
-                && (world.is_in_touch(route, reported) || has_saved_more())
+            let reported = world.now.saturating_sub(REPORTING_TIME);
+            undone().any(|write| vouchers.is_owed_for(evidence, write))
+                || undone().any(|write| write.acknowledged_before(reported))
+                    && knows_better(world, evidence, group, seat.node, snapshot)
         })
     })
+}
+
+/// Whether the witness has been hearing from a copy that serves, or else happens to have saved more
+/// than the copy's log in `snapshot` holds.
+fn knows_better(
+    world: &World,
+    evidence: &Evidence,
+    group: GroupId,
+    node: NodeId,
+    snapshot: &Snapshot,
+) -> bool {
+    let (witness, era) = (WitnessId(0), evidence.membership(group).newest().id.era);
+    let route = Route { from: Peer::Node(node), to: Peer::Witness(witness) };
+    let has_saved_more = || {
+        let docket = world.saved_docket(witness, group).filter(|it| it.in_force().id.era == era);
+        let disk = &snapshot.nodes[node.0 as usize];
+        docket.and_then(|it| it.voucher(node)) > world.log_end_on(disk, node, group)
+    };
+    world.is_awake(route.to)
+        && world.has_saved_all(witness)
+        && evidence.verdict(group, witness).is_some_and(|verdict| verdict.heard.contains(&node))
+        && serving(world, group, node).is_some()
+        && (world.is_in_touch(route, world.now.saturating_sub(REPORTING_TIME)) || has_saved_more())
 }
 
 /// Whether the group can do without this node's disk. A lead that serves holds a lease from it,

@@ -51,7 +51,9 @@ impl Nemesis {
         evidence.calamity = Some(world.now);
         let shows = |index: &usize| {
             let snapshot = &self.snapshots[*index];
-            Site::BOTH.into_iter().all(|site| rollback_shows(world, evidence, site, snapshot))
+            Site::BOTH
+                .into_iter()
+                .all(|site| rollback_shows(world, evidence, &self.vouchers, site, snapshot))
         };
         let backups: Vec<_> = (0..self.snapshots.len()).filter(shows).collect();
         let common = world.dice.one_of(&Fate::RUINS);

@@ -76,6 +76,7 @@ impl Nemesis {
                 let old =
                     snapshot.map(|index| &self.snapshots[index].witnesses[usize::from(witness.0)]);
                 *world.dockets(witness) = old.cloned().unwrap_or_default();
+                self.vouchers.forget();
             }
         }
         true

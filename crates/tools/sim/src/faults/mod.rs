@@ -6,6 +6,7 @@ mod harm;
 mod network;
 mod promotion;
 mod siege;
+mod vouchers;
 
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use self::budget::Budget;
 use self::harm::Snapshots;
 use self::promotion::Promotions;
 use self::siege::Siege;
+use self::vouchers::Vouchers;
 use crate::agenda::{Agenda, NEVER, Time, ms, us};
 use crate::coverage::Mark;
 use crate::evidence::Evidence;
@@ -32,6 +34,7 @@ pub(crate) struct Nemesis {
     scenario: Scenario,
     budget: Budget,
     snapshots: Snapshots,
+    vouchers: Vouchers,
     siege: Option<Siege>,
     pub(crate) promotions: Promotions,
     ambushes: u32,
@@ -75,6 +78,7 @@ impl Nemesis {
             scenario: scenario.clone(),
             budget: Budget::default(),
             snapshots: Snapshots::default(),
+            vouchers: Vouchers::default(),
             siege: None,
             promotions: Promotions::default(),
             ambushes: 0,
@@ -149,6 +153,11 @@ impl Nemesis {
         self.agenda.add(at, Step::Strike(world.dice.one_of(faults), aim));
         trace!(world, "fault", "ambush on {mark} at {}", Name(peer));
         true
+    }
+
+    /// To be called several times a second.
+    pub(crate) fn watch(&mut self, world: &World, evidence: &Evidence) {
+        self.vouchers.watch(world, evidence);
     }
 
     /// Whoever runs the nodes starts one again that has stopped itself.

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use twinsite_protocol::ids::{Peer, Site, WitnessId};
 
-use super::budget::{Harm, could_inform_standbys, may_destroy_site, rollback_shows};
+use super::budget::{
+    Harm, REPORTING_TIME, could_inform_standbys, may_destroy_site, rollback_shows,
+};
 use super::harm::swap_disk;
 use super::{Blow, Nemesis, Step};
 use crate::agenda::{Time, ms};
@@ -47,7 +49,9 @@ impl Nemesis {
         if self.siege.is_some() || !self.budget.spend(Harm::Promotion, world, evidence) {
             return false;
         }
-        let shows = |index: &usize| rollback_shows(world, evidence, site, &self.snapshots[*index]);
+        let shows = |index: &usize| {
+            rollback_shows(world, evidence, &self.vouchers, site, &self.snapshots[*index])
+        };
         let snapshot = (0..self.snapshots.len()).rfind(shows);
         self.switch_off(world, site);
         let mut next = world.dice.spread(ms(50)..=ms(3000));
@@ -58,6 +62,9 @@ impl Nemesis {
             world.coverage.count(Mark::new("fault", ruin));
             for node in world.topology.nodes_at(site) {
                 swap_disk(world, evidence, node, snapshot.map(|index| &self.snapshots[index]));
+            }
+            if snapshot.is_some() {
+                self.jog_witness(world);
             }
             self.siege = Some(Siege { site, off_since: None });
             self.switch_on(world, site);
@@ -95,6 +102,14 @@ impl Nemesis {
     pub(super) fn holds_off(&self, peer: Peer) -> bool {
         self.siege
             .is_some_and(|siege| siege.off_since.is_some() && site_of(peer) == Some(siege.site))
+    }
+
+    /// Often restarts a witness that has had a good disk, so that only what it saved counts.
+    fn jog_witness(&mut self, world: &mut World) {
+        let (witness, since) = (WitnessId(0), world.now.saturating_sub(REPORTING_TIME));
+        if world.has_saved_promptly(witness, since) && world.dice.chance(0.5) {
+            self.fell(world, [Peer::Witness(witness)], Death::PowerLoss, world.now);
+        }
     }
 
     fn switch_off(&mut self, world: &mut World, site: Site) {

@@ -6,7 +6,8 @@ use twinsite_protocol::ids::{GroupId, Peer, WitnessId};
 use twinsite_protocol::time::Instant;
 use twinsite_protocol::witness::{Docket, SaveId, Witness, WitnessInput, WitnessOutput};
 
-use super::{Happening, Input, Notice, World};
+use super::{DiskHealth, Happening, Input, Notice, World};
+use crate::agenda::Time;
 use crate::coverage::Mark;
 use crate::topology::Name;
 use crate::trace::trace;
@@ -17,6 +18,8 @@ pub(crate) type Dockets = BTreeMap<GroupId, Docket>;
 pub(super) struct Cabinet {
     durable: Dockets,
     unsaved: VecDeque<(SaveId, GroupId, Option<Docket>)>,
+    /// The end of the last save that a sick disk had a part in.
+    sluggish_until: Time,
 }
 
 impl Cabinet {
@@ -45,6 +48,11 @@ impl World {
 
     pub(crate) fn has_saved_all(&self, witness: WitnessId) -> bool {
         self.cabinets[usize::from(witness.0)].unsaved.is_empty()
+    }
+
+    /// Whether no save has been held up since `time`.
+    pub(crate) fn has_saved_promptly(&self, witness: WitnessId, time: Time) -> bool {
+        self.cabinets[usize::from(witness.0)].sluggish_until <= time
     }
 
     pub(super) fn boot_witness(&mut self, id: WitnessId, seed: u64, now: Instant) -> Witness {
@@ -96,6 +104,9 @@ impl World {
     fn schedule_save(&mut self, witness: WitnessId) {
         let peer = Peer::Witness(witness);
         let (run, delay) = (self.process(peer).run, self.disk_latency(peer));
+        if self.disk_health(peer) != DiskHealth::Good {
+            self.cabinets[usize::from(witness.0)].sluggish_until = self.now + delay;
+        }
         self.after(delay, Happening::Save(witness, run));
     }
 }
