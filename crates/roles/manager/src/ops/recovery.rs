@@ -62,6 +62,11 @@ async fn ask_witnesses(
     group: GroupId,
     site: Site,
 ) -> Result<Result<(), PromotionRefused>, Error> {
+    // The witness that is asked may be a standby, which does not hear the survivor although we do.
+    let server = |state: &State| Evidence::of(state, state.wanted.get(group)?).server();
+    if let Some(node) = server(&manager.state()) {
+        return Ok(Err(PromotionRefused::CurrentCopyReachable(node)));
+    }
     let heard = |state: &State| {
         let heard = state.reports.witnesses_by_standing(group, state.now).into_iter();
         let knowing = heard.enumerate().filter(|(rank, (_, known))| *rank == 0 || known.is_some());

@@ -97,17 +97,26 @@ fn exposure_and_history_outlive_everybody() {
 }
 
 #[test]
+fn no_witness_is_asked_to_promote_while_the_survivor_is_heard_to_serve() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    lab.arbitrate(&[A], Rule::Preference);
+    eventually(SingleSite, || lab.group().state);
+    assert_refused(lab.client.promote(&name("g"), B), "a current copy is reachable");
+    assert_eq!(lab.world().witness_orders, []);
+}
+
+#[test]
 fn promotion_is_the_witness_s_to_grant_or_refuse() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.arbitrate(&[A], Rule::Preference);
     lab.world().only_group().at_risk = writes(3);
     eventually(Some(3), || writes_at_risk(&lab));
+    lab.nodes.remove(&A0);
     lab.world().refusal = Some(PromotionRefused::CurrentCopyReachable(A0));
     assert_refused(lab.client.promote(&name("g"), B), "a current copy is reachable");
 
     lab.world().refusal = None;
     lab.world().witness_orders.clear();
-    lab.nodes.remove(&A0);
     lab.witness = None;
     lab.await_roles();
     lab.start_witness();

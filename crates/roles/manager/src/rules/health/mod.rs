@@ -161,6 +161,12 @@ impl<'a> Evidence<'a> {
         Site::BOTH.into_iter().any(|site| self.serves_at(site))
     }
 
+    /// One of the copies in service, if the group serves.
+    pub(crate) fn server(&self) -> Option<NodeId> {
+        let seat = self.group.holders().find(|seat| self.is_in_sync(**seat))?;
+        self.serves().then_some(seat.node)
+    }
+
     /// Whether every shard has a copy in service at the site, even if its hosts are held.
     pub(crate) fn serves_at(&self, site: Site) -> bool {
         self.group.founded && self.group.shards().all(|shard| self.in_sync(shard, site) > 0)
