@@ -53,6 +53,16 @@ impl Path {
         parcels.sort_by_key(|parcel| parcel.urgency != Urgency::Frozen);
     }
 
+    /// The attempt has ended, so the joiner would ignore them, and the window no longer counts them.
+    pub(super) fn recall(&mut self, group: GroupId) {
+        self.waiting.retain(|parcel| parcel.group != group);
+    }
+
+    #[cfg(test)]
+    pub(super) fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     pub(super) fn send(&mut self, now: Instant, to: Peer, sessions: &mut Sessions) {
         let Some(urgency) = self.waiting.iter().map(|parcel| parcel.urgency).max() else { return };
         while let Some(parcel) =

@@ -104,6 +104,10 @@ impl Scheduler {
         self.paths.entry(joiner).or_default()
     }
 
+    pub(super) fn recall(&mut self, joiner: NodeId, group: GroupId) {
+        self.paths.entry(joiner).and_modify(|path| path.recall(group));
+    }
+
     pub(in crate::node) fn handle_receipt(&mut self, now: Instant, from: NodeId) {
         self.paths.entry(from).and_modify(|path| path.throttle.handle_receipt(now));
     }

@@ -124,6 +124,9 @@ impl Source {
     pub(super) fn stop(self, cx: &mut Cx) {
         let flights = self.reading.iter().chain(&self.sent).map(|flight| flight.cost);
         cx.host.resync.window.cancel(flights.chain(self.survey.map(|_| SURVEY_COST)).sum());
+        if !self.sent.is_empty() {
+            cx.host.resync.recall(self.joiner, cx.group);
+        }
     }
 
     pub(super) fn seal(&self) -> Option<Seal> {
