@@ -25,12 +25,10 @@ struct Intake {
 #[derive(Default)]
 pub(in crate::node) struct Joiner {
     intake: Option<Intake>,
-    /// Of a copy that is to be dropped instead.
-    parting: Option<Farewell>,
+    /// Of a copy that is to be dropped instead. A parting may be called off and begun again while
+    /// the disk is still busy with the first, so each has a name of its own.
+    parting: Option<(Attempt, Farewell)>,
 }
-
-/// Stands for the attempt that a parting does not have.
-const PARTING: Attempt = Attempt(u32::MAX);
 
 fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, note: ResyncNote) {
     cx.send(to, Note::Resync(attempt, Box::new(note)));
@@ -43,13 +41,19 @@ impl Joiner {
 
     /// Hands over whatever only this copy has, and says whether it may now be dropped.
     pub(in crate::node) fn part(&mut self, cx: &mut Cx) -> bool {
-        let parting = self.parting.get_or_insert_with(|| Farewell::of_whole_image(cx));
-        parting.advance(cx, PARTING);
-        parting.is_over()
+        let (attempt, farewell) = self
+            .parting
+            .get_or_insert_with(|| (Attempt(cx.host.dice.narrow()), Farewell::of_whole_image(cx)));
+        farewell.advance(cx, *attempt);
+        farewell.is_over()
     }
 
-    fn intake(&mut self, attempt: Attempt) -> Option<&mut Intake> {
-        self.intake.as_mut().filter(|intake| intake.attempt == attempt)
+    fn farewell(&mut self, attempt: Attempt) -> Option<&mut Farewell> {
+        match (&mut self.parting, &mut self.intake) {
+            (Some((ours, farewell)), _) if *ours == attempt => Some(farewell),
+            (_, Some(intake)) if intake.attempt == attempt => intake.farewell.as_mut(),
+            _ => None,
+        }
     }
 
     pub(in crate::node) fn advance(&mut self, cx: &mut Cx) {
@@ -115,27 +119,23 @@ impl Joiner {
     }
 
     pub(in crate::node) fn handle_answer(&mut self, cx: &mut Cx, attempt: Attempt, answer: Answer) {
-        if let (PARTING, Some(parting), Answer::Read(pieces)) =
-            (attempt, &mut self.parting, &answer)
-        {
-            return parting.handle_read(cx, attempt, pieces.clone());
-        }
-        let Some(intake) = self.intake(attempt) else { return };
-        match (answer, &mut intake.farewell) {
-            (Answer::Digest(ours), _) => {
-                send(cx, intake.source, attempt, ResyncNote::Surveyed(ours))
+        match answer {
+            Answer::Digest(ours) => {
+                if let Some(intake) = self.intake.as_ref().filter(|it| it.attempt == attempt) {
+                    send(cx, intake.source, attempt, ResyncNote::Surveyed(ours));
+                }
             }
-            (Answer::Read(pieces), Some(farewell)) => farewell.handle_read(cx, attempt, pieces),
-            _ => unreachable!("the store answered another question"),
+            Answer::Read(pieces) => {
+                if let Some(farewell) = self.farewell(attempt) {
+                    farewell.handle_read(cx, attempt, pieces);
+                }
+            }
+            Answer::Map(_) => unreachable!("the store answered another question"),
         }
     }
 
     pub(in crate::node) fn handle_given_up_saved(&mut self, attempt: Attempt) {
-        let farewell = match attempt {
-            PARTING => self.parting.as_mut(),
-            _ => self.intake(attempt).and_then(|intake| intake.farewell.as_mut()),
-        };
-        if let Some(farewell) = farewell {
+        if let Some(farewell) = self.farewell(attempt) {
             farewell.handle_saved();
         }
     }

@@ -27,6 +27,8 @@ mod source;
 mod sources;
 mod staging;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod throttle;
 
 pub use self::dirty::DirtyMap;

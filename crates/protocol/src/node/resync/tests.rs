@@ -1,0 +1,94 @@
+//! What an attempt leaves behind when it is called off. The simulator sees no harm in the one case,
+//! and seldom reaches the other.
+
+use super::source::Source;
+use super::*;
+use crate::config::{Config, Era};
+use crate::extent::{BLOCK, Content};
+use crate::ids::{GroupId, Lsn, NodeId, ShardIndex, Site, VolumeId};
+use crate::layout::{Layout, Resume, Seat, WhenStale};
+use crate::log::{Entry, Index};
+use crate::membership::Pledge;
+use crate::message::{Attempt, Basis, ChunkId, ResyncNote, StagingId};
+use crate::node::host::{Cx, Host};
+use crate::node::replica::Purpose;
+use crate::node::{Ledger, NodeOptions, Record, Step};
+use crate::store::Answer;
+use crate::time::Instant;
+
+const GROUP: GroupId = GroupId(0);
+const VOLUME: VolumeId = VolumeId(0);
+const OTHER: NodeId = NodeId(1);
+
+/// Gives `test` a copy with a volume of one block, which has gone on without the other site.
+fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
+    let (id, now) = (NodeId(0), Instant(0));
+    let seat = |site, node| Seat { shard: ShardIndex(0), site, node };
+    let layout = Layout {
+        group: GROUP,
+        revision: 1,
+        prefer: Site::A,
+        when_stale: WhenStale::Forward,
+        resume: Resume::Auto,
+        seats: vec![seat(Site::A, id), seat(Site::B, OTHER)],
+        vacating: Vec::new(),
+        founded: false,
+        volumes: Vec::new(),
+        deleted_volumes: Vec::new(),
+        verify: 0,
+        resync: Default::default(),
+    };
+    let mut alone = Config::first(&layout).keeping(vec![seat(Site::A, id)]);
+    alone.id.epoch += 1;
+    let mut ledger = Ledger::default();
+    ledger.apply(&Record::Layout(id, Box::new(layout)), &mut Vec::new());
+    let options = NodeOptions { id, witnesses: vec![], seed: 1, scrub_pause: Default::default() };
+    let host = &mut Host::new(&options, Default::default(), Lsn(0), now);
+    let cx = &mut Cx { now, group: GROUP, copy: ledger.copy_mut(GROUP).unwrap(), host };
+    cx.record(Step::Pledge(Box::new(Pledge::Adopt(alone.clone()))));
+    cx.record(Step::Pledge(Box::new(Pledge::InForce(alone.clone()))));
+    cx.record(Step::Append(Entry::Resize { volume: VOLUME, size: BLOCK }));
+    cx.record(Step::Commit(Index(1)));
+    test(cx, alone);
+}
+
+fn the_block() -> Answer {
+    Answer::Read(vec![Piece { offset: 0, content: Content::Zero(BLOCK) }])
+}
+
+#[test]
+fn chunks_that_still_wait_for_the_link_go_with_their_attempt() {
+    as_survivor(|cx, _| {
+        let ticket = cx.host.new_ticket();
+        cx.copy.missed.get_mut(&OTHER).unwrap().dirty.insert(VOLUME, Extent::of_blocks(0..1));
+        let mut source = Source::start(cx, OTHER, ticket);
+        let begun = ResyncNote::Begun { reached: ChunkId(0), room: u64::MAX, gives_up: false };
+        source.handle_note(cx, begun);
+        source.take_turn(cx);
+        source.handle_answer(cx, SourceQuery::Chunk(ChunkId(1)), the_block());
+        assert!(!cx.host.resync.path(OTHER).is_empty());
+        source.stop(cx);
+        assert!(cx.host.resync.path(OTHER).is_empty());
+    });
+}
+
+#[test]
+fn a_second_parting_does_not_take_what_was_read_for_the_first() {
+    as_survivor(|cx, alone| {
+        let mut promoted = alone.keeping(alone.absent.to_vec());
+        promoted.id.era = Era { promotions: 1, ..Era::default() };
+        let (config, staging, staged) = (promoted.id, StagingId(1), ChunkId(0));
+        cx.record(Step::Pledge(Box::new(Pledge::InForce(promoted))));
+
+        let mut joiner = Joiner::default();
+        assert!(!joiner.part(cx));
+        let begin = ResyncNote::Begin { config, staging, staged, basis: Some(Basis::Store) };
+        joiner.handle_note(cx, OTHER, Attempt(1), begin);
+        assert!(!joiner.part(cx));
+        for (_, (_, purpose)) in std::mem::take(&mut cx.host.queries) {
+            let Purpose::Farewell(attempt) = purpose else { panic!("nothing else is read") };
+            joiner.handle_answer(cx, attempt, the_block());
+        }
+        assert_eq!(cx.host.giving_up.len(), 1);
+    });
+}
