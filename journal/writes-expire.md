@@ -29,3 +29,23 @@ sent again in any view.
   link, so the windows shrink when answers take over 150 ms.
 
 The simulator catches a sequencer that ignores the expiry (`Bug::IgnoreExpiry`).
+
+## What it missed: a gateway that is paused
+A write gets its expiry when the gateway sends it, so one that lay in a socket looks fresh however old it is. A host left writes
+with a stopped gateway, closed, wrote the same blocks through the other site's, and the first was then woken (`late_writes.rs`):
+
+| What the host left | Old data on top of new |
+|---|---|
+| One write | 0 of 1 run. The close is seen first. |
+| A full socket, with the close stuck behind it | 1 of 13 runs: a race between reading the socket and reconnecting to the node |
+| One write and a goodbye | 1 of 1 run. A goodbye asks for what came before it to be finished. |
+
+The options, of which only the last was built:
+- **Close every connection after a pause**, or fail its first writes. Every host would pay, and the kernel's client with its file system.
+- **Have each new connection wait out the expiry.** That is 1.5 s for every migration and every copy, and no help against a longer pause.
+- **Have the client prove that it is there**, by sending the first bytes of a reply early. It would also catch what a cut had held up in the
+  host's kernel, but only if it were done for writes after every silence, which costs them a round trip.
+- **Hold writes for 0.25 s after a pause of over 0.8 s, and meanwhile drop what departed hosts have left (chosen).** It costs a request nothing.
+
+A connection's first write now also waits for its host's writes that are under way, in case an older connection is dead and its close was lost.
+[docs/promises.md](../docs/promises.md#writes-that-a-host-has-given-up-on) lists what remains.

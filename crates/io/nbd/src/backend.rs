@@ -1,6 +1,7 @@
 //! What the server asks of whatever holds the data.
 
 use bytes::Bytes;
+use tokio::sync::watch;
 
 use crate::Reply;
 
@@ -32,6 +33,12 @@ pub trait Backend {
     /// The connection has ended while the backend still holds some of its replies, which nobody
     /// will read. See [`Reply::connection`].
     fn abandon(&self, connection: ConnectionId);
+
+    /// True for a while after the process has been paused. A client that has hung up may then have
+    /// done so long ago, so its requests are abandoned even if it said goodbye.
+    fn waking(&self) -> Option<watch::Receiver<bool>> {
+        None
+    }
 }
 
 #[derive(Clone, Debug)]

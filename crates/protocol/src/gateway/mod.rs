@@ -3,6 +3,10 @@
 //! It hides failures by sending a request again, to whichever lead then says that it is open. The
 //! log drops repeats. A write carries an expiry, and an error is given only once that has passed,
 //! so a write that failed cannot land on top of a later one.
+//!
+//! A gateway that has been paused holds writes whose hosts may have given up long ago, and written
+//! the same blocks through another. So while it is **waking** it sends no write, and its driver has
+//! time to find out which hosts have left.
 
 mod job;
 mod rounds;
@@ -24,9 +28,12 @@ use crate::ids::{Boot, GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, Volum
 use crate::layout::Seat;
 use crate::message::Note;
 use crate::session::{Change, Heard, Sessions};
-use crate::time::{Instant, REQUEST_LIFE, with_drift};
+use crate::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::turns::Turns;
 use crate::{Effect, Event, Machine};
+
+/// Ample for reading what the kernel holds of a socket, behind which its close may be stuck.
+const WAKING: Duration = Duration::from_millis(250);
 
 newtype! {
     /// The driver's name for a request, unique among those not yet answered.
@@ -107,6 +114,8 @@ fn seats_in(seats: &[Seat], shard: ShardIndex) -> Vec<Seat> {
 
 pub struct Gateway {
     links: Links,
+    last_event: Instant,
+    waking_until: Instant,
     jobs: Jobs,
     seats: BTreeMap<GroupId, Vec<Seat>>,
     /// The shards that have been used. The rest cost no connection.
@@ -132,6 +141,8 @@ impl Gateway {
         };
         Gateway {
             links,
+            last_event: now,
+            waking_until: now,
             jobs: Jobs::default(),
             seats: BTreeMap::new(),
             shards: BTreeMap::new(),
@@ -144,6 +155,15 @@ impl Gateway {
     /// When it starts to send writes.
     pub fn ready_at(&self) -> Instant {
         self.links.ready_at
+    }
+
+    /// Whether it has just been paused. The driver should abandon all that departed hosts have left.
+    pub fn is_waking(&self, now: Instant) -> bool {
+        self.has_overslept(now) || now < self.waking_until
+    }
+
+    fn has_overslept(&self, now: Instant) -> bool {
+        now.since(self.last_event) > LEASE
     }
 
     fn handle_change(&mut self, now: Instant, change: Change) {
@@ -222,6 +242,11 @@ impl Machine for Gateway {
     type Output = GatewayOutput;
 
     fn handle(&mut self, now: Instant, event: Event<GatewayInput>) {
+        if self.has_overslept(now) {
+            self.waking_until = now + WAKING;
+            self.links.ready_at = self.links.ready_at.max(self.waking_until);
+        }
+        self.last_event = now;
         let heard = self.links.sessions.handle(now, event);
         for change in self.links.sessions.take_changes() {
             self.handle_change(now, change);

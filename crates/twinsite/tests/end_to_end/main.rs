@@ -10,6 +10,7 @@ mod documents;
 mod guests;
 mod harness;
 mod lab_commands;
+mod late_writes;
 mod monitoring;
 mod on_call;
 mod openapi;

@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use tokio::io::AsyncRead;
+use tokio::sync::watch;
 
 use super::inbox::Inbox;
 use super::outbox::Outbox;
@@ -39,7 +40,8 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
         Caller { line, elders, .. }: Caller<'a>,
         outbox: &'a Rc<Outbox>,
     ) -> Self {
-        let intake = Intake { inbox: Inbox::new(reader), outbox, line, said_goodbye: false };
+        let (inbox, waking) = (Inbox::new(reader), backend.waking());
+        let intake = Intake { inbox, outbox, line, waking, said_goodbye: false };
         Receiver { intake, backend, session, elders }
     }
 
@@ -48,8 +50,7 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
         loop {
             let header = self.intake.inbox.header().await?;
             if header.command == command::DISCONNECT {
-                self.intake.outbox.drained().await;
-                return Ok(());
+                return self.intake.after_goodbye(self.intake.outbox.drained()).await;
             }
             self.take(header).await?;
         }
@@ -135,6 +136,7 @@ struct Intake<'a, R> {
     inbox: Inbox<R>,
     outbox: &'a Rc<Outbox>,
     line: Option<&'a Line>,
+    waking: Option<watch::Receiver<bool>>,
     /// The client has hung up, but there is a goodbye among the requests that it left.
     said_goodbye: bool,
 }
@@ -148,7 +150,7 @@ impl<R: AsyncRead + Unpin> Intake<'_, R> {
     ) -> Result<T, ConnectionError> {
         let mut event = pin!(event);
         if self.said_goodbye {
-            return Ok(event.await);
+            return self.after_goodbye(event).await;
         }
         let mut held = false;
         let happened = tokio::select! {
@@ -164,7 +166,21 @@ impl<R: AsyncRead + Unpin> Intake<'_, R> {
         }
         match happened {
             Some(value) => Ok(value),
-            None => Ok(event.await),
+            None => self.after_goodbye(event).await,
+        }
+    }
+
+    /// Fails if the client has gone and the backend is [waking](Backend::waking).
+    async fn after_goodbye<T>(&self, event: impl Future<Output = T>) -> Result<T, ConnectionError> {
+        let too_late = async {
+            let mut waking = self.waking.clone()?;
+            self.hang_up().await;
+            waking.wait_for(|waking| *waking).await.ok().map(drop)
+        };
+        tokio::select! {
+            biased;
+            Some(()) = too_late => Err(ConnectionError::Gone),
+            value = event => Ok(value),
         }
     }
 

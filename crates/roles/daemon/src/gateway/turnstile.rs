@@ -1,8 +1,8 @@
 //! When a request may be read from its socket. Once it is read, it goes straight to the machine.
 //!
 //! A request waits for two reasons: the [`Budget`] has no room, or it is a write and its volume has
-//! **orphans**. Those are writes still in the machine whose connection has dropped. The host will
-//! reconnect and write those blocks again, and an orphan must not land on top of that.
+//! **orphans**. Those are writes still in the machine whose connection has dropped, or may have.
+//! The host will reconnect and write those blocks again, and an orphan must not land on top of that.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -75,7 +75,11 @@ impl Turnstile {
 }
 
 impl Permit {
-    /// The request's connection has dropped. If it writes, its volume's other writes now wait.
+    pub(super) fn volume(&self) -> VolumeId {
+        self.claim.address.volume
+    }
+
+    /// Makes the request an orphan. If it writes, its volume's other writes now wait.
     pub(super) fn disown(&mut self) {
         if self.claim.writes && !std::mem::replace(&mut self.orphan, true) {
             *self.books.borrow_mut().orphans.entry(self.claim.address.volume).or_default() += 1;

@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use std::rc::{Rc, Weak};
 use std::task::{Context, Waker};
 
+use tokio::sync::watch;
 use twinsite_api::sync::{Directory, Listing};
 use twinsite_nbd::{self as nbd, Backend, ConnectionId, Export, Need, Reply};
 use twinsite_net::{Host, Network, clock};
@@ -37,6 +38,7 @@ pub(super) struct Desk {
     monitor: RefCell<Monitor>,
     /// When the first request since the last turn came. Those after it share the reading.
     arrived: Cell<Option<Instant>>,
+    waking: watch::Sender<bool>,
 }
 
 /// With the revision that the seats are from.
@@ -55,11 +57,17 @@ struct Running {
 }
 
 /// A volume that has connections from one host, or from clients that have proved no name.
-pub(super) struct Attachment {
+struct Attachment {
     name: String,
     address: VolumeAddress,
     deleted: Cell<bool>,
     detached: Cell<bool>,
+}
+
+/// One connection's use of a volume.
+pub(super) struct Visit {
+    attachment: Rc<Attachment>,
+    has_written: Cell<bool>,
 }
 
 impl Desk {
@@ -77,6 +85,7 @@ impl Desk {
             driver,
             monitor: monitor.into(),
             arrived: Cell::new(None),
+            waking: watch::Sender::new(false),
         }
     }
 
@@ -141,6 +150,16 @@ impl Desk {
         }
     }
 
+    /// A host that reconnects may have left a connection that still looks alive from here. So what
+    /// a connection first writes must follow every write that its host has under way.
+    fn finish_earlier_writes(&self, attachment: &Rc<Attachment>) {
+        if Rc::strong_count(attachment) > 1 {
+            let mut running = self.running.borrow_mut();
+            let permits = running.values_mut().map(|running| &mut running.permit);
+            permits.filter(|it| it.volume() == attachment.address.volume).for_each(Permit::disown);
+        }
+    }
+
     fn tell(&self, input: GatewayInput) {
         self.inputs.borrow_mut().push(input);
         if let Some(driver) = self.driver.take() {
@@ -150,7 +169,7 @@ impl Desk {
 }
 
 impl Backend for Desk {
-    type Volume = Rc<Attachment>;
+    type Volume = Visit;
     type Permit = Permit;
 
     fn list(&self, host: Option<&str>) -> Vec<String> {
@@ -159,18 +178,23 @@ impl Backend for Desk {
         allowed.map(|(name, _)| name.to_string()).collect()
     }
 
-    async fn find(&self, name: &str, host: Option<&str>) -> Option<Export<Rc<Attachment>>> {
+    async fn find(&self, name: &str, host: Option<&str>) -> Option<Export<Visit>> {
         let listing =
             self.volumes.find(name, |listing| self.admission.allows(listing, host)).await?;
         self.seat(&listing);
-        Some(Export { size: listing.size, volume: self.attach(name, host, listing.address) })
+        let attachment = self.attach(name, host, listing.address);
+        Some(Export { size: listing.size, volume: Visit { attachment, has_written: false.into() } })
     }
 
-    fn permit(&self, volume: &Rc<Attachment>, need: Need) -> impl Future<Output = Permit> {
-        self.turnstile.pass(volume.address, need)
+    fn permit(&self, visit: &Visit, need: Need) -> impl Future<Output = Permit> {
+        if need.writes && !visit.has_written.replace(true) {
+            self.finish_earlier_writes(&visit.attachment);
+        }
+        self.turnstile.pass(visit.attachment.address, need)
     }
 
-    fn submit(&self, volume: &Rc<Attachment>, command: nbd::Command, reply: Reply, permit: Permit) {
+    fn submit(&self, visit: &Visit, command: nbd::Command, reply: Reply, permit: Permit) {
+        let volume = &visit.attachment;
         if volume.deleted.get() {
             return reply.send(translate::answer(Err(Failure::OutOfRange)));
         }
@@ -196,6 +220,10 @@ impl Backend for Desk {
             }
         }
     }
+
+    fn waking(&self) -> Option<watch::Receiver<bool>> {
+        Some(self.waking.subscribe())
+    }
 }
 
 impl Host<Gateway> for &Desk {
@@ -214,6 +242,8 @@ impl Host<Gateway> for &Desk {
 
     fn begin_turn(&mut self, now: Instant, gateway: &Gateway, network: &mut Network<Message>) {
         self.arrived.set(None);
+        let waking = gateway.is_waking(now);
+        self.waking.send_if_modified(|was| std::mem::replace(was, waking) != waking);
         self.monitor.borrow_mut().begin_turn(now, gateway, network);
     }
 

@@ -141,6 +141,28 @@ async fn a_rewrite_waits_for_the_write_of_the_dropped_connection() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn it_also_waits_if_the_close_never_arrived_but_only_the_first_time() {
+    with_desk(async |desk, _manager, mut old| {
+        old.send(WRITE).await;
+        let earlier = next_request(&desk).await;
+        let mut new = Client::connect(&desk, 2).await;
+        new.send(WRITE).await;
+        tokio::select! {
+            inputs = next_inputs(&desk) => panic!("{inputs:?} overtook the earlier write"),
+            () = settle() => {}
+        }
+        answer(&desk, earlier, Ok(Outcome::Written));
+        next_request(&desk).await;
+
+        for client in [&mut old, &mut new] {
+            client.send(WRITE).await;
+            next_request(&desk).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn growth_shows_on_new_connections_and_deletion_on_old_ones() {
     with_desk(async |desk, manager, mut old| {
         manager.send_replace(directory_of(&[("v", 1, 8192)]));
