@@ -2,7 +2,7 @@
 
 **Problem.** The manager's folder can be lost or restored from a backup like any other (P9). The
 usual way to drive a cluster, making it match the wanted state, would then delete every volume that
-the catalog has forgotten. All of this was reasoned and then tested; there is nothing to measure.
+the catalog has forgotten. All of this was reasoned and then tested.
 
 **Options.**
 - *Absence means deletion, guarded by a catalog id.* That catches an empty catalog but not an old one.
@@ -23,6 +23,11 @@ the catalog has forgotten. All of this was reasoned and then tested; there is no
 whole state then records what reports bear out: a founding, a committed volume, an exposure. Gateways
 hear only of what it has recorded. A command that times out, or a manager that dies, thus leaves no
 step undone, and there is no list of steps in progress to recover.
+
+**Pruning was considered, and is not safe.** Dropping a tombstone once every node and gateway has acknowledged it
+overlooks a disk that is rolled back afterwards, a gateway that the manager does not know of, and the restore of an older
+backup, which would list the volume again. Each can be of any age. The cost is small: with 0, 1,000 and 5,000 deleted volumes
+in one group a backup had 1, 42 and 208 kB, and five runs of `volume create` took 47 to 59, 44 to 64 and 41 to 64 ms.
 
 **What is left.** What the catalog has forgotten keeps working but cannot be listed or managed, and
 its names can be given out again, which hides the older volume from hosts. An old catalog also
