@@ -5,6 +5,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
+use crate::history::Site;
 use crate::stage::{Fault, Lab, Process};
 
 pub(super) struct Cast {
@@ -32,6 +33,15 @@ impl Cast {
     pub(super) fn any(&self, rng: &mut StdRng, roles: &[&str]) -> &Process {
         let found = self.processes.iter().filter(|process| roles.contains(&&*process.role));
         found.choose(rng).expect("a lab has every role")
+    }
+
+    pub(super) fn named(&self, name: &str) -> Option<&Process> {
+        self.processes.iter().find(|process| process.name == name)
+    }
+
+    pub(super) fn nodes_of(&self, site: Site) -> impl Iterator<Item = &Process> {
+        let here = move |process: &&Process| process.site.as_deref() == Some(site.name());
+        self.processes.iter().filter(here).filter(|process| process.role == "node")
     }
 
     /// Whether a process, or every process of a site, may be stopped.

@@ -8,12 +8,14 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use super::calm;
 use super::cast::Cast;
-use super::storm::{a_while, storm};
-use crate::record::eventually;
+use super::storm::{a_while, forgetful_storm};
 use crate::stage::{Lab, Stage};
 
 pub(super) fn chores_in_a_storm(stage: &mut Stage, cast: &Cast, rng: &mut StdRng) -> Result<()> {
+    // Drains must not pile up, or there would be nowhere to move to.
+    calm(stage)?;
     let node = &cast.any(rng, &["node"]).name;
     let group = *stage.groups.choose(rng).expect("not empty");
     let group = stage.recorder.group(group).name.clone();
@@ -28,13 +30,12 @@ pub(super) fn chores_in_a_storm(stage: &mut Stage, cast: &Cast, rng: &mut StdRng
             }
             done
         });
-        let stormed = storm(stage, cast, rng);
+        let stormed = forgetful_storm(stage, cast, rng);
         over.store(true, Ordering::Relaxed);
         (stormed, operator.join().expect("the operator panicked"))
     });
     stage.note(&format!("meanwhile: {}", done.join("; ")));
-    stormed?;
-    eventually("the node to be undrained", || lab.admin(&["node", "undrain", node])).map(drop)
+    stormed
 }
 
 /// Any of these may be refused, or cut short. None may harm what hosts have written.

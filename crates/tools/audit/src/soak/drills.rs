@@ -1,6 +1,6 @@
 //! Episodes that begin with all well, so that it is known exactly what is owed.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -8,8 +8,9 @@ use rand::seq::IndexedRandom;
 use super::calm;
 use super::cast::{Cast, cut};
 use super::storm::{a_while, storm};
-use crate::history::{AcceptedLoss, GroupId, Rule, Site, State};
-use crate::stage::disks::OldDisk;
+use crate::history::{Rule, Site};
+use crate::record::eventually;
+use crate::stage::disks::{OldDisk, rot_anywhere};
 use crate::stage::{At, Fault, PAST_REPORTING_LAG, Stage};
 
 const LINK: Fault = Fault::Cut("a", "b");
@@ -54,12 +55,35 @@ pub(super) fn amnesia(stage: &mut Stage, cast: &Cast, rng: &mut StdRng) -> Resul
     calm(stage)
 }
 
-/// A site is lost while the other is catching up. What cannot go on there is promoted, and must
-/// hold a consistent past (P4). Faults then land on the return of the ex-survivor.
+/// A node returns with bits flipped anywhere, and `group verify` mends what it has not noticed.
+pub(super) fn rot(stage: &mut Stage, cast: &Cast, rng: &mut StdRng) -> Result<()> {
+    let node = cast.any(rng, &["node"]);
+    if !cast.may_stop(&node.name) {
+        return Ok(());
+    }
+    calm(stage)?;
+    let stopped = stage.inject(Fault::Kill(&node.name))?;
+    stage.note(&format!("flipped {} bits", rot_anywhere(&node.dir, rng)?));
+    stage.undo(Fault::Kill(&node.name))?;
+    stage.rejoins(stopped)?;
+    for &group in &stage.groups {
+        let name = &stage.recorder.group(group).name;
+        eventually("the copies to verify", || stage.lab.admin(&["group", "verify", name]))?;
+    }
+    calm(stage)
+}
+
+/// A site is lost while the other is catching up. What cannot go on there is promoted, must hold a
+/// consistent past (P4), and may lack only what `status` showed at risk (P2). Faults then land on
+/// the return of the ex-survivor, which may have been only frozen.
 pub(super) fn promotion(stage: &mut Stage, cast: &Cast, rng: &mut StdRng) -> Result<()> {
-    let sites: Vec<_> = Site::BOTH.into_iter().filter(|site| cast.may_stop(site.name())).collect();
-    let Some(&lost) = sites.choose(rng) else { return Ok(()) };
-    let (heir, loss) = (lost.other(), Fault::PowerLoss(lost.name()));
+    let lost = *Site::BOTH.choose(rng).expect("not empty");
+    let heir = lost.other();
+    let losses: Vec<_> = if cast.may_stop(lost.name()) && rng.random_bool(0.7) {
+        vec![Fault::PowerLoss(lost.name())]
+    } else {
+        cast.nodes_of(lost).map(|node| Fault::Pause(&node.name)).collect()
+    };
     calm(stage)?;
     stage.lab.admin(&["resync", "cap", ["2MiB/s", "8MiB/s"][rng.random_range(0..2)]])?;
     let split = stage.inject(LINK)?;
@@ -67,29 +91,20 @@ pub(super) fn promotion(stage: &mut Stage, cast: &Cast, rng: &mut StdRng) -> Res
     stage.owed(Rule::OneWinner, split.after);
     stage.undo(LINK)?;
     stage.hold(2 * a_while(rng));
-    let died = stage.inject(loss)?;
+    losses.iter().try_for_each(|&loss| stage.inject(loss).map(drop))?;
     stage.hold(PAST_REPORTING_LAG);
     stage.stop_load();
-    for group in unavailable(stage)? {
-        stage.owed_by(group, Rule::Fenced(heir), died.after + PAST_REPORTING_LAG / 2);
-        let during = split.before..stage.now();
-        stage.recorder.history().accepted_losses.push(AcceptedLoss { group, during });
-        let name = &stage.recorder.group(group).name;
-        stage.note(&format!("promoting {name} at {heir}"));
-        stage.lab.admin(&[
-            "group",
-            "promote",
-            name,
-            "--site",
-            heir.name(),
-            "--accept-data-loss",
-        ])?;
+    if cast.may_stop(heir.name()) && rng.random_bool(0.3) {
+        stage.inject(Fault::PowerLoss(heir.name()))?;
+        stage.undo(Fault::PowerLoss(heir.name()))?;
+        stage.hold(PAST_REPORTING_LAG);
     }
+    stage.promote_what_is_unavailable(heir)?;
     stage.recorder.take_images(&stage.groups, &[heir])?;
     stage.lab.admin(&["resync", "cap", "none"])?;
     stage.start_load();
     stage.await_writes(At::Only(heir))?;
-    stage.undo(loss)?;
+    losses.iter().try_for_each(|&loss| stage.undo(loss).map(drop))?;
     storm(stage, cast, rng)?;
     calm(stage)?;
     for &group in &stage.groups {
@@ -98,14 +113,4 @@ pub(super) fn promotion(stage: &mut Stage, cast: &Cast, rng: &mut StdRng) -> Res
         let _ = stage.lab.admin(&["group", "given-up", name, "--discard"]);
     }
     Ok(())
-}
-
-fn unavailable(stage: &Stage) -> Result<Vec<GroupId>> {
-    let statuses = stage.lab.status()?;
-    ensure!(statuses.len() == stage.groups.len(), "status lists {} groups", statuses.len());
-    let is_down = |&group: &GroupId| {
-        let name = &stage.recorder.group(group).name;
-        statuses.iter().any(|status| status.name == *name && status.state == State::Unavailable)
-    };
-    Ok(stage.groups.iter().copied().filter(is_down).collect())
 }

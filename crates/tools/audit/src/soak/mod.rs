@@ -25,7 +25,7 @@ use self::cast::Cast;
 use self::vitals::Vitals;
 use crate::check::{Verdict, check};
 use crate::history::History;
-use crate::record::{MIB, Pattern};
+use crate::record::{MIB, Pattern, eventually};
 use crate::stage::{Plan, Stage};
 
 const ROUND: Duration = Duration::from_secs(40);
@@ -33,12 +33,13 @@ const ROUND: Duration = Duration::from_secs(40);
 type Episode = fn(&mut Stage, &Cast, &mut StdRng) -> Result<()>;
 
 /// With their weights.
-const EPISODES: [(Episode, u32); 5] = [
-    (storm::storm, 8),
+const EPISODES: [(Episode, u32); 6] = [
+    (storm::forgetful_storm, 8),
     (drills::one_fault, 6),
     (chores::chores_in_a_storm, 4),
     (drills::amnesia, 2),
-    (drills::promotion, 2),
+    (drills::promotion, 3),
+    (drills::rot, 1),
 ];
 
 #[derive(Args)]
@@ -63,21 +64,23 @@ pub struct Soak {
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum Layout {
-    /// One copy a site, on two nodes a site.
+    /// One copy a site, on two nodes a site. A node that stays away is soon rebuilt elsewhere.
     OneCopy,
-    /// Two copies a site, on three nodes a site.
+    /// Two copies a site, on three nodes a site, and rebuilt likewise.
     TwoCopies,
     /// Two copies a site and two shards to a group, on four nodes a site, with a standby witness.
     TwoShards,
-    /// Like one-copy, with the catalog in etcd and a manager in each site.
+    /// One copy a site, with the catalog in etcd and a manager in each site.
     Etcd,
 }
 
 impl Layout {
     fn plan(self) -> Plan {
         let (lab_options, group_options): (&[_], &[_]) = match self {
-            Layout::OneCopy => (&["--nodes-per-site", "2"], &[]),
-            Layout::TwoCopies => (&["--nodes-per-site", "3"], &["--copies-per-site", "2"]),
+            Layout::OneCopy => (&["--nodes-per-site", "2", "--repair-after", "4s"], &[]),
+            Layout::TwoCopies => {
+                (&["--nodes-per-site", "3", "--repair-after", "4s"], &["--copies-per-site", "2"])
+            }
             Layout::TwoShards => (
                 &["--nodes-per-site", "4", "--witnesses", "2"],
                 &["--copies-per-site", "2", "--shards", "2"],
@@ -163,6 +166,10 @@ fn round(stage: &mut Stage, cast: &Cast, rng: &mut StdRng, vitals: &mut Vitals) 
 /// Waits until the deployment owes it to survive any one fault.
 fn calm(stage: &Stage) -> Result<()> {
     stage.converges()?;
+    // A manager with an old disk remembers drains that were called off.
+    for node in stage.lab.named("node")? {
+        eventually("a node to be undrained", || stage.lab.admin(&["node", "undrain", &node]))?;
+    }
     for what in ["settled", "witness"] {
         stage.lab.admin(&["wait", what, "--timeout", "90s"])?;
     }

@@ -9,11 +9,21 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::cast::{Cast, cut};
 use crate::history::{Rule, Site};
-use crate::stage::{Fault, LAST_LEASE, Moment, Stage};
+use crate::stage::disks::swap_with_past;
+use crate::stage::{Fault, LAST_LEASE, Moment, Process, Stage};
 
 const LINK: [&str; 2] = ["a", "b"];
 
 pub(super) fn storm(stage: &mut Stage, cast: &Cast, rng: &mut StdRng) -> Result<()> {
+    rage(stage, cast, rng, &[])
+}
+
+/// As long as the nodes keep their disks, anybody else may return with an old one at any moment.
+pub(super) fn forgetful_storm(stage: &mut Stage, cast: &Cast, rng: &mut StdRng) -> Result<()> {
+    rage(stage, cast, rng, &["witness", "gateway", "manager"])
+}
+
+fn rage(stage: &Stage, cast: &Cast, rng: &mut StdRng, forgetful: &[&str]) -> Result<()> {
     let mut in_force: Vec<(Fault, Moment)> = Vec::new();
     for _ in 0..rng.random_range(2..=6) {
         let fault = draw(cast, rng);
@@ -28,17 +38,36 @@ pub(super) fn storm(stage: &mut Stage, cast: &Cast, rng: &mut StdRng) -> Result<
         if ends(fault) == Some(LINK) {
             stage.owed(Rule::OneWinner, moment.after);
         }
+        if let Fault::Kill(name) | Fault::PowerLoss(name) = fault
+            && let Some(process) = cast.named(name).filter(|it| forgetful.contains(&&*it.role))
+        {
+            forget(stage, process, rng)?;
+        }
         stage.undo(fault)?;
+        // A node whose sync has failed trusts its disk no more.
+        if let Fault::Disk(node, "fail-sync") = fault {
+            stage.inject(Fault::PowerLoss(node))?;
+            stage.undo(Fault::PowerLoss(node))?;
+        }
         stage.hold(a_while(rng) / 2);
     }
     // Otherwise the next faults land on a system that is still recovering.
     if rng.random_bool(0.5) { stage.converges() } else { Ok(()) }
 }
 
+fn forget(stage: &Stage, process: &Process, rng: &mut StdRng) -> Result<()> {
+    // An empty manager would need its backup restored.
+    if process.role != "manager" && rng.random_bool(0.4) {
+        return stage.wipe(&process.name).map(drop);
+    }
+    stage.note(&format!("{} gets an old disk", process.name));
+    swap_with_past(&process.dir)
+}
+
 fn draw<'c>(cast: &'c Cast, rng: &mut StdRng) -> Fault<'c> {
     let site = *LINK.choose(rng).expect("not empty");
     let node = cast.any(rng, &["node"]);
-    match rng.random_range(0..14) {
+    match rng.random_range(0..16) {
         0..3 => cut(rng, "a", "b"),
         3..5 => cut(rng, site, "witness"),
         5 => {
@@ -51,7 +80,8 @@ fn draw<'c>(cast: &'c Cast, rng: &mut StdRng) -> Fault<'c> {
         }
         6 => cast.site_loss(rng, site),
         7 => Fault::Disk(&node.name, ["full", "nearly-full", "low-space"][rng.random_range(0..3)]),
-        8..11 => cast.loss(rng, node),
+        8 if cast.may_stop(&node.name) => Fault::Disk(&node.name, "fail-sync"),
+        8..12 => cast.loss(rng, node),
         _ => {
             let process = cast.any(rng, &["gateway", "witness", "manager", "catalog"]);
             cast.loss(rng, process)

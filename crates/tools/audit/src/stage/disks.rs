@@ -7,7 +7,8 @@ use std::process::Command;
 
 use anyhow::Result;
 use memchr::memmem;
-use rustix::fs::{SeekFrom, seek};
+use rand::Rng;
+use rustix::fs::{CWD, RenameFlags, SeekFrom, renameat_with, seek};
 
 use super::lab::run;
 
@@ -19,7 +20,7 @@ pub(crate) struct OldDisk {
 
 impl OldDisk {
     pub(crate) fn of(folder: PathBuf) -> Result<OldDisk> {
-        let copy = folder.with_extension("old");
+        let copy = folder.with_extension(format!("old-{:08x}", rand::random::<u32>()));
         run(Command::new("cp").args(["-a", "--sparse=always"]).arg(&folder).arg(&copy))?;
         Ok(OldDisk { folder, copy })
     }
@@ -28,6 +29,40 @@ impl OldDisk {
         fs::remove_dir_all(&self.folder)?;
         Ok(fs::rename(&self.copy, &self.folder)?)
     }
+}
+
+/// Gives a folder what it held when this was last done to it. The first time, nothing changes.
+pub(crate) fn swap_with_past(folder: &Path) -> Result<()> {
+    let past = folder.with_extension("past");
+    if !past.exists() {
+        return Ok(fs::rename(OldDisk::of(folder.into())?.copy, past)?);
+    }
+    Ok(renameat_with(CWD, folder, CWD, &past, RenameFlags::EXCHANGE)?)
+}
+
+/// Flips bits at random in what is stored under `folder`, be it data or not. Returns how many.
+pub(crate) fn rot_anywhere(folder: &Path, rng: &mut impl Rng) -> Result<usize> {
+    const BLOCK: u64 = 4096;
+    let mut flipped = 0;
+    for entry in fs::read_dir(folder)? {
+        let (path, metadata) = entry.and_then(|entry| Ok((entry.path(), entry.metadata()?)))?;
+        if metadata.is_dir() {
+            flipped += rot_anywhere(&path, rng)?;
+        // A process rightly refuses a folder whose label it cannot read.
+        } else if metadata.len() >= BLOCK && rng.random_bool(0.5) {
+            let file = File::options().read(true).write(true).open(path)?;
+            for _ in 0..1 << rng.random_range(0..8) {
+                // Small offsets are likelier, as that is where headers are.
+                let from = rng.random_range(0..metadata.len()) >> rng.random_range(0..12);
+                let Ok(at) = seek(&file, SeekFrom::Data(from)) else { continue };
+                let mut byte = [0];
+                file.read_exact_at(&mut byte, at)?;
+                file.write_all_at(&[byte[0] ^ 1 << rng.random_range(0..8)], at)?;
+                flipped += 1;
+            }
+        }
+    }
+    Ok(flipped)
 }
 
 /// Flips a bit in every stored sector that begins with one of `fingerprints`. Returns how many.

@@ -7,6 +7,7 @@ pub(crate) mod disks;
 mod faults;
 mod lab;
 mod plan;
+mod promotion;
 mod pulse;
 mod sampler;
 
