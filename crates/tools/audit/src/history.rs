@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 /// Time since the run began, on the one monotonic clock that all its clients share.
 pub type Time = Duration;
 
+/// After the zeros that a volume starts with, and before any request.
+pub const CARRIED_OVER: Time = Time::from_nanos(1);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Site {
@@ -226,6 +229,8 @@ pub enum Rule {
     Fenced(Site),
     /// Every volume takes writes, at this site or else at any, with only short stalls.
     Serves(Option<Site>),
+    /// A member's disk takes no writes, so none is acknowledged.
+    Waits,
     /// No request fails.
     NoErrors,
     /// `status` shows both sites current throughout.
@@ -286,7 +291,7 @@ impl History {
     }
 
     /// What a sequel must know of this history, which ends with images and with no fault in force:
-    /// just the writes that each group's last image holds, as if made when the run began.
+    /// just the writes that each group's last image holds, as if made at [`CARRIED_OVER`].
     pub fn sequel(&self) -> History {
         let (groups, volumes) = (self.groups.clone(), self.volumes.clone());
         let mut sequel = History { run: self.run, groups, volumes, ..History::default() };
@@ -302,8 +307,8 @@ impl History {
                         volume,
                         sectors: sectors.clone(),
                         action: Action::Write(value),
-                        start: Time::ZERO,
-                        end: Time::ZERO,
+                        start: CARRIED_OVER,
+                        end: CARRIED_OVER,
                         outcome: Outcome::Done,
                     }));
                 }

@@ -23,13 +23,22 @@ pub(super) fn check(record: &GroupRecord, Duty { during, rule, .. }: &Duty) -> O
             let too_long = stall.end - stall.start > PROMISED_STALL;
             (Promise::ShortStall, too_long.then(|| format!("no writes during {stall:.3?}"))?)
         }
+        Rule::Waits => (Promise::Durable, ops.find(|op| op.is_acknowledged_write())?.to_string()),
         Rule::NoErrors => (Promise::Undisturbed, ops.find(|op| !op.succeeded())?.to_string()),
+        Rule::NoSplit if unwatched(record, during) => {
+            (Promise::Undisturbed, "status never answered".into())
+        }
         Rule::NoSplit => {
             let sample = record.samples_within(during).find(|s| s.state != State::InSync)?;
             (Promise::Undisturbed, format!("{:?} at {:.3?}", sample.state, sample.during))
         }
     };
     Some(Violation::of(promise, format!("{rule:?} during {during:.3?}, yet {evidence}")))
+}
+
+/// Whether `status` gave no answer in a time so long that it must have been asked.
+fn unwatched(record: &GroupRecord, during: &Range<Time>) -> bool {
+    during.end > during.start + PROMISED_STALL / 2 && record.samples_within(during).next().is_none()
 }
 
 /// Once one site has acknowledged a write alone, the other may neither write nor read.

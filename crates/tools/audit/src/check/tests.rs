@@ -278,6 +278,23 @@ fn a_disturbance() {
     story().owing(Rule::NoErrors, 0..9).write(A, data(1), 1..2).ending(EIO).breaks(&[Undisturbed]);
     story().owing(Rule::NoSplit, 0..9).status(State::InSync, None, 1).passes();
     story().owing(Rule::NoSplit, 0..9).status(State::Resyncing, None, 1).breaks(&[Undisturbed]);
+    story().owing(Rule::NoSplit, 0..9).breaks(&[Undisturbed]);
+}
+
+#[test]
+fn a_write_that_did_not_wait_for_a_disk() {
+    story().owing(Rule::Waits, 1..4).write(A, data(1), 2..5).passes();
+    story().owing(Rule::Waits, 1..4).write(A, data(1), 2..3).breaks(&[Durable]);
+}
+
+#[test]
+fn a_write_stays_owed_in_the_sequel() {
+    let first = story().write(A, data(1), 1..2).write(A, data(2), 3..4).image(A, &[data(2)], 5);
+    let sequel = || Story(first.0.sequel());
+    sequel().read(B, data(2), 6..7).image(B, &[data(2)], 8).passes();
+    sequel().read(B, data(1), 6..7).breaks(&[NoWrongAnswer]);
+    sequel().read(B, Zeros, 6..7).breaks(&[FreshReads]);
+    sequel().image(B, &[Zeros], 8).breaks(&[Durable]);
 }
 
 /// Tries every order.

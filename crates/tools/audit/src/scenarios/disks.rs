@@ -15,9 +15,13 @@ pub(super) const STOP_B: Fault = Fault::Kill(NODES[1]);
 
 /// Data that is written once, so that only a real repair brings it back.
 pub(super) fn write_cold_data(stage: &Stage) -> Result<()> {
+    write_cold_data_at(stage, Site::A)
+}
+
+pub(super) fn write_cold_data_at(stage: &Stage, site: Site) -> Result<()> {
     volumes(stage).try_for_each(|volume| {
         let cold = BUSY_SECTORS..stage.recorder.volume(volume).sectors;
-        stage.recorder.sweep(Site::A, volume, Request::Write, cold).map(drop)
+        stage.recorder.sweep(site, volume, Request::Write, cold).map(drop)
     })
 }
 
@@ -94,6 +98,20 @@ pub(super) fn slow_disk(stage: &mut Stage) -> Result<()> {
         stage.await_writes(At::BothSites)?;
     }
     stage.owed(Rule::NoSplit, began);
+    Ok(())
+}
+
+/// Until a member is given up on, no write is acknowledged without it, at either site (P1).
+pub(super) fn every_disk_is_waited_for(stage: &mut Stage) -> Result<()> {
+    /// For a node to learn of the fault.
+    const ONSET: Duration = Duration::from_millis(500);
+    for node in &stage.lab.named("node")? {
+        let hung = stage.inject(Fault::Disk(node, "hang"))?;
+        stage.hold(3 * ONSET);
+        stage.owed(Rule::Waits, hung.after + ONSET);
+        stage.undo(Fault::Disk(node, "hang"))?;
+        stage.converges()?;
+    }
     Ok(())
 }
 

@@ -5,6 +5,7 @@ mod disks;
 mod network;
 mod processes;
 mod resync;
+mod rollback;
 mod rot;
 mod runner;
 mod scale;
@@ -110,6 +111,10 @@ pub const ALL: &[Scenario] = &[
     scenario!(disks::node_empty_disk),
     scenario!(disks::node_old_disk_alone),
     scenario!(disks::node_empty_disk_alone),
+    scenario!(rollback::every_node_old_disk),
+    scenario!(rollback::survivor_old_disk),
+    scenario!(rollback::frozen_loser_and_old_witness),
+    scenario!(disks::every_disk_is_waited_for).on(TWO_COPIES),
     scenario!(disks::hung_disk),
     scenario!(disks::slow_disk),
     scenario!(disks::full_disk),
@@ -128,6 +133,8 @@ pub const ALL: &[Scenario] = &[
     Scenario::new("survivor_lost_mid_resync_two_shards", resync::survivor_lost_mid_resync)
         .on(resync::SLOW_LINK_TWO_SHARDS),
     scenario!(resync::ex_survivor_returns).on(resync::ROOMY),
+    scenario!(resync::site_destroyed_once_in_sync).on(TWO_COPIES),
+    scenario!(resync::each_site_loses_a_shard).on(resync::TWO_LONE_SHARDS),
     scenario!(soak::soak),
     Scenario::new("soak_two_copies", soak::soak).on(TWO_COPIES),
     Scenario::new("soak_two_witnesses", soak::soak).on(TWO_WITNESSES),

@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 
 use super::LINK;
+use super::disks::write_cold_data;
 use crate::history::{AcceptedLoss, GroupId, Rule, Site, VolumeId};
 use crate::record::{BUSY_SECTORS, MIB, Request, SECTOR, eventually};
 use crate::stage::{At, Fault, Moment, PAST_ANY_LEASE, PAST_REPORTING_LAG, Plan, Stage};
@@ -20,6 +21,9 @@ pub(super) const SLOW_LINK_TWO_SHARDS: Plan = Plan {
     group_options: &["--shards", "2"],
     ..ROOMY
 };
+
+pub(super) const TWO_LONE_SHARDS: Plan =
+    Plan { lab_options: &["--nodes-per-site", "2"], ..SLOW_LINK_TWO_SHARDS };
 
 const GROUP: GroupId = GroupId(0);
 const SURVIVOR_DIES: Fault = Fault::PowerLoss("a");
@@ -133,6 +137,34 @@ pub(super) fn ex_survivor_returns(stage: &mut Stage) -> Result<()> {
     let returned = promote_b_then_return_a(stage, cut)?;
     stage.owed(Rule::Fenced(Site::A), returned.before);
     stage.undo(LINK).map(drop)
+}
+
+/// The moment that `status` says so, the survivor may be lost for good (P1).
+pub(super) fn site_destroyed_once_in_sync(stage: &mut Stage) -> Result<()> {
+    stage.rides_out(stage.inject(Fault::Kill("b"))?, At::Only(Site::A))?;
+    write_cold_data(stage)?;
+    stage.await_status("exposure", |group| group.at_risk.is_some())?;
+    stage.undo(Fault::Kill("b"))?;
+    stage.await_in_sync()?;
+    let lost = stage.inject(SURVIVOR_DIES)?;
+    stage.wipe("a")?;
+    stage.rides_out(lost, At::Only(Site::B))?;
+    stage.rejoins(stage.undo(SURVIVOR_DIES)?)
+}
+
+/// Neither site is whole. The one that is made whole again and promoted keeps the order of writes.
+pub(super) fn each_site_loses_a_shard(stage: &mut Stage) -> Result<()> {
+    let faults = ["a-node-0", "b-node-1"].map(Fault::PowerLoss);
+    faults.iter().try_for_each(|&fault| stage.inject(fault).map(drop))?;
+    stage.hold(PAST_ANY_LEASE);
+    stage.inject(SURVIVOR_DIES)?;
+    stage.undo(faults[1])?;
+    stage.hold(PAST_REPORTING_LAG);
+    stage.stop_load();
+    stage.promote_what_is_unavailable(Site::B)?;
+    stage.recorder.take_images(&[GROUP], &[Site::B])?;
+    stage.start_load();
+    stage.undo(SURVIVOR_DIES).map(drop)
 }
 
 fn promote_b(stage: &Stage) -> Result<String> {

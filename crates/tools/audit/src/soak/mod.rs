@@ -24,7 +24,7 @@ use rand::{Rng, SeedableRng};
 use self::cast::Cast;
 use self::vitals::Vitals;
 use crate::check::{Verdict, check};
-use crate::history::History;
+use crate::history::{CARRIED_OVER, History};
 use crate::record::{MIB, Pattern, eventually};
 use crate::stage::{Plan, Stage};
 
@@ -132,7 +132,7 @@ impl Soak {
         let (history, diary) = page;
         let mut verdict = check(&history);
         // What was carried over from the last round has been counted.
-        verdict.requests -= history.ops.iter().filter(|op| op.end.is_zero()).count();
+        verdict.requests -= history.ops.iter().filter(|op| op.end == CARRIED_OVER).count();
         let passed = !stuck && verdict.violations.is_empty();
         tally.add(&verdict, passed);
         let word = if passed { "pass" } else { "FAIL" };
