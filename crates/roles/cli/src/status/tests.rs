@@ -132,3 +132,10 @@ fn an_arbitration_that_is_under_way_is_not_taken_for_a_lost_survivor() {
     let advice = deployment([deciding]).summary.advice;
     assert!(advice.len() == 1 && advice[0].starts_with("Wait"), "{advice:?}");
 }
+
+#[test]
+fn a_group_that_is_in_sync_but_held_at_both_sites_is_down() {
+    let mut held = group(0, InSync, [Serving; 2]);
+    held.held_sites = std::mem::take(&mut held.serving_sites);
+    assert_eq!(deployment([held]).summary.health, summary::Health::Down);
+}
