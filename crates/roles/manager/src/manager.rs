@@ -12,7 +12,7 @@ use crate::catalog::{Catalog, CatalogError, Edit, Record};
 use crate::error::Error;
 use crate::rules::reconcile;
 use crate::state::{Moment, State};
-use crate::watch::{Census, Shelf};
+use crate::watch::{Census, CensusCache};
 
 /// How often a command looks at the state while it waits.
 const POLL: Duration = Duration::from_millis(5);
@@ -40,7 +40,7 @@ struct Shared {
     hurries: watch::Sender<usize>,
     unreconciled: Notify,
     /// Taken before `state`.
-    shelf: Shelf,
+    census: CensusCache,
 }
 
 /// While one exists, roles are asked to report as often as they can afford.
@@ -62,7 +62,7 @@ impl Manager {
             state: Mutex::new(state),
             hurries: watch::Sender::new(0),
             unreconciled: Notify::new(),
-            shelf: Shelf::default(),
+            census: CensusCache::default(),
         });
         Ok(Manager { shared, operator: None })
     }
@@ -97,7 +97,7 @@ impl Manager {
 
     /// Less than a second old.
     pub(crate) fn census(&self) -> Arc<Census> {
-        self.shared.shelf.census(self)
+        self.shared.census.get(self)
     }
 
     /// Changes what is only in memory, and tells those who may care.

@@ -26,7 +26,7 @@ pub(crate) fn placer(state: &State) -> Placer {
             rack: node.rack.as_deref(),
             host: node.host.as_deref(),
             capacity_bytes: disk.capacity_bytes,
-            nearly_full: disk.free_bytes < disk.capacity_bytes / FREE_PARTS_MIN,
+            short_of_room: disk.free_bytes < disk.capacity_bytes / FREE_PARTS_MIN,
             open: state.is_open(node.id),
         }
     });

@@ -6,7 +6,7 @@ use twinsite_api::admin::{CatalogState, Event, EventKind};
 use twinsite_api::sync::wire::{
     Call, Cursor, GatewayOrder, NodeNews, NodeOrder, Notice, Run, WitnessNews, WitnessOrder,
 };
-use twinsite_protocol::ids::{GatewayId, NodeId, Peer, WitnessId};
+use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::status::{Arbitration, Rule};
 
 use super::State;
@@ -74,16 +74,7 @@ impl Role for Nodes {
         state.reports.obeyed.insert(call.id, state.version_of(call.obeyed));
         state.reports.disks.extend(disk.map(|disk| (call.id, disk)));
         for group in &changed {
-            state.reports.note_reporter(call.id, *group);
-            state.brief_if_former(call.id, *group);
-            state.remember(*group);
-            // Its groups may have stopped long ago.
-            if was_away {
-                state.interludes.forget(*group);
-            }
-            state.watch_service(*group);
-            state.record_findings(call.id, *group);
-            state.meter(*group);
+            state.follow_copy(call.id, *group, was_away);
         }
         if !changed.is_empty() && state.resync_control.cap_bytes_per_second.is_some() {
             state.share_resync_cap();
@@ -158,6 +149,20 @@ impl State {
     /// How far a role has got through the orders of this run.
     pub(crate) fn version_of(&self, cursor: Option<Cursor>) -> u64 {
         cursor.filter(|cursor| cursor.manager == self.run).map_or(0, |cursor| cursor.version)
+    }
+
+    /// Draws the conclusions from a node's news of one group.
+    fn follow_copy(&mut self, node: NodeId, group: GroupId, was_away: bool) {
+        self.reports.note_reporter(node, group);
+        self.brief_if_former(node, group);
+        self.remember(group);
+        // Its groups may have stopped long ago.
+        if was_away {
+            self.interludes.forget(group);
+        }
+        self.watch_service(group);
+        self.record_findings(node, group);
+        self.meter(group);
     }
 
     fn take_notices(&mut self, witness: WitnessId, run: Run, notices: Vec<(u64, Notice)>) {

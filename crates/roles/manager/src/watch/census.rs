@@ -65,13 +65,12 @@ pub(crate) struct Resyncs {
     pub seconds_left: Option<u64>,
 }
 
-/// Holds the latest census.
 #[derive(Default)]
-pub(crate) struct Shelf(Mutex<Option<(Instant, Arc<Census>)>>);
+pub(crate) struct CensusCache(Mutex<Option<(Instant, Arc<Census>)>>);
 
-impl Shelf {
-    pub(crate) fn census(&self, manager: &Manager) -> Arc<Census> {
-        let mut kept = self.0.lock().expect("nothing panics while it holds the shelf");
+impl CensusCache {
+    pub(crate) fn get(&self, manager: &Manager) -> Arc<Census> {
+        let mut kept = self.0.lock().expect("nothing panics while it holds the census");
         kept.take_if(|(taken, _)| taken.elapsed() > SHELF_LIFE);
         kept.get_or_insert_with(|| (Instant::now(), Census::take(manager).into())).1.clone()
     }

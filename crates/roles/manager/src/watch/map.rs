@@ -55,47 +55,58 @@ pub(crate) enum PathState {
 
 impl Map {
     pub(super) fn draw(nodes: &[NodeView], vitals: &[VitalsView]) -> Map {
-        let of = |role, site| vitals.iter().filter(move |it| (it.role, it.site) == (role, site));
-        // A node whose disk has stalled talks to nobody, which says nothing of the network.
-        let heard = |site| of(RoleKind::Node, Some(site)).filter(|it| is_well(it));
-        let node = |node: &NodeView| Process {
-            name: node.name.clone(),
-            condition: match node.presence {
-                Presence::Away | Presence::Lost => Condition::Silent,
-                Presence::Up if vitals.iter().any(|it| it.disk_stalled && it.name == node.name) => {
-                    Condition::DiskStalled
-                }
-                Presence::Up => Condition::Up,
-            },
-        };
         let sites = Site::BOTH.map(|site| SiteMap {
             site,
-            nodes: nodes.iter().filter(|it| it.site == site).map(node).collect(),
-            gateways: of(RoleKind::Gateway, Some(site)).map(process).collect(),
-            to_witness: Path::of(heard(site).map(|it| it.to_witnesses)),
+            nodes: nodes.iter().filter(|it| it.site == site).map(|it| node(it, vitals)).collect(),
+            gateways: of(vitals, RoleKind::Gateway, Some(site)).map(process).collect(),
+            to_witness: Path::of(heard(vitals, site).map(|it| it.to_witnesses)),
         });
-        // Nor does a node that is dialled in vain because it has failed.
-        let failed = sites.each_ref().map(|site| {
-            site.nodes.iter().filter(|node| node.condition != Condition::Up).count() as u32
-        });
-        let towards = |site: Site, reach: ReachView| ReachView {
-            down: reach.down.saturating_sub(failed[site.index()]),
-            ..reach
-        };
-        let across = heard(Site::A).map(|it| towards(Site::B, it.to_b));
-        let across = across.chain(heard(Site::B).map(|it| towards(Site::A, it.to_a)));
-        let mut link = Path::of(across);
-        match (link.state, sites.each_ref().map(SiteMap::is_silent)) {
-            (_, [true, true]) => link.state = PathState::Unknown,
-            (PathState::Idle, [true, _] | [_, true]) => link.state = PathState::Down,
-            _ => {}
-        }
-        Map { sites, link, witnesses: of(RoleKind::Witness, None).map(process).collect() }
+        let witnesses = of(vitals, RoleKind::Witness, None).map(process).collect();
+        Map { link: link(&sites, vitals), sites, witnesses }
     }
 }
 
-fn is_well(process: &VitalsView) -> bool {
-    process.reachable && !process.disk_stalled
+fn link(sites: &[SiteMap; 2], vitals: &[VitalsView]) -> Path {
+    // A node that is dialled in vain because it has failed says nothing of the network.
+    let failed = sites.each_ref().map(|site| {
+        site.nodes.iter().filter(|node| node.condition != Condition::Up).count() as u32
+    });
+    let towards = |site: Site, reach: ReachView| ReachView {
+        down: reach.down.saturating_sub(failed[site.index()]),
+        ..reach
+    };
+    let from_a = heard(vitals, Site::A).map(|it| towards(Site::B, it.to_b));
+    let from_b = heard(vitals, Site::B).map(|it| towards(Site::A, it.to_a));
+    let mut link = Path::of(from_a.chain(from_b));
+    match (link.state, sites.each_ref().map(SiteMap::is_silent)) {
+        (_, [true, true]) => link.state = PathState::Unknown,
+        (PathState::Idle, [true, _] | [_, true]) => link.state = PathState::Down,
+        _ => {}
+    }
+    link
+}
+
+fn of(
+    vitals: &[VitalsView],
+    role: RoleKind,
+    site: Option<Site>,
+) -> impl Iterator<Item = &VitalsView> {
+    vitals.iter().filter(move |it| (it.role, it.site) == (role, site))
+}
+
+/// A node whose disk has stalled talks to nobody, which says nothing of the network.
+fn heard(vitals: &[VitalsView], site: Site) -> impl Iterator<Item = &VitalsView> {
+    of(vitals, RoleKind::Node, Some(site)).filter(|it| it.reachable && !it.disk_stalled)
+}
+
+fn node(node: &NodeView, vitals: &[VitalsView]) -> Process {
+    let is_stalled = |it: &VitalsView| it.disk_stalled && it.name == node.name;
+    let condition = match node.presence {
+        Presence::Away | Presence::Lost => Condition::Silent,
+        Presence::Up if vitals.iter().any(is_stalled) => Condition::DiskStalled,
+        Presence::Up => Condition::Up,
+    };
+    Process { name: node.name.clone(), condition }
 }
 
 fn process(vitals: &VitalsView) -> Process {

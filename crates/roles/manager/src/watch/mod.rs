@@ -7,5 +7,5 @@ mod notices;
 mod overview;
 mod scrape;
 
-pub(crate) use census::{Census, Shelf};
+pub(crate) use census::{Census, CensusCache};
 pub(crate) use overview::{Overview, Wish};

@@ -35,7 +35,7 @@ pub(crate) struct Offer<'a> {
     pub rack: Option<&'a str>,
     pub host: Option<&'a str>,
     pub capacity_bytes: u64,
-    pub nearly_full: bool,
+    pub short_of_room: bool,
     /// Whether it may be given seats.
     pub open: bool,
 }
@@ -55,7 +55,7 @@ struct Tally {
     rack: Option<usize>,
     host: Option<usize>,
     capacity: f64,
-    nearly_full: bool,
+    short_of_room: bool,
     open: bool,
     weight: f64,
     partners: usize,
@@ -85,7 +85,7 @@ struct Vacancy<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 struct Rank {
     closeness: Closeness,
-    nearly_full: bool,
+    short_of_room: bool,
     partners_over_max: usize,
     busy: bool,
     /// Zero within the slack.
@@ -130,7 +130,7 @@ impl Placer {
                 rack: offer.rack.map(&mut number),
                 host: offer.host.map(&mut number),
                 capacity,
-                nearly_full: offer.nearly_full,
+                short_of_room: offer.short_of_room,
                 open: offer.open,
                 weight: 0.0,
                 partners: 0,
@@ -200,7 +200,7 @@ impl Placer {
         let scatter = SCATTER * (2 * usize::from(vacancy.copies_per_site) - 1);
         Rank {
             closeness: self.closeness(node, vacancy.mates),
-            nearly_full: tally.nearly_full,
+            short_of_room: tally.short_of_room,
             partners_over_max: self.partners_over(PARTNERS_MAX, node, vacancy.mates),
             busy: vacancy.motive.is_some() && tally.is_busy(),
             overload: if self.is_overloaded(node) { load } else { 0.0 },

@@ -84,6 +84,6 @@ impl Rank {
         let levels = self.closeness == old.closeness
             && self.partners_over_max == 0
             && self.load * GAIN_MIN < old.load;
-        self.nearly_full <= old.nearly_full && (self.closeness < old.closeness || levels)
+        self.short_of_room <= old.short_of_room && (self.closeness < old.closeness || levels)
     }
 }

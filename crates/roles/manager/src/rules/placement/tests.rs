@@ -34,7 +34,7 @@ impl Cluster {
             rack: Some(RACKS[id as usize / 2 % RACKS.len()]),
             host: None,
             capacity_bytes: 100 * TIB,
-            nearly_full: false,
+            short_of_room: false,
             open: true,
         }));
     }
@@ -212,7 +212,7 @@ fn rebalancing_fills_new_nodes_and_then_stops() {
 fn load_follows_capacity_and_spares_a_full_node() {
     let mut cluster = Cluster::new(3);
     cluster.offers[0].capacity_bytes *= 3;
-    cluster.offers[4].nearly_full = true;
+    cluster.offers[4].short_of_room = true;
     cluster.import(1, alike(400));
     assert!(cluster.copies_on(0).abs_diff(300) < 15, "{}", cluster.copies_on(0));
     assert_eq!(cluster.copies_on(4), 0);
