@@ -14,15 +14,12 @@
 
 mod allegiance;
 mod case;
-mod choice;
-mod promotion;
 mod rearrange;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::allegiance::{Allegiance, Image, Pledge};
-pub use self::case::{Case, Circumstances, Patience};
-pub use self::promotion::PromotionRefused;
+pub use self::case::{Case, Circumstances, Patience, PromotionRefused};
 pub use self::rearrange::Wish;
 use crate::config::{Config, ConfigId, Seal, Term};
 use crate::ids::{Boot, NodeId, newtype};

@@ -1,10 +1,10 @@
 //! Which copies a new configuration should name. Any choice made here is safe, provided that each
 //! shard keeps a trusted member.
 
-use super::{Fitness, Report};
 use crate::config::{Config, Seal};
 use crate::ids::{NodeId, Site};
 use crate::layout::Seat;
+use crate::membership::{Fitness, Report};
 use crate::status::Rule;
 
 pub(super) struct Choice {

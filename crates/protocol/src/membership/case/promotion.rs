@@ -2,10 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Case, Circumstances, Fitness};
+use super::{Case, Circumstances};
 use crate::config::Era;
 use crate::ids::{NodeId, Site};
 use crate::layout::Seat;
+use crate::membership::Fitness;
 use crate::status::Rule;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -1,0 +1,66 @@
+//! What may begin when nothing is under way: a poll, or else an admission, or else a rearrangement.
+
+use super::{Case, Circumstances, Phase, choice};
+use crate::config::{Config, Seal};
+use crate::ids::NodeId;
+use crate::layout::Seat;
+use crate::membership::{Fitness, Report};
+use crate::status::Rule;
+
+impl Case {
+    pub(super) fn look_for_change(&mut self, circumstances: &Circumstances) {
+        if self.is_troubled() {
+            // A poll costs every member a disk write, so none is held that could not help.
+            if self.choose(|_| true).is_some_and(|choice| self.is_worth_granting(&choice)) {
+                self.start_poll();
+            }
+            return;
+        }
+        let sealed = self.sealing().into_iter().map(|(seat, seal)| Some((seat, seal?)));
+        let (Some(base), Some(sealed)) = (&self.in_force, sealed.collect::<Option<Vec<_>>>())
+        else {
+            return;
+        };
+        let next = match sealed.is_empty() {
+            false => Some((base.admitting(&sealed), Rule::Admission)),
+            true => self.rearrangement(base),
+        };
+        if let Some((config, rule)) = next {
+            self.grant(config, rule, circumstances);
+        }
+    }
+
+    /// The joiners that could be admitted together, with the seals that they have so far.
+    pub(super) fn sealing(&self) -> Vec<(Seat, Option<Seal>)> {
+        let Some(in_force) = self.in_force.as_ref() else {
+            return Vec::new();
+        };
+        let open = matches!(self.phase, Phase::Calm | Phase::Granted(_, Rule::Admission))
+            && !self.admissions_held
+            && !(self.phase == Phase::Calm && self.is_troubled());
+        let current = |(_, report): &(NodeId, &Report)| report.in_force_id() == Some(in_force.id);
+        if !open || self.members_present().filter(current).count() < in_force.members.len() {
+            return Vec::new();
+        }
+        let offers = self.members_present().flat_map(|(source, report)| {
+            report.joiners.iter().filter_map(move |(joiner, seal)| {
+                let seat = self.present(*joiner).filter(|it| it.is_sociable())?.seat;
+                let fed = !in_force.has(*joiner) && in_force.source_of(seat) == Some(source);
+                fed.then_some((seat, *seal))
+            })
+        });
+        choice::admissible(in_force, offers.collect())
+    }
+
+    /// A step towards the layout, if every member is well and has the same one.
+    fn rearrangement(&self, base: &Config) -> Option<(Config, Rule)> {
+        let wish = self.present(base.members.first()?.node)?.wish.as_ref()?;
+        let current = |node| self.present(node).filter(|it| it.in_force_id() == Some(base.id));
+        let agrees = |it: &Report| it.fitness == Fitness::Trusted && it.wish.as_ref() == Some(wish);
+        let agreed = base.members.iter().all(|seat| current(seat.node).is_some_and(agrees));
+        let founds = |seat, it: &Report| it.seat == seat && it.fitness == Fitness::Blank;
+        let founder =
+            |seat: Seat| current(seat.node).is_some_and(|it| founds(seat, it) && it.is_sociable());
+        wish.next_step(base, founder).filter(|_| agreed && !self.admissions_held)
+    }
+}
