@@ -3,22 +3,22 @@
 //! The rules are in [`crate::membership`]. This adds connections, timers and the disk.
 
 mod docket;
+mod file;
 mod saves;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use self::docket::Docket;
+use self::file::File;
 use self::saves::Saves;
 use crate::alarms::Alarms;
 use crate::config::Era;
-use crate::config::Term;
 use crate::dice::Dice;
 use crate::ids::{GroupId, NodeId, Peer, Site, WitnessId, newtype};
 use crate::machine::GROUPS_PER_POLL;
 pub use crate::membership::PromotionRefused;
-use crate::membership::{Case, Circumstances, Patience, Poll, Ruling};
-use crate::message::{Note, Progress};
+use crate::membership::{Case, Circumstances, Patience};
+use crate::message::Note;
 use crate::sabotage::{self, Bug};
 use crate::session::{Change, Heard, Sessions};
 use crate::status::{Arbitration, Changes, GroupStatus, Rule};
@@ -26,13 +26,6 @@ use crate::tables::{Map, Set};
 use crate::time::{Instant, WallTime};
 use crate::turns::Turns;
 use crate::{Effect, Event, Machine};
-
-/// How long the preferred site has to answer a poll once the other has complained of it.
-const HEAD_START: Duration = Duration::from_millis(700);
-
-/// How long a poll or a grant may wait for a member that is connected. A hung disk falls silent
-/// sooner, so a slow one is never taken for it.
-const PATIENCE: Duration = Duration::from_secs(5);
 
 /// While a save takes this long, no admission is begun, and groups whose rulings wait
 /// for it are told to look elsewhere.
@@ -72,21 +65,6 @@ pub enum WitnessOutput {
     Promotion(GroupId, Result<(), PromotionRefused>),
 }
 
-/// Everything about one group.
-#[derive(Default)]
-struct File {
-    case: Case,
-    docket: Option<Docket>,
-    /// The last save of something that a ruling would tell.
-    save: SaveId,
-    /// Until that is durable no ruling goes out, and status shows this older docket.
-    shown: Option<Option<Docket>>,
-    /// The poll or grant that is being timed, and when it began.
-    timed: Option<((Term, Poll, u32), Instant)>,
-    /// The last ruling sent on each open connection.
-    told: BTreeMap<NodeId, Box<Ruling>>,
-}
-
 pub struct Witness {
     id: WitnessId,
     dice: Dice,
@@ -107,21 +85,14 @@ pub struct Witness {
 impl Witness {
     /// `seed` is fresh at every start. The dockets may be old or missing.
     pub fn new(id: WitnessId, seed: u64, dockets: Vec<(GroupId, Docket)>, now: Instant) -> Witness {
-        let reopen = |docket: Docket| File {
-            case: docket.reopen(),
-            docket: Some(docket),
-            ..File::default()
-        };
+        let reopen = |(group, docket)| (group, Box::new(File::reopen(docket)));
         Witness {
             id,
             dice: Dice::new(seed),
             wall: WallTime::default(),
             sessions: Sessions::new(now),
             changed: dockets.iter().map(|(group, _)| *group).collect(),
-            files: dockets
-                .into_iter()
-                .map(|(group, docket)| (group, Box::new(reopen(docket))))
-                .collect(),
+            files: dockets.into_iter().map(reopen).collect(),
             stirred: Turns::default(),
             alarms: Alarms::default(),
             progressed: Set::default(),
@@ -296,65 +267,6 @@ impl Witness {
         let replaced = file.docket.replace(docket);
         file.shown.get_or_insert(replaced);
         Some(())
-    }
-}
-
-impl File {
-    /// Counts progress under the configuration that status shows, or the one that is being saved.
-    fn note(&mut self, node: NodeId, progress: Progress) -> bool {
-        let Some(docket) = &mut self.docket else { return false };
-        if let Some(Some(shown)) = &mut self.shown
-            && shown.note(node, progress)
-        {
-            docket.inherit(shown);
-            return true;
-        }
-        docket.note(node, progress)
-    }
-
-    fn waiting_since(&self, awake_since: Instant) -> Option<Instant> {
-        let timed = self.timed.filter(|(awaited, _)| Some(*awaited) == self.case.awaited());
-        timed.map(|(_, since)| since.max(awake_since))
-    }
-
-    fn patience(&self, now: Instant, awake_since: Instant) -> Patience {
-        match self.waiting_since(awake_since).map(|since| now.since(since)) {
-            Some(waited) if waited >= PATIENCE => Patience::Spent,
-            Some(waited) if waited >= HEAD_START => Patience::Thin,
-            _ => Patience::Fresh,
-        }
-    }
-
-    /// Times whatever the case waits for, and returns when its patience next changes.
-    fn time(&mut self, now: Instant, awake_since: Instant) -> Option<Instant> {
-        let since = self.waiting_since(awake_since).unwrap_or(now);
-        self.timed = self.case.awaited().map(|awaited| (awaited, since));
-        self.timed?;
-        [since + HEAD_START, since + PATIENCE].into_iter().find(|alarm| *alarm > now)
-    }
-
-    /// The ruling that is due cannot be saved, so the members had better try a standby.
-    fn step_aside(&mut self, group: GroupId, sessions: &mut Sessions) {
-        for (node, told) in self.told.iter_mut().filter(|(_, told)| told.decides) {
-            told.decides = false;
-            sessions.revoke(Peer::Node(*node), group, Note::Ruling(told.clone()));
-        }
-    }
-
-    fn announce(&mut self, group: GroupId, sessions: &mut Sessions) {
-        for node in self.case.audience() {
-            let connected = &|node| sessions.is_up(Peer::Node(node));
-            let ruling = self.case.ruling(node, connected).filter(|_| connected(node));
-            let Some(ruling) =
-                ruling.filter(|ruling| self.told.get(&node).map(Box::as_ref) != Some(ruling))
-            else {
-                continue;
-            };
-            let voucher = self.docket.as_ref().and_then(|docket| docket.voucher(node));
-            let vouched = Ruling { voucher, ..ruling.clone() };
-            sessions.revoke(Peer::Node(node), group, Note::Ruling(Box::new(vouched)));
-            self.told.insert(node, Box::new(ruling));
-        }
     }
 }
 
