@@ -6,8 +6,8 @@ use super::host::Cx;
 use crate::config::Config;
 use crate::ids::{Boot, NodeId, Peer};
 use crate::layout::Seat;
-use crate::log::{Index, View};
-use crate::message::{Credit, Reached, Readiness, Stance, Standing, Ticket};
+use crate::log::View;
+use crate::message::{Reached, Readiness, Stance, Standing, Ticket};
 use crate::tables::Few;
 use crate::time::{Instant, LEASE, with_drift};
 
@@ -96,20 +96,6 @@ impl Mate {
         let since = *self.troubled_since.get_or_insert(onset.max(self.fellow_since));
         cx.has_passed(since.max(sessions.awake_since()) + grace)
     }
-}
-
-/// What the other members' logs say about the log of a node that has restarted.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Evidence {
-    /// It is as new as a trusted member's.
-    Vouched,
-    /// It is as new as one in the other site, which would not have been rolled back with it.
-    Corroborated,
-    /// It is the newest, but the others prove nothing. `alone` if all are out, damaged or rolled back.
-    Unrivalled {
-        alone: bool,
-    },
-    Lacking,
 }
 
 #[derive(Default)]
@@ -211,33 +197,5 @@ impl Mates {
             suspects.dedup();
         }
         suspects
-    }
-
-    /// Every member holds every committed entry, so a log is complete if it is as new as any
-    /// member's that has not been rolled back.
-    pub(super) fn evidence(&self, cx: &Cx, config: &Config, voucher: Option<Index>) -> Evidence {
-        let (mut corroborated, mut unrivalled, mut alone) = (false, true, true);
-        for mate in self.members(config) {
-            match mate.stance(config) {
-                Some(Stance::Out) => {}
-                Some(Stance::Member { credit, log_end, .. }) if log_end <= cx.copy.log.end() => {
-                    match credit {
-                        Credit::Trusted => return Evidence::Vouched,
-                        Credit::Unvouched if Some(log_end.index) < voucher => {}
-                        Credit::Unvouched if mate.seat.site != cx.copy.seat.site => {
-                            corroborated = true
-                        }
-                        Credit::Unvouched => alone = false,
-                        Credit::Damaged => {}
-                    }
-                }
-                _ => unrivalled = false,
-            }
-        }
-        match (corroborated, unrivalled) {
-            (true, _) => Evidence::Corroborated,
-            (false, true) => Evidence::Unrivalled { alone },
-            (false, false) => Evidence::Lacking,
-        }
     }
 }

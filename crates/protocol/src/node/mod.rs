@@ -7,80 +7,33 @@
 
 mod departure;
 mod host;
+mod interface;
 mod ledger;
 mod mates;
 mod petition;
 mod replica;
 mod resync;
+mod scrub;
 mod view;
 
 use std::time::Duration;
 
 use self::departure::Departure;
 use self::host::{Cx, Host};
+pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput};
 pub use self::ledger::{Ledger, Record, Step};
 use self::replica::Replica;
 pub use self::resync::{DirtyMap, GivenUp, Handover, MissedStep, StagingStep};
-use crate::ids::{GroupId, Lsn, NodeId, Peer, WitnessId, newtype};
+use self::scrub::Scrub;
+use crate::ids::{GroupId, Lsn, Peer};
 use crate::layout::{Layout, ResyncLimit};
 use crate::machine::GROUPS_PER_POLL;
 use crate::message::{Note, Reply, ResyncNote, Route};
 use crate::session::{Change, Heard};
 use crate::status::{Changes, CopyState, CopyStatus, ResyncState};
-use crate::store::{Answer, QueryId, StoreOp};
 use crate::tables::{Map, Set};
 use crate::time::Instant;
 use crate::{Effect, Event, Machine};
-
-#[derive(Clone, Debug)]
-pub struct NodeOptions {
-    pub id: NodeId,
-    pub witnesses: Vec<WitnessId>,
-    /// Fresh at every start. All of the node's randomness comes from it.
-    pub seed: u64,
-    /// The pause between two steps of the background scrub.
-    pub scrub_pause: Duration,
-}
-
-newtype! {
-    /// Counts the [`NodeOutput::GiveUp`]s of one run.
-    GiveUpId(u64)
-}
-
-#[derive(Debug)]
-pub enum NodeInput {
-    /// From the manager. Repeats are harmless. The node journals it, so it outlives a restart.
-    Layout(Layout),
-    DeleteGroup(GroupId),
-    /// The records up to this one are durable.
-    Synced(Lsn),
-    Answer(QueryId, Answer),
-    /// The journal is filling up. The node replies with one [`StoreOp::Checkpoint`].
-    CheckpointDue,
-    /// Whether the disk is full or has been stuck for [`crate::time::DISK_PATIENCE`].
-    DiskStalled(bool),
-    /// The process is about to stop. The other copies take over without waiting out any lease:
-    /// see [`Node::has_departed`].
-    Depart,
-    /// From the manager. It too is journaled.
-    ResyncLimit(ResyncLimit),
-    /// How many more bytes staging may take. Until it is told, the node assumes plenty.
-    FreeSpace(u64),
-    /// While this is so, hosts may read and trim but not write. Mirrors fill together, and once
-    /// both had stalled, nobody could delete anything.
-    NearlyFull(bool),
-    /// What was given up, up to this one, is durable.
-    GivenUpSaved(GiveUpId),
-}
-
-#[derive(Debug)]
-pub enum NodeOutput {
-    /// Append to the journal. The numbers have no gaps, and a crash keeps a prefix.
-    Journal(Lsn, Record),
-    Store(StoreOp),
-    /// Keep these blocks for the operator. The same block may come twice.
-    GiveUp(GiveUpId, GivenUp),
-}
 
 pub struct Node {
     ledger: Ledger,
@@ -93,21 +46,13 @@ pub struct Node {
     departure: Option<Departure>,
 }
 
-/// Where the background scrub has got to. It visits one group at a time.
-struct Scrub {
-    group: GroupId,
-    next_step: Instant,
-    pause: Duration,
-}
-
 impl Node {
     /// Starts from a recovered ledger, all of which is durable, and the last record in it.
     pub fn new(options: NodeOptions, ledger: Ledger, last: Lsn, now: Instant) -> Node {
         let mut host = Host::new(&options, ledger.resync_limit, last, now);
-        let pause = options.scrub_pause;
         // Anywhere, so that a node that restarts often still gets round.
         let group = ledger.groups().min_by_key(|_| host.dice.wide()).unwrap_or_default();
-        let scrub = Scrub { group, next_step: now + pause, pause };
+        let scrub = Scrub::new(now, group, options.scrub_pause);
         let mut node = Node {
             ledger,
             replicas: Map::default(),
@@ -242,14 +187,10 @@ impl Node {
         if let Some(departure) = &mut self.departure {
             departure.pass_over_stragglers(now);
         }
-        if now >= self.scrub.next_step {
-            self.scrub.next_step = now + self.scrub.pause;
-            if self.with(now, self.scrub.group, Replica::scrub) != Some(true) {
-                let done = self.replicas.get_index_of(&self.scrub.group);
-                let later = done.and_then(|index| self.replicas.get_index(index + 1));
-                let next = later.or(self.replicas.first());
-                self.scrub.group = next.map(|(group, _)| *group).unwrap_or_default();
-            }
+        if let Some(group) = self.scrub.take_due(now)
+            && self.with(now, group, Replica::scrub) != Some(true)
+        {
+            self.scrub.move_on(&self.replicas);
         }
     }
 

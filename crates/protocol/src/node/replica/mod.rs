@@ -3,6 +3,7 @@
 mod access;
 mod opening;
 mod standing;
+mod trust;
 
 use super::host::{Caller, Cx, Host};
 use super::ledger::Copy;

@@ -1,13 +1,11 @@
-//! A replica's part in membership: being vouched for, adopting grants, and saying where it stands.
+//! A replica's part in membership: adopting grants, and saying where it stands.
 
 use super::Replica;
 use crate::config::Config;
 use crate::ids::{NodeId, Peer};
 use crate::membership::{Fitness, Image, Pledge, Report, Wish};
 use crate::message::{Credit, Note, Readiness, Stance, Standing};
-use crate::node::Step;
 use crate::node::host::Cx;
-use crate::node::mates::Evidence;
 use crate::sabotage::{self, Bug};
 use crate::tables::Few;
 use crate::time::{LEASE, with_drift};
@@ -56,31 +54,6 @@ impl Replica {
             self.repeat_standing(cx, from);
         }
         self.stir();
-    }
-
-    /// A restarted node is not trusted on its own word.
-    pub(super) fn seek_trust(&mut self, cx: &mut Cx) {
-        let wanting = self.trust != Fitness::Trusted && self.petition.is_confirmed();
-        let Some(config) = cx.membership().filter(|_| wanting) else { return };
-        let Some(voucher) = self.petition.voucher(config.id.era) else { return };
-        let evidence = self.mates.evidence(cx, config, voucher);
-        let long_enough = Some(cx.copy.log.end().index) >= voucher;
-        self.trust = match evidence {
-            _ if sabotage::active(Bug::TrustOwnDisk) => Fitness::Trusted,
-            Evidence::Vouched => Fitness::Trusted,
-            Evidence::Lacking => Fitness::Unvouched,
-            _ if !long_enough => Fitness::Doubtful,
-            Evidence::Unrivalled { alone: true } if cx.copy.damaged => Fitness::Doubtful,
-            Evidence::Unrivalled { alone: false } if cx.copy.damaged => Fitness::Unvouched,
-            Evidence::Corroborated | Evidence::Unrivalled { .. } => Fitness::Trusted,
-        };
-        let promoted = self.promotion.is_some_and(|(id, _)| id.era == config.id.era);
-        self.self_vouched = self.trust == Fitness::Trusted
-            && matches!((evidence, voucher), (Evidence::Unrivalled { .. }, None))
-            && !promoted;
-        if self.trust == Fitness::Trusted && cx.copy.damaged {
-            cx.record(Step::Vouched);
-        }
     }
 
     /// The grant that we mean to adopt. A source admits a joiner only if its log has stood still.

@@ -1,0 +1,95 @@
+//! How a member that has restarted comes to be trusted again.
+//!
+//! Its disk may have been rolled back, and nothing on that disk could show it. So it waits until a
+//! witness has confirmed the configuration, and has given the **voucher**: how far the log is known
+//! to have got. Then it compares logs with the other members, after a view has levelled them if
+//! need be. The first row that applies decides:
+//!
+//! | The other members                                        | Its own log          | It is     |
+//! |----------------------------------------------------------|----------------------|-----------|
+//! | One is trusted, and no newer                             |                      | Trusted   |
+//! | One is unheard or newer, and none corroborates           |                      | Unvouched |
+//! |                                                          | Short of the voucher | Doubtful  |
+//! | One in the other site is no newer, and meets the voucher |                      | Trusted   |
+//! | One in its own site is no newer, and meets the voucher   | Damaged              | Unvouched |
+//! |                                                          | Damaged              | Doubtful  |
+//! |                                                          | Whole                | Trusted   |
+//!
+//! An unvouched member waits for the others, and a doubtful one for the operator.
+
+use super::Replica;
+use crate::config::Config;
+use crate::log::Index;
+use crate::membership::Fitness;
+use crate::message::{Credit, Stance};
+use crate::node::Step;
+use crate::node::host::Cx;
+use crate::sabotage::{self, Bug};
+
+/// What the other members' logs say about the log of a node that has restarted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Evidence {
+    /// It is as new as a trusted member's.
+    Vouched,
+    /// It is as new as one in the other site, which would not have been rolled back with it.
+    Corroborated,
+    /// It is the newest, but the others prove nothing. `alone` if all are out, damaged or rolled back.
+    Unrivalled {
+        alone: bool,
+    },
+    Lacking,
+}
+
+impl Replica {
+    pub(super) fn seek_trust(&mut self, cx: &mut Cx) {
+        let wanting = self.trust != Fitness::Trusted && self.petition.is_confirmed();
+        let Some(config) = cx.membership().filter(|_| wanting) else { return };
+        let Some(voucher) = self.petition.voucher(config.id.era) else { return };
+        let evidence = self.evidence(cx, config, voucher);
+        let long_enough = Some(cx.copy.log.end().index) >= voucher;
+        self.trust = match evidence {
+            _ if sabotage::active(Bug::TrustOwnDisk) => Fitness::Trusted,
+            Evidence::Vouched => Fitness::Trusted,
+            Evidence::Lacking => Fitness::Unvouched,
+            _ if !long_enough => Fitness::Doubtful,
+            Evidence::Unrivalled { alone: true } if cx.copy.damaged => Fitness::Doubtful,
+            Evidence::Unrivalled { alone: false } if cx.copy.damaged => Fitness::Unvouched,
+            Evidence::Corroborated | Evidence::Unrivalled { .. } => Fitness::Trusted,
+        };
+        let promoted = self.promotion.is_some_and(|(id, _)| id.era == config.id.era);
+        self.self_vouched = self.trust == Fitness::Trusted
+            && matches!((evidence, voucher), (Evidence::Unrivalled { .. }, None))
+            && !promoted;
+        if self.trust == Fitness::Trusted && cx.copy.damaged {
+            cx.record(Step::Vouched);
+        }
+    }
+
+    /// Every member holds every committed entry, so a log is complete if it is as new as any
+    /// member's that has not been rolled back.
+    fn evidence(&self, cx: &Cx, config: &Config, voucher: Option<Index>) -> Evidence {
+        let (mut corroborated, mut unrivalled, mut alone) = (false, true, true);
+        for mate in self.mates.members(config) {
+            match mate.stance(config) {
+                Some(Stance::Out) => {}
+                Some(Stance::Member { credit, log_end, .. }) if log_end <= cx.copy.log.end() => {
+                    match credit {
+                        Credit::Trusted => return Evidence::Vouched,
+                        Credit::Unvouched if Some(log_end.index) < voucher => {}
+                        Credit::Unvouched if mate.seat.site != cx.copy.seat.site => {
+                            corroborated = true
+                        }
+                        Credit::Unvouched => alone = false,
+                        Credit::Damaged => {}
+                    }
+                }
+                _ => unrivalled = false,
+            }
+        }
+        match (corroborated, unrivalled) {
+            (true, _) => Evidence::Corroborated,
+            (false, true) => Evidence::Unrivalled { alone },
+            (false, false) => Evidence::Lacking,
+        }
+    }
+}
