@@ -5,6 +5,7 @@
 mod cabinet;
 mod clock;
 mod drive;
+mod engine;
 mod network;
 mod process;
 mod program;
@@ -96,7 +97,7 @@ impl DiskHealth {
 enum Happening {
     Tick(Peer, u32),
     Poll(Peer, u32),
-    Disk(NodeId, u32, drive::Worker),
+    Disk(NodeId, u32, engine::Worker),
     Save(WitnessId, u32),
     Handshake(Route),
     Arrival(Route, Lane),

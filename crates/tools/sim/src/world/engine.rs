@@ -1,0 +1,127 @@
+//! Stands in for a node's storage threads, as three [`Worker`]s whose steps are delayed separately.
+
+use std::collections::VecDeque;
+
+use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::store::{Asker, QueryId, StoreOp};
+use twinsite_storage::{Batch, Checkpoint, DiskError, Journal, Reading, SimDisk, Store};
+
+use crate::agenda::Time;
+use crate::dice::Dice;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Worker {
+    Journal,
+    Reader,
+    Checkpoint,
+}
+
+pub(super) const WORKERS: [Worker; 3] = [Worker::Journal, Worker::Reader, Worker::Checkpoint];
+
+/// What a running node's storage holds in memory.
+pub(super) struct Engine {
+    pub(super) journal: Journal,
+    pub(super) store: Store,
+    readings: VecDeque<(QueryId, Reading, Asker)>,
+    /// Each of these is done in two steps, and says whether the first is over.
+    batch: Option<(Batch, bool)>,
+    checkpoint: Option<(Checkpoint, bool)>,
+    /// When each worker began its present step.
+    pub(super) busy_since: [Option<Time>; 3],
+    pub(super) out_of_space: [bool; 3],
+    pub(super) stalled: bool,
+    pub(super) last_record: Time,
+    pub(super) replies: Vec<NodeInput>,
+}
+
+impl Engine {
+    pub(super) fn new(journal: Journal, store: Store) -> Engine {
+        Engine {
+            journal,
+            store,
+            readings: VecDeque::new(),
+            batch: None,
+            checkpoint: None,
+            busy_since: [None; 3],
+            out_of_space: [false; 3],
+            stalled: false,
+            last_record: Time::ZERO,
+            replies: Vec::new(),
+        }
+    }
+
+    pub(super) fn has_work(&self, worker: Worker) -> bool {
+        match worker {
+            Worker::Journal => self.batch.is_some() || self.journal.has_batch(),
+            Worker::Reader => !self.readings.is_empty(),
+            Worker::Checkpoint => match self.checkpoint {
+                Some(_) => !self.store.has_stale_readings(),
+                None => self.store.has_holes(),
+            },
+        }
+    }
+
+    /// A step that fails for lack of space can be taken again.
+    pub(super) fn step(
+        &mut self,
+        worker: Worker,
+        disk: &mut SimDisk,
+        dice: &mut Dice,
+    ) -> Result<(), DiskError> {
+        match worker {
+            Worker::Journal => self.write_journal(disk),
+            Worker::Reader => (0..dice.within(1..=8)).try_for_each(|_| self.answer(disk, dice)),
+            Worker::Checkpoint => self.save_checkpoint(disk),
+        }
+    }
+
+    fn write_journal(&mut self, disk: &mut SimDisk) -> Result<(), DiskError> {
+        if let Some((batch, _)) = self.batch.take_if(|(_, written)| *written) {
+            batch.sync(disk)?;
+            self.replies.push(NodeInput::Synced(self.journal.synced(batch)));
+            return Ok(());
+        }
+        self.batch = self.batch.take().or_else(|| Some((self.journal.next_batch()?, false)));
+        if let Some((batch, written)) = &mut self.batch {
+            batch.write(disk)?;
+            *written = true;
+        }
+        Ok(())
+    }
+
+    pub(super) fn perform(&mut self, op: StoreOp) {
+        match op {
+            StoreOp::Change(change) => self.store.apply(change),
+            StoreOp::Query(id, query, asker) => {
+                self.readings.push_back((id, self.store.read(query), asker));
+            }
+            StoreOp::Checkpoint { lsn, state } => {
+                let begun =
+                    Checkpoint::begin(&mut self.journal, &mut self.store, lsn, state.encode());
+                self.checkpoint = Some((begun, false));
+            }
+        }
+    }
+
+    /// Answers any host's query, or the node's oldest.
+    fn answer(&mut self, disk: &mut SimDisk, dice: &mut Dice) -> Result<(), DiskError> {
+        let oldest = self.readings.iter().position(|(.., asker)| *asker == Asker::Node);
+        let due = |at: &usize| self.readings[*at].2 == Asker::Host || Some(*at) == oldest;
+        let at = dice.pick((0..self.readings.len()).filter(due));
+        if let Some((id, reading, _)) = at.and_then(|at| self.readings.remove(at)) {
+            self.replies.push(NodeInput::Answer(id, reading.answer(disk)?));
+        }
+        Ok(())
+    }
+
+    fn save_checkpoint(&mut self, disk: &mut SimDisk) -> Result<(), DiskError> {
+        if let Some((checkpoint, _)) = self.checkpoint.take_if(|(_, saved)| *saved) {
+            return checkpoint.finish(&mut self.journal, &mut self.store, disk);
+        }
+        match &mut self.checkpoint {
+            Some(_) if self.store.has_stale_readings() => Ok(()),
+            Some((checkpoint, saved)) => checkpoint.save(disk).map(|()| *saved = true),
+            None => self.store.take_hole().map_or(Ok(()), |hole| hole.punch(disk)),
+        }
+    }
+}
