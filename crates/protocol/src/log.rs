@@ -214,7 +214,8 @@ impl Log {
         self.tail.entries.push_back((self.view, entry));
     }
 
-    /// Enters `view` with the log that ends in `tail`.
+    /// Enters `view` with the log that ends in `tail`. Either log may have committed further: we keep
+    /// our own entries up to its base, and skip those of its entries that have settled here.
     pub(crate) fn enter(&mut self, view: View, tail: &Tail) {
         assert!(self.contains(tail.base) && self.is_kept_by(tail), "the logs do not meet");
         let (ours, theirs) = (self.tail.base.index.0, tail.base.index.0);

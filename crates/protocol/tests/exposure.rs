@@ -108,7 +108,7 @@ fn shown_after_restart(ledger: Ledger) -> [Exposure; 2] {
             }
         }
     }
-    [node.status(now)[0].at_risk, witness.status(now)[0].at_risk]
+    [node.status(now)[0].at_risk, witness.status()[0].at_risk]
 }
 
 #[test]

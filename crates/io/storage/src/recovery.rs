@@ -36,10 +36,6 @@ pub trait Fold: Default + Serialize + DeserializeOwned {
     fn damaged() -> Self::Record;
 
     fn apply(&mut self, record: &Self::Record, changes: &mut Vec<Change>);
-
-    fn decode(state: &[u8]) -> Result<Self, postcard::Error> {
-        postcard::from_bytes(state)
-    }
 }
 
 impl Fold for Ledger {
@@ -51,10 +47,6 @@ impl Fold for Ledger {
 
     fn apply(&mut self, record: &Record, changes: &mut Vec<Change>) {
         Ledger::apply(self, record, changes);
-    }
-
-    fn decode(state: &[u8]) -> Result<Ledger, postcard::Error> {
-        Ledger::decode(state)
     }
 }
 
@@ -111,8 +103,8 @@ pub fn recover_as<L: Fold>(
     disk.sync(FileId::Spill)?;
 
     let Saved { mark, snapshot, state, chain } = Saved::load(disk)?;
-    let mut ledger =
-        L::decode(&state).map_err(|reason| OpenError::Undecodable { lsn: mark.lsn, reason })?;
+    let mut ledger: L = postcard::from_bytes(&state)
+        .map_err(|reason| OpenError::Undecodable { lsn: mark.lsn, reason })?;
     let mut store = Store::restore(snapshot, chain);
     let (last, damaged) = replay(disk, mark, &mut ledger, &mut store)?;
 

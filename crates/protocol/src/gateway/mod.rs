@@ -129,13 +129,13 @@ pub struct Gateway {
 
 impl Gateway {
     /// `seed` is fresh at every start. A gateway keeps nothing on disk, so it sends no write
-    /// until those of its last run have expired: see [`Gateway::ready_at`].
+    /// until those of its last run have expired.
     pub fn new(id: GatewayId, site: Site, seed: u64, now: Instant) -> Gateway {
         let links = Links {
             id,
             boot: Boot(Dice::new(seed).narrow()),
             site,
-            ready_at: now + with_drift(REQUEST_LIFE),
+            writes_from: now + with_drift(REQUEST_LIFE),
             sessions: Sessions::new(now),
             windows: BTreeMap::new(),
         };
@@ -150,11 +150,6 @@ impl Gateway {
             senders: Turns::default(),
             crowded_out: BTreeMap::new(),
         }
-    }
-
-    /// When it starts to send writes.
-    pub fn ready_at(&self) -> Instant {
-        self.links.ready_at
     }
 
     /// Whether it has just been paused. The driver should abandon all that departed hosts have left.
@@ -244,7 +239,7 @@ impl Machine for Gateway {
     fn handle(&mut self, now: Instant, event: Event<GatewayInput>) {
         if self.has_overslept(now) {
             self.waking_until = now + WAKING;
-            self.links.ready_at = self.links.ready_at.max(self.waking_until);
+            self.links.writes_from = self.links.writes_from.max(self.waking_until);
         }
         self.last_event = now;
         let heard = self.links.sessions.handle(now, event);

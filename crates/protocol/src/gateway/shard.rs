@@ -29,7 +29,8 @@ pub(super) struct Links {
     pub(super) id: GatewayId,
     pub(super) boot: Boot,
     pub(super) site: Site,
-    pub(super) ready_at: Instant,
+    /// No write is sent before this, after a start or a pause.
+    pub(super) writes_from: Instant,
     pub(super) sessions: Sessions,
     pub(super) windows: BTreeMap<(NodeId, Class), Window>,
 }
@@ -230,7 +231,7 @@ impl Shard {
 
     fn next_to_send(&self, now: Instant, class: Class, links: &Links) -> Option<RequestId> {
         let is_write = |id| matches!(self.pending[id].part.command, Command::Write(_));
-        self.unsent[class].iter().find(|id| now >= links.ready_at || !is_write(id)).copied()
+        self.unsent[class].iter().find(|id| now >= links.writes_from || !is_write(id)).copied()
     }
 
     fn send(&mut self, now: Instant, links: &mut Links, id: RequestId, to: NodeId) -> u64 {

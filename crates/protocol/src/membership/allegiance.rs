@@ -106,6 +106,7 @@ impl Allegiance {
         }
     }
 
+    /// The image stays or becomes current only if we adopted `config`, and the image was complete.
     fn come_under(&mut self, config: &Config) {
         let admitted = self.is_admitted_by(config);
         // A configuration that names us cannot be in force unless we adopted it. If we do not

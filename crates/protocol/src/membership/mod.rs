@@ -41,7 +41,7 @@ pub struct Report {
     pub in_force: Option<Config>,
     pub adopted: Option<Config>,
     pub fitness: Fitness,
-    /// Whether it has lost journal records, so that its store may be ahead of its log.
+    /// Whether it is known to have lost journal records that had been durable.
     pub damaged: bool,
     pub answered: Poll,
     /// Members of its shard that it cannot work with.

@@ -123,11 +123,6 @@ impl Ledger {
         self.copy(group).map(|copy| copy.log.end().index)
     }
 
-    /// The ledger as a checkpoint holds it.
-    pub fn decode(state: &[u8]) -> Result<Ledger, postcard::Error> {
-        postcard::from_bytes(state)
-    }
-
     pub(super) fn snapshot(&self) -> Unencoded {
         let ledger = self.clone();
         Unencoded::new(move || {
@@ -268,6 +263,8 @@ impl Copy {
         }
     }
 
+    /// Folds the staged layer in if `config` admits it. A copy that is then a member starts counting
+    /// what is at risk, and starts a dirty map for each copy that has just been removed.
     fn come_under(&mut self, config: &Config, changes: &mut Vec<Change>) {
         let mut before = self.allegiance.membership().cloned();
         if self.allegiance.is_admitted_by(config) {

@@ -28,6 +28,7 @@ pub(super) struct Mate {
     met: Option<Boot>,
     /// When the leases that it held in our last view run out.
     leased_until: Instant,
+    /// When we last came to be members together. It is not blamed for anything before that.
     fellow_since: Instant,
     troubled_since: Option<Instant>,
 }

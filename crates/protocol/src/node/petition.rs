@@ -30,6 +30,7 @@ pub(super) struct Petition {
     confirmed: bool,
     /// The furthest that such a witness has said the log reached. It outlasts the connection.
     voucher: Option<(Era, Option<Index>)>,
+    /// Since when our own witness has been unable to decide.
     undecided_since: Option<Instant>,
     /// The highest term that any witness has told this run of.
     highest_term: Option<Term>,

@@ -16,16 +16,16 @@ pub struct Docket {
     in_force: Config,
     /// Whether this witness has decided for the group, or has only been told about it.
     familiar: bool,
-    shards: BTreeMap<ShardIndex, Reached>,
+    shards: BTreeMap<ShardIndex, ShardProgress>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Reached {
+struct ShardProgress {
     committed: Option<Index>,
     at_risk: Exposure,
 }
 
-impl Reached {
+impl ShardProgress {
     fn raise(&mut self, committed: Option<Index>, at_risk: Exposure) {
         self.committed = self.committed.max(committed);
         self.at_risk.writes = self.at_risk.writes.max(at_risk.writes);
@@ -75,8 +75,8 @@ impl Docket {
 
     /// How far the log of `node` must reach if its disk has not been rolled back.
     pub fn voucher(&self, node: NodeId) -> Option<Index> {
-        let reached = self.shard_of(node).and_then(|shard| self.shards.get(&shard));
-        reached?.committed
+        let progress = self.shard_of(node).and_then(|shard| self.shards.get(&shard));
+        progress?.committed
     }
 
     pub(super) fn at_risk(&self) -> Exposure {

@@ -102,7 +102,7 @@ impl Witness {
         }
     }
 
-    pub fn status(&self, _now: Instant) -> Vec<GroupStatus> {
+    pub fn status(&self) -> Vec<GroupStatus> {
         self.files.keys().filter_map(|group| self.status_of(*group)).collect()
     }
 

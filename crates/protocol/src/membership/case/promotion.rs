@@ -55,7 +55,7 @@ impl Case {
         let has_image = |seat: &Seat| fitness(*seat).is_some_and(|f| f != Fitness::Blank);
         let at_site = base.seats().filter(|seat| seat.site == site);
         let mut members: Vec<_> = at_site.filter(eligible).filter(has_image).collect();
-        // A view makes logs alike but not stores, so a damaged copy is taken alone or not at all.
+        // A copy that is known to have lost records is taken alone or not at all.
         let damaged = |seat: &Seat| self.testimonies[&seat.node].report.damaged;
         members.sort_by_key(|seat| (seat.shard, damaged(seat)));
         members.dedup_by(|seat, better| seat.shard == better.shard && damaged(seat));

@@ -210,7 +210,7 @@ impl World {
             self.notices.extend(match (peer, &*program) {
                 (Peer::Node(id), Program::Node(node)) => Some(Notice::Copies(id, node.status(now))),
                 (Peer::Witness(id), Program::Witness(witness)) => {
-                    Some(Notice::Groups(id, witness.status(now)))
+                    Some(Notice::Groups(id, witness.status()))
                 }
                 _ => None,
             });
