@@ -34,7 +34,7 @@ async function refresh() {
     if (response.status === 401) return askForToken(true);
     const body = await response.json();
     if (response.ok) render(body);
-    else if (response.status === 503) markStale(`${body.error}. \`twinsite console\` follows the active manager.`);
+    else if ([421, 503].includes(response.status)) markStale(`${body.error}. \`twinsite console\` follows the active manager.`);
     else markStale(`${body.error}.`);
   } catch (error) {
     if (mine.signal.aborted) return;

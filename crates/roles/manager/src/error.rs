@@ -148,6 +148,11 @@ pub(crate) enum Error {
     #[error("this manager is not the active one; give the addresses of all, with commas between")]
     Standby,
     #[error(
+        "another manager took over before this one could answer; a change may still have been \
+         made, so look before you repeat it"
+    )]
+    Superseded,
+    #[error(
         "the catalog is down, and no manager in reach has it in memory. I/O, failover and resync \
          carry on; start a majority of etcd's members"
     )]

@@ -10,6 +10,7 @@ use axum::serve::ListenerExt;
 use tokio::net::TcpListener;
 use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use twinsite_identity::{Credential, Role, secret};
 use twinsite_settings::{LocalApi, ManagerSettings};
@@ -98,7 +99,7 @@ fn appoint(
     tasks.spawn_on(upkeep::keep_up(manager.clone(), repair_after), runtime);
     let (routes, local_routes) =
         (http::router(manager.clone()), http::local_router(manager.clone()));
-    Ok(Incumbent { manager, routes, local_routes, _tasks: tasks })
+    Ok(Incumbent { manager, routes, local_routes, tenure: watch::Sender::new(()), _tasks: tasks })
 }
 
 async fn listen(address: &str) -> anyhow::Result<TcpListener> {

@@ -54,6 +54,14 @@ fn wait_for_catalog(lab: &Lab, state: &str) {
     });
 }
 
+/// Empty unless it is in office.
+fn ask_the_preferred_manager(lab: &Lab, command: &str) -> String {
+    let manifest = lab.manifest();
+    let [api, token] = ["api", "token_file"].map(|key| manifest[key].as_str().unwrap());
+    let command = format!("--api {api} --credential {token} {command} --json");
+    String::from_utf8_lossy(&lab.run(TWINSITE, &command).output().unwrap().stdout).into_owned()
+}
+
 fn wait_until_settled(lab: &Lab) {
     lab.admin(&format!("wait settled --timeout {}s", PATIENCE.as_secs())).succeeds();
 }
@@ -212,6 +220,25 @@ fn with_etcd_down_status_promote_and_backup_work_and_changes_are_refused() {
 }
 
 #[test]
+fn a_wait_outlives_a_manager_that_dies_and_one_that_makes_way() {
+    let lab = Lab::up(ETCD);
+    lab.add_volume("v", "g", "a", "8MiB");
+    lab.control("kill b-node-0").succeeds();
+    let mut wait = lab.admin(&format!("wait in-sync --timeout {}s", 3 * PATIENCE.as_secs()));
+    std::thread::scope(|scope| {
+        scope.spawn(|| wait.succeeds());
+        lab.wait_alone_at("g", "a");
+        lab.control("kill manager-0").succeeds();
+        wait_for_catalog(&lab, "up");
+        lab.control("start manager-0").succeeds();
+        eventually("the preferred manager is back in office", || {
+            ask_the_preferred_manager(&lab, "volume list").contains("\"v\"")
+        });
+        lab.control("start b-node-0").succeeds();
+    });
+}
+
+#[test]
 fn a_manager_that_slept_through_its_succession_undoes_nothing() {
     let lab = Lab::up(&format!("{ETCD} --nodes-per-site 2 --repair-after 3s"));
     lab.add_volume("v", "g", "a", "8MiB");
@@ -226,12 +253,8 @@ fn a_manager_that_slept_through_its_succession_undoes_nothing() {
     let repaired = holders();
 
     lab.control("resume manager-0").succeeds();
-    let manifest = lab.manifest();
-    let [api, token] = ["api", "token_file"].map(|key| manifest[key].as_str().unwrap());
     eventually("the preferred manager is back in office, and knows what it missed", || {
-        let list = format!("--api {api} --credential {token} volume list --json");
-        let listed = lab.run(TWINSITE, &list).output().unwrap().stdout;
-        String::from_utf8_lossy(&listed).contains("\"w\"")
+        ask_the_preferred_manager(&lab, "volume list").contains("\"w\"")
     });
     wait_until_settled(&lab);
     assert_eq!(holders(), repaired);

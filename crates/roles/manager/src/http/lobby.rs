@@ -34,11 +34,16 @@ async fn standing(State(office): State<Office>) -> Json<Standing> {
 
 async fn pass_on(office: Office, pick: Pick, request: Request) -> Response {
     let standing = office.standing();
-    let Some(mut routes) = office.incumbent().map(|incumbent| pick(&incumbent).clone()) else {
+    let incumbent = office.incumbent().map(|it| (pick(&it).clone(), it.tenure.subscribe()));
+    let Some((mut routes, mut tenure)) = incumbent else {
         let stranded = standing == Standing::Stranded;
         return if stranded { Error::Stranded } else { Error::Standby }.into_response();
     };
-    let Ok(mut response) = routes.call(request).await;
+    // Nobody reports to a manager that has left office, so it would wait in vain and blame them.
+    let Ok(mut response) = tokio::select! {
+        response = routes.call(request) => response,
+        _ = tenure.changed() => return Error::Superseded.into_response(),
+    };
     if !standing.is_active() {
         response.headers_mut().insert(Standing::CARETAKER_HEADER, HeaderValue::from(1));
     }

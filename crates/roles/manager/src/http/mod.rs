@@ -94,10 +94,10 @@ fn status_of(error: &Error) -> StatusCode {
         | PromotionUnderWay(_)
         | StillGivingUp(_)
         | PromotionRefused { .. } => StatusCode::CONFLICT,
+        Standby | Superseded => StatusCode::MISDIRECTED_REQUEST,
         CannotFound { .. }
         | Unavailable { .. }
         | Uncommitted { .. }
-        | Standby
         | Stranded
         | CatalogDown
         | NoWitness(_)

@@ -7,19 +7,22 @@ pub(crate) mod election;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use axum::Router;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use twinsite_api::Standing;
 use twinsite_api::admin::CatalogState;
 
 use crate::manager::Manager;
 
-/// A manager at work. Dropping it ends its tasks.
+/// A manager at work. Dropping it ends its tasks, and the requests that it is serving.
 pub(crate) struct Incumbent {
     pub manager: Manager,
     /// For callers with a certificate.
     pub routes: Router,
     /// For callers who have shown the token.
     pub local_routes: Router,
+    /// Never sends. Requests watch for it to close.
+    pub tenure: watch::Sender<()>,
     pub _tasks: JoinSet<()>,
 }
 

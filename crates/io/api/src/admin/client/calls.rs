@@ -1,6 +1,6 @@
 //! One method for each operation of the API.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use twinsite_protocol::ids::Site;
 use ureq::http::Method;
@@ -154,9 +154,13 @@ impl Client {
     }
 
     pub fn wait_in_sync(&self, timeout: Duration) -> Result<(), Error> {
-        let timeout_ms = u64::try_from(timeout.as_millis()).unwrap_or(u64::MAX);
-        let patience = Duration::from_millis(timeout_ms) + READ_TIMEOUT;
-        self.post("wait/in-sync", &WaitInSync { timeout_ms }, Some(patience))
+        let began = Instant::now();
+        self.across_successions(|| {
+            let left = timeout.saturating_sub(began.elapsed());
+            let timeout_ms = u64::try_from(left.as_millis()).unwrap_or(u64::MAX);
+            let patience = Duration::from_millis(timeout_ms) + READ_TIMEOUT;
+            self.post("wait/in-sync", &WaitInSync { timeout_ms }, Some(patience))
+        })
     }
 
     /// Oldest first.

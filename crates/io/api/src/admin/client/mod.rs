@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_identity::Role;
-use ureq::http::Method;
+use ureq::http::{Method, StatusCode};
 
 use super::{Access, AccessError, ErrorBody};
 use crate::standing::{Standing, canvass, listed};
@@ -24,6 +24,8 @@ const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Long enough for etcd to elect a leader, and for a lost manager's lease to run out after that.
 const SUCCESSION_PATIENCE: Duration = Duration::from_secs(20);
 const SUCCESSION_POLL: Duration = Duration::from_millis(100);
+/// A call may see the preferred manager die, and then take its office back.
+const SUCCESSIONS_MAX: usize = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -35,6 +37,16 @@ pub enum Error {
     Refused { status: u16, message: String },
     #[error("{url} did not answer as a twinsite manager does: {reason}")]
     Garbled { url: String, reason: String },
+}
+
+impl Error {
+    fn may_be_a_succession(&self) -> bool {
+        match self {
+            Error::Unreachable { reason, .. } => matches!(reason, ureq::Error::Io(_)),
+            Error::Refused { status, .. } => *status == StatusCode::MISDIRECTED_REQUEST,
+            Error::Garbled { .. } => false,
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -81,8 +93,20 @@ impl Client {
         &self.urls[0]
     }
 
+    /// Repeats a call that changes nothing, if its manager leaves office or dies before it answers.
+    fn across_successions<T>(&self, call: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+        let mut outcome = call();
+        for _ in 0..SUCCESSIONS_MAX {
+            if self.urls.len() == 1 || !outcome.as_ref().is_err_and(Error::may_be_a_succession) {
+                break;
+            }
+            outcome = call();
+        }
+        outcome
+    }
+
     fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        self.call(Method::GET, path, (), Some(READ_TIMEOUT))
+        self.across_successions(|| self.call(Method::GET, path, (), Some(READ_TIMEOUT)))
     }
 
     fn delete<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
