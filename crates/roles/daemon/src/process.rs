@@ -73,7 +73,7 @@ fn allow_many_files() {
 }
 
 pub(crate) async fn listen(address: &str) -> anyhow::Result<TcpListener> {
-    let bound = TcpListener::bind(address).await;
+    let bound = twinsite_net::listen(address).await;
     let listener = bound.with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!("listening on {}", listener.local_addr()?);
     Ok(listener)

@@ -103,7 +103,7 @@ fn appoint(
 }
 
 async fn listen(address: &str) -> anyhow::Result<TcpListener> {
-    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+    twinsite_net::listen(address).await.with_context(|| format!("cannot listen on {address}"))
 }
 
 async fn serve_locally(local: &LocalApi, office: Office) -> anyhow::Result<()> {

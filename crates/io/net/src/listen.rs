@@ -1,0 +1,32 @@
+//! Listens for a crowd.
+
+use std::io;
+
+use tokio::net::TcpListener;
+
+/// The kernel lowers it to `net.core.somaxconn`.
+const BACKLOG: i32 = i32::MAX;
+
+/// Every node calls a witness or a manager at the moment that it starts. With the usual backlog of
+/// 128 the kernel would ignore most of them, and they would try again only a second later.
+pub async fn listen(address: &str) -> io::Result<TcpListener> {
+    let listener = TcpListener::bind(address).await?;
+    rustix::net::listen(&listener, BACKLOG)?;
+    Ok(listener)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpStream;
+    use std::time::Duration;
+
+    #[tokio::test]
+    async fn a_thousand_callers_get_through_before_any_is_accepted() {
+        let listener = super::listen("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        for _ in 0..1000 {
+            // A caller that hangs up keeps its place in the queue.
+            TcpStream::connect_timeout(&address, Duration::from_secs(30)).unwrap();
+        }
+    }
+}
