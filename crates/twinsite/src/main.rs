@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use twinsite_cli::Target;
 
 /// A block store that runs in two data centers at once.
@@ -75,6 +76,7 @@ fn main() -> ExitCode {
 }
 
 fn run(cli: Cli) -> anyhow::Result<()> {
+    allow_many_files();
     if matches!(cli.command, Command::Node(_) | Command::Gateway(_)) {
         memory::keep_what_is_touched();
     }
@@ -98,5 +100,14 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Lab(args) => twinsite_lab::run(args),
         Command::Completions { shell } => reference::completions(Cli::command(), shell),
         Command::Man { dir } => reference::manual(Cli::command(), &dir),
+    }
+}
+
+/// The usual soft limit is 1,024. A manager has a socket for each node, a witness has two, and a
+/// gateway or a benchmark has one for each volume.
+fn allow_many_files() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }

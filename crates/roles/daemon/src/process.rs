@@ -5,7 +5,6 @@ use std::convert::Infallible;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use rustix::process::{Resource, getrlimit, setrlimit};
 use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, LocalOptions};
@@ -30,7 +29,6 @@ pub(crate) fn run_with_farewell(
     farewell: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     abort_on_panic();
-    allow_many_files();
     let runtime = Builder::new_current_thread()
         .enable_all()
         .build_local(LocalOptions::default())
@@ -61,15 +59,6 @@ fn abort_on_panic() {
         report(panic);
         std::process::abort();
     }));
-}
-
-/// The usual soft limit of 1,024 is less than two sockets for each of 500 nodes and their gateways.
-fn allow_many_files() {
-    let mut limit = getrlimit(Resource::Nofile);
-    limit.current = limit.maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, limit) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
 }
 
 pub(crate) async fn listen(address: &str) -> anyhow::Result<TcpListener> {

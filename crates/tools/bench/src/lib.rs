@@ -20,7 +20,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 pub use args::BenchArgs;
@@ -29,7 +28,6 @@ pub use report::Report;
 
 /// Runs the command. `lab` is the global `--lab`.
 pub fn run(args: &BenchArgs, lab: Option<&Path>) -> anyhow::Result<()> {
-    allow_many_connections();
     match &args.command {
         Some(args::Command::FloorServer(floor)) => return floor::run(floor),
         Some(args::Command::FloorRelay(relay)) => return floor::relay::run(relay),
@@ -62,12 +60,4 @@ fn catch_interrupts() -> std::io::Result<Arc<AtomicBool>> {
         signal_hook::flag::register(signal, stop.clone())?;
     }
     Ok(stop)
-}
-
-/// NBD needs a connection for each volume.
-fn allow_many_connections() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
 }

@@ -6,7 +6,6 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::{Cut, Link, LinkSettings};
 
@@ -19,7 +18,6 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let settings: LinkSettings = twinsite_settings::parse(&args.config)?;
-    allow_many_sockets();
     let mut link = Link::start(settings.shape)?;
     link.set_cuts(&read_cuts(&settings.cuts_file)?);
     let mut open = BTreeSet::new();
@@ -51,11 +49,4 @@ fn open_routes(
 fn read_cuts(path: &Path) -> anyhow::Result<BTreeSet<Cut>> {
     let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
     read().with_context(|| format!("cannot read the cuts in {}", path.display()))
-}
-
-/// The routes of a large lab outnumber the usual soft limit of 1,024. If raising it fails, the
-/// error that matters comes from the route that does not fit.
-fn allow_many_sockets() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
