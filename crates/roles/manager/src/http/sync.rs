@@ -15,8 +15,11 @@ use crate::error::Error;
 use crate::manager::Manager;
 use crate::state::{Certificate, Gateways, Nodes, Role, Witnesses};
 
-/// How long a reply is held while a command waits for reports.
-const HURRIED_HOLD: Duration = Duration::from_millis(10);
+/// The least time that a reply is held while a command waits for reports.
+const HURRIED_HOLD_MIN: Duration = Duration::from_millis(10);
+
+/// The time between two hurried calls, from all nodes together.
+const HURRIED_SPACING: Duration = Duration::from_micros(200);
 
 pub(super) fn routes() -> Router<Manager> {
     Router::new()
@@ -66,10 +69,11 @@ async fn exchange<R: Role>(
         manager.reconcile_soon();
     }
 
+    let hurried_hold = hurried_hold(manager.state().fleet.nodes().len());
     let mut hurries = manager.watch_hurries();
     loop {
         let hurried = *hurries.borrow_and_update() > 0 && R::HAS_NEWS;
-        let due = arrived + if hurried { HURRIED_HOLD } else { HOLD };
+        let due = arrived + if hurried { hurried_hold } else { HOLD };
         let reply = reply::<R>(&manager, id, obeyed, heard.wants_whole);
         if is_greeting || reply.wants_whole || !reply.orders.is_empty() || Instant::now() >= due {
             return Ok(postcard::to_stdvec(&reply).expect("replies are plain data"));
@@ -77,6 +81,11 @@ async fn exchange<R: Role>(
         // Either way it is time to look again.
         let _ = timeout_at(due, hurries.changed()).await;
     }
+}
+
+/// A large fleet that called as often as a small one would swamp the manager, and slow the command.
+fn hurried_hold(nodes: usize) -> Duration {
+    HURRIED_SPACING.mul_f64(nodes as f64).clamp(HURRIED_HOLD_MIN, HOLD)
 }
 
 fn reply<R: Role>(
