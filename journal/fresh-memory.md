@@ -41,3 +41,8 @@ checkpoint's thread had freed. Each new write now frees a block of the last gene
 ## Costs
 A node that has been busy keeps about a ring's worth of memory for good, and is slower for its first second or two
 of load. Touching it all at start was not built, because an idle node would then take half a gigabyte.
+A gateway gives back [what stalled hosts made it take](gateway-budget.md#hosts-that-stall-the-hoard).
+
+With a ring of only 16 MiB, a node took 40 MiB when idle, 205 after four hosts had written 32 MiB at a time, and 690 after
+they had read so for 40 s, where it levelled off. Nearly all of that was huge pages. That each of its reading threads keeps its own
+is the likely cause, and was not looked into.

@@ -77,19 +77,19 @@ fn main() -> ExitCode {
 
 fn run(cli: Cli) -> anyhow::Result<()> {
     allow_many_files();
-    if matches!(cli.command, Command::Node(_) | Command::Gateway(_)) {
-        memory::keep_what_is_touched();
-    }
-    if matches!(cli.command, Command::Gateway(_)) {
-        memory::refuse_huge_pages();
-    }
     match cli.command {
         Command::Node(NodeArgs { run, manage }) => match (run, manage) {
-            (Some(args), None) => twinsite_daemon::node::run(&args),
+            (Some(args), None) => {
+                memory::tune_for_node();
+                twinsite_daemon::node::run(&args)
+            }
             (None, Some(command)) => twinsite_cli::node::run(&cli.target, command),
             _ => anyhow::bail!("give either --config FILE, to run a node, or a command"),
         },
-        Command::Gateway(args) => twinsite_daemon::gateway::run(&args),
+        Command::Gateway(args) => {
+            memory::tune_for_gateway()?;
+            twinsite_daemon::gateway::run(&args)
+        }
         Command::Witness(args) => twinsite_daemon::witness::run(&args),
         Command::Bench(args) => twinsite_bench::run(&args, cli.target.lab.as_deref()),
         Command::Manager(args) => twinsite_manager::run(&args),

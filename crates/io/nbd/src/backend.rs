@@ -82,6 +82,14 @@ pub enum Answer {
     Map(Vec<Run>),
 }
 
+impl Answer {
+    /// The bytes of data that it keeps in memory.
+    pub(crate) fn data_len(&self) -> u64 {
+        let Answer::Read(chunks) = self else { return 0 };
+        chunks.iter().filter(|chunk| matches!(chunk, Chunk::Data(_))).map(Chunk::len).sum()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Chunk {
     Data(Bytes),

@@ -20,6 +20,8 @@ pub enum ConnectionError {
     NotAHost,
     #[error("a request starts with {0:#x}, which is not NBD")]
     RequestMagic(u32),
+    #[error("the client stalled while it held memory that others were waiting for")]
+    Hoarding,
     #[error(transparent)]
     Socket(std::io::Error),
 }

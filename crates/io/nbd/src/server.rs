@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use crate::handshake::{Ending, Handshake, Security, Session, within};
 use crate::line::{Elder, Line};
 use crate::socket::Accepted;
-use crate::transmission::Caller;
+use crate::transmission::{Caller, Hoard};
 use crate::{Backend, ConnectionError, ConnectionId, Listener, PAYLOAD_MAX, Tls, transmission};
 
 /// Accepting fails when descriptors run out, and trying again at once would only spin.
@@ -26,6 +26,9 @@ pub struct Limits {
     pub requests: usize,
     /// The data that those requests read or write. One request alone may exceed it.
     pub bytes: u64,
+    /// Of all connections: the replies that clients have not taken, and the payloads that they have
+    /// stopped sending. Beyond it, those that stall are cut off.
+    pub hoard: u64,
     /// For each step of the handshake.
     pub handshake_timeout: Duration,
 }
@@ -36,6 +39,7 @@ impl Default for Limits {
             connections: 16_384,
             requests: 1024,
             bytes: u64::from(PAYLOAD_MAX),
+            hoard: 512 << 20,
             handshake_timeout: Duration::from_secs(10),
         }
     }
@@ -52,7 +56,8 @@ pub async fn serve<B>(
 where
     B: Backend + 'static,
 {
-    let server = Rc::new(Server { backend, tls, limits, lines: RefCell::default() });
+    let hoard = Hoard::new(limits.hoard);
+    let server = Rc::new(Server { backend, tls, limits, hoard, lines: RefCell::default() });
     let mut connections = JoinSet::new();
     let mut id = ConnectionId(0);
     loop {
@@ -78,6 +83,7 @@ struct Server<B> {
     backend: Rc<B>,
     tls: Option<Tls>,
     limits: Limits,
+    hoard: Rc<Hoard>,
     /// The connections that have chosen an export, by its name.
     lines: RefCell<HashMap<String, Vec<Weak<Line>>>>,
 }
@@ -142,7 +148,8 @@ impl<B: Backend> Server<B> {
         line: &Rc<Line>,
         id: ConnectionId,
     ) -> Result<(), ConnectionError> {
-        let caller = Caller { id, line: Some(line), elders: self.enrol(&session.name, line) };
+        let elders = self.enrol(&session.name, line);
+        let caller = Caller { id, line: Some(line), elders, hoard: self.hoard.clone() };
         transmission::run(reader, writer, &*self.backend, session, caller, self.limits).await
     }
 
@@ -166,7 +173,7 @@ pub async fn serve_connection<B: Backend>(
     id: ConnectionId,
     limits: Limits,
 ) -> Result<(), ConnectionError> {
-    let caller = Caller { id, line: None, elders: Vec::new() };
+    let caller = Caller { id, line: None, elders: Vec::new(), hoard: Hoard::new(limits.hoard) };
     let handshake = Handshake::begin(&mut reader, &mut writer, limits.handshake_timeout).await?;
     let ending =
         handshake.negotiate(&mut reader, &mut writer, backend, Security::Unavailable).await?;

@@ -1,12 +1,13 @@
 //! More than the system can take makes hosts wait. It costs neither errors nor memory.
 
-use crate::harness::nbd::{ENOSPC, Failure, TRIM};
+use crate::harness::nbd::{ENOSPC, Failure, READ, TRIM};
 use crate::harness::{Expect, Lab, MIB, eventually, noise};
 
-fn peak_memory(pid: u64) -> u64 {
+/// `field` is `VmRSS:` for now, or `VmHWM:` for the peak.
+fn memory(pid: u64, field: &str) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
+    let size = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
+    size.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
 }
 
 /// The link needs ten seconds for these writes, which is longer than any request may take.
@@ -22,8 +23,25 @@ fn a_burst_of_large_writes_waits_in_the_sockets() {
             scope.spawn(move || connection.write(0, data).unwrap());
         }
     });
-    let peak = peak_memory(lab.pid("a-gateway-0").unwrap());
+    let peak = memory(lab.pid("a-gateway-0").unwrap(), "VmHWM:");
     assert!(peak < 256 * MIB, "the gateway grew to {} MiB", peak / MIB);
+}
+
+#[test]
+fn hosts_that_do_not_read_cost_bounded_memory_and_only_for_a_while() {
+    let lab = Lab::with_volume("32MiB");
+    let data = lab.fill("a", "v", 0, 32 * MIB);
+    let gateway = lab.pid("a-gateway-0").unwrap();
+    let mut deaf: Vec<_> = (0..50).map(|_| lab.connect("a", "v")).collect();
+    deaf.iter_mut().for_each(|host| host.send(READ, 0, 32 * MIB, &[]).unwrap());
+    for host in &deaf {
+        host.socket.peek(&mut [0]).expect("every host is answered in the end");
+    }
+    lab.expect_contents("a", "v", &data);
+    let peak = memory(gateway, "VmHWM:");
+    assert!((400 * MIB..800 * MIB).contains(&peak), "the gateway grew to {} MiB", peak / MIB);
+    drop(deaf);
+    eventually("the gateway gives memory back", || memory(gateway, "VmRSS:") <= 256 * MIB);
 }
 
 #[test]

@@ -1,10 +1,13 @@
 //! Bytes on their way to a socket: headers packed together, payloads by reference.
 
 use std::collections::VecDeque;
-use std::io::{self, IoSlice};
+use std::io::IoSlice;
 
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
+
+use super::hoard::Share;
+use crate::ConnectionError;
 
 /// How many pieces go into one system call.
 const SLICES: usize = 128;
@@ -36,19 +39,24 @@ impl Frames {
         }
     }
 
-    pub(super) async fn write_to(&mut self, out: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+    pub(super) async fn write_to(
+        &mut self,
+        out: &mut (impl AsyncWrite + Unpin),
+        share: &Share,
+    ) -> Result<(), ConnectionError> {
         self.seal_tail();
         while !self.pieces.is_empty() {
             let mut slices = [IoSlice::new(&[]); SLICES];
             for (slice, piece) in slices.iter_mut().zip(&self.pieces) {
                 *slice = IoSlice::new(piece);
             }
-            match out.write_vectored(&slices[..self.pieces.len().min(SLICES)]).await? {
-                0 => return Err(io::ErrorKind::WriteZero.into()),
+            let slices = &slices[..self.pieces.len().min(SLICES)];
+            match share.patiently(out.write_vectored(slices)).await?? {
+                0 => return Err(ConnectionError::Gone),
                 written => self.advance(written),
             }
         }
-        out.flush().await
+        Ok(share.patiently(out.flush()).await??)
     }
 
     fn seal_tail(&mut self) {

@@ -60,6 +60,14 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
         Ok(true)
     }
 
+    pub(super) fn holds(&self, len: usize) -> bool {
+        self.buffer.len() >= len
+    }
+
+    pub(super) async fn read_more(&mut self) -> io::Result<()> {
+        self.fill(self.buffer.len() + 1).await
+    }
+
     pub(super) async fn payload(&mut self, len: usize) -> io::Result<Bytes> {
         self.fill(len).await?;
         let payload = self.buffer.split_to(len);

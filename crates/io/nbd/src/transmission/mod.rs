@@ -2,6 +2,7 @@
 
 mod encode;
 mod frames;
+mod hoard;
 mod inbox;
 mod outbox;
 mod receiver;
@@ -9,6 +10,7 @@ mod request;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub(crate) use self::hoard::Hoard;
 use self::outbox::Outbox;
 pub use self::outbox::Reply;
 pub(crate) use self::receiver::Caller;
@@ -24,12 +26,12 @@ pub(crate) async fn run<B: Backend>(
     caller: Caller<'_>,
     limits: Limits,
 ) -> Result<(), ConnectionError> {
-    let outbox = Outbox::new(caller.id, limits);
+    let outbox = Outbox::new(caller.id, limits, caller.hoard.clone());
     let mut receiver = Receiver::new(reader, backend, session, caller, &outbox);
     tokio::select! {
         // Replies first: somebody is waiting for them, and they make room for requests.
         biased;
-        never = outbox.deliver(writer) => match never {},
+        cut_off = outbox.deliver(writer) => Err(cut_off),
         ended = receiver.run() => ended,
     }
 }

@@ -1,7 +1,6 @@
 //! Where a connection's replies gather, and the count of what it has in flight.
 
 use std::cell::RefCell;
-use std::convert::Infallible;
 use std::rc::Rc;
 use std::{fmt, mem};
 
@@ -10,11 +9,11 @@ use tokio::sync::Notify;
 
 use super::encode;
 use super::frames::Frames;
+use super::hoard::{Hoard, Share};
 use super::request::Ticket;
-use crate::{Answer, ConnectionId, Failure, Limits};
+use crate::{Answer, ConnectionError, ConnectionId, Failure, Limits};
 
-/// A client that leaves this much of its replies untaken is not read from. The backend has stopped
-/// counting those bytes, so nothing else bounds them for all connections together.
+/// A client that leaves this much of its replies untaken is not read from.
 const UNTAKEN_MAX: u64 = 4 << 20;
 
 /// The duty to answer one request. Dropping it answers with `EIO`, so the reply to a write must be
@@ -60,6 +59,7 @@ impl fmt::Debug for Reply {
 
 pub(super) struct Outbox {
     pub(super) connection: ConnectionId,
+    pub(super) share: Share,
     limits: Limits,
     state: RefCell<State>,
     posted: Notify,
@@ -71,6 +71,8 @@ struct State {
     frames: Frames,
     /// The requests that `frames` answers.
     posted: Load,
+    /// The data in `frames`.
+    hoarded: u64,
     /// Every request whose reply has not reached the socket. So a client that does not read its
     /// replies is not read from either.
     in_flight: Load,
@@ -101,9 +103,10 @@ impl Load {
 }
 
 impl Outbox {
-    pub(super) fn new(connection: ConnectionId, limits: Limits) -> Rc<Outbox> {
+    pub(super) fn new(connection: ConnectionId, limits: Limits, hoard: Rc<Hoard>) -> Rc<Outbox> {
         let (posted, delivered) = (Notify::new(), Notify::new());
-        Rc::new(Outbox { connection, limits, state: RefCell::default(), posted, delivered })
+        let (share, state) = (Share::new(hoard), RefCell::default());
+        Rc::new(Outbox { connection, share, limits, state, posted, delivered })
     }
 
     pub(super) async fn room_for(&self, weight: u64) {
@@ -137,6 +140,9 @@ impl Outbox {
         if state.closed {
             return;
         }
+        let data = result.as_ref().map_or(0, Answer::data_len);
+        state.hoarded += data;
+        self.share.add(data);
         encode::reply(&mut state.frames, ticket, result);
         state.unanswered -= 1;
         state.untaken += ticket.weight;
@@ -148,17 +154,25 @@ impl Outbox {
 
     /// Writes replies as they are posted, and drops them once the socket has failed. That does
     /// not end the connection, since a client may say goodbye and leave without its replies.
-    pub(super) async fn deliver(&self, mut out: impl AsyncWrite + Unpin) -> Infallible {
+    /// Returns only to cut the client off.
+    pub(super) async fn deliver(&self, mut out: impl AsyncWrite + Unpin) -> ConnectionError {
         let mut frames = Frames::default();
         loop {
             self.posted.notified().await;
             mem::swap(&mut frames, &mut self.state.borrow_mut().frames);
             let batch = mem::take(&mut self.state.borrow_mut().posted);
-            if self.is_broken() || frames.write_to(&mut out).await.is_err() {
+            let hoarded = mem::take(&mut self.state.borrow_mut().hoarded);
+            let broken = self.is_broken()
+                || match frames.write_to(&mut out, &self.share).await {
+                    Err(error @ ConnectionError::Hoarding) => return error,
+                    written => written.is_err(),
+                };
+            if broken {
                 frames = Frames::default();
-                self.state.borrow_mut().broken = true;
             }
+            self.share.remove(hoarded);
             let mut state = self.state.borrow_mut();
+            state.broken = broken;
             state.in_flight.remove(batch);
             state.untaken -= batch.bytes;
             self.delivered.notify_one();
@@ -171,6 +185,7 @@ impl Outbox {
 
     /// Returns how many replies the backend still holds.
     pub(super) fn close(&self) -> usize {
+        self.share.clear();
         self.state.replace(State { closed: true, ..State::default() }).unanswered
     }
 }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tokio::io::AsyncRead;
 use tokio::sync::watch;
 
+use super::hoard::Hoard;
 use super::inbox::Inbox;
 use super::outbox::Outbox;
 use super::request::{Action, Request, Ticket};
@@ -23,6 +24,7 @@ pub(crate) struct Caller<'a> {
     pub(crate) line: Option<&'a Line>,
     /// Those that the first write must wait for.
     pub(crate) elders: Vec<Elder>,
+    pub(crate) hoard: Rc<Hoard>,
 }
 
 pub(super) struct Receiver<'a, R, B: Backend> {
@@ -83,7 +85,7 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
         {
             self.intake.wait(header.payload(), elder.settled()).await?;
         }
-        let permit = self.permit(header.payload(), need).await?;
+        let permit = self.first_permit(header.payload(), need).await?;
         let (offset, len) = (header.offset, u64::from(header.len));
         let (command, permit) = match action {
             Action::Read => (Command::Read { offset, len }, permit),
@@ -100,6 +102,23 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
         Ok(())
     }
 
+    /// The hoard may fill while a request waits for its permit, which it then must not sit on.
+    async fn first_permit(
+        &mut self,
+        unread: usize,
+        need: Need,
+    ) -> Result<B::Permit, ConnectionError> {
+        let share = &self.intake.outbox.share;
+        loop {
+            let permit = self.permit(unread, need).await?;
+            if share.has_room(need.bytes) {
+                return Ok(permit);
+            }
+            drop(permit);
+            self.intake.wait(unread, share.room_for(need.bytes)).await?;
+        }
+    }
+
     async fn permit(&mut self, unread: usize, need: Need) -> Result<B::Permit, ConnectionError> {
         self.intake.wait(unread, self.backend.permit(&self.session.volume, need)).await
     }
@@ -111,14 +130,21 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
         need: Need,
         permit: B::Permit,
     ) -> Result<(Bytes, B::Permit), ConnectionError> {
-        let inbox = &mut self.intake.inbox;
-        let permit = inbox.arrives_steadily(len).await?.then_some(permit);
+        let Intake { inbox, outbox, .. } = &mut self.intake;
+        if inbox.arrives_steadily(len).await? {
+            let data = inbox.payload(len).await?;
+            // Like the wait for a new permit below, this notices a client that has gone meanwhile.
+            return Ok((data, self.intake.wait(0, ready(permit)).await?));
+        }
+        drop(permit);
+        let share = &outbox.share;
+        share.add(need.bytes);
+        while !inbox.holds(len) {
+            share.patiently(inbox.read_more()).await??;
+        }
         let data = inbox.payload(len).await?;
-        // Either way this notices a client that has gone meanwhile.
-        let permit = match permit {
-            Some(permit) => self.intake.wait(0, ready(permit)).await?,
-            None => self.permit(0, need).await?,
-        };
+        let permit = self.permit(0, need).await?;
+        self.intake.outbox.share.remove(need.bytes);
         Ok((data, permit))
     }
 }

@@ -11,7 +11,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use twinsite_nbd::wire::command::*;
 use twinsite_nbd::wire::errno;
 use twinsite_nbd::{
-    Answer, Backend, Chunk, Command, ConnectionId, Export, Failure, Limits, Need, Reply,
+    Answer, Backend, Chunk, Command, ConnectionError, ConnectionId, Export, Failure, Limits, Need,
+    Reply,
 };
 
 use crate::client::*;
@@ -181,6 +182,49 @@ fn replies_that_are_not_taken_do_not_pile_up() {
         client.send(read, 0).await;
         assert_eq!(holder.count().await, 0);
         client.receive(read).await;
+        assert_eq!(holder.count().await, 1);
+    });
+}
+
+/// Leaves a client stalled with 1 MiB, of a reply or of a payload, for an hour.
+async fn stall(command: u16, hoard: u64) -> Client {
+    let (holder, mut client) = busy(Limits { hoard, ..Limits::default() }, READ, 0).await;
+    let mut request = Vec::new();
+    header(command, 0, 1 << 20).encode(&mut request);
+    client.put(&request).await;
+    if holder.count().await == 1 {
+        holder.latest().send(Ok(Answer::Read(vec![Chunk::Data(vec![1; 1 << 20].into())])));
+    }
+    tokio::time::sleep(Duration::from_secs(3600)).await;
+    client
+}
+
+#[test]
+fn a_client_that_stalls_is_cut_off_only_if_the_hoard_is_full() {
+    for command in [READ, WRITE] {
+        run(async {
+            assert!(!stall(command, 2 << 20).await.server.is_finished());
+            let ending = stall(command, 1 << 20).await.ending().await;
+            assert!(matches!(ending, Err(ConnectionError::Hoarding)), "{ending:?}");
+        });
+    }
+}
+
+#[test]
+fn a_slow_client_that_fills_the_hoard_waits_but_is_not_cut_off() {
+    run(async {
+        let (holder, mut client) =
+            busy(Limits { hoard: 1 << 20, ..Limits::default() }, READ, 0).await;
+        let read = header(READ, 0, 1 << 20);
+        client.send(read, 0).await;
+        settle().await;
+        holder.latest().send(Ok(Answer::Read(vec![Chunk::Data(vec![1; 1 << 20].into())])));
+        client.send(read, 0).await;
+        for _ in 0..16 {
+            assert_eq!(holder.count().await, 0);
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            client.take(64 << 10).await;
+        }
         assert_eq!(holder.count().await, 1);
     });
 }
