@@ -17,7 +17,7 @@ scattered in each. One run each; the draws are seeded.
 | 4 MiB | 800 TB | 752 TB | 101 MiB | 100 MiB |
 
 Blocks cost 120 MiB on each node. Even the smallest regions copy 13 times as much, which is 35 hours of an idle link
-instead of 2.4. Neither pattern has neighbouring writes, which would favour regions: the brief's 30% of regions, or
+instead of 2.4. Neither pattern has neighbouring writes, which would favour regions: the customer's estimate of 30% of regions, or
 240 TB, lies between the second and third rows.
 
 **A wrong guess.** A compressed bitmap was taken to be at worst a plain one, 29 MiB for each TB. But a container that
