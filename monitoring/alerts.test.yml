@@ -32,6 +32,21 @@ tests:
               description: "Do no maintenance there or on the witness. Mend the link or the other site."
   - interval: 1m
     input_series:
+      - series: twinsite_at_risk_writes{site="b"}
+        values: 0x70
+      - series: twinsite_at_risk_groups{site="b"}
+        values: 0x10 1x60
+    alert_rule_test:
+      - { eval_time: 10m, alertname: TwinsiteWritesAtRisk }
+      - eval_time: 60m
+        alertname: TwinsiteWritesAtRisk
+        exp_alerts:
+          - exp_labels: { severity: critical, site: b }
+            exp_annotations:
+              summary: "Only site b holds at least 0 acknowledged write(s)"
+              description: "Do no maintenance there or on the witness. Mend the link or the other site."
+  - interval: 1m
+    input_series:
       - series: twinsite_peers_up{from="a",to="b"}
         values: 2x10 0x60
       - series: twinsite_peers_down{from="a",to="b"}

@@ -10,7 +10,8 @@ groups:
           summary: "{{ $value }} group(s) serve at neither site"
           description: "Hosts get errors. `twinsite status` says whom each waits for."
       - alert: TwinsiteWritesAtRisk
-        expr: twinsite_at_risk_writes > 0
+        # A survivor that dies at once leaves groups at risk, but no count.
+        expr: twinsite_at_risk_writes > 0 or (twinsite_at_risk_writes and twinsite_at_risk_groups > 0)
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -84,7 +84,7 @@ function risk({ totals, map, now }) {
       `since ${time(since)} (${span((now - Date.parse(since)) / 1000)})`,
     );
   const sum = exposed.reduce((sum, it) => sum + it.bytes, 0);
-  return [html("div.figure.critical", `At least ${bytes(sum)}`), ...exposed.map(detail)];
+  return [html("div.figure.critical", sum ? `At least ${bytes(sum)}` : "Uncounted"), ...exposed.map(detail)];
 }
 
 function resync({ totals, resync_control: control }) {

@@ -164,7 +164,8 @@ pub struct Scrub {
     pub blocks_different: u64,
 }
 
-/// Acknowledged writes that only one site holds; a lower bound.
+/// Acknowledged writes that only one site holds; a lower bound. It is zero if that site has stopped
+/// serving before it told of any.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct AtRisk {
     pub since: String,

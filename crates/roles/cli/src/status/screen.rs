@@ -83,7 +83,10 @@ fn at_risk(summary: &Summary) -> Vec<String> {
 
 /// The count is a lower bound.
 fn writes(risk: &AtRisk) -> String {
-    format!("{}+ writes ({})", risk.writes, size::show(risk.bytes))
+    match risk.writes {
+        0 => "uncounted writes".to_owned(),
+        writes => format!("{writes}+ writes ({})", size::show(risk.bytes)),
+    }
 }
 
 fn attendance(roles: &Roles) -> String {

@@ -63,6 +63,8 @@ fn groups(page: &mut Page, totals: &Totals) {
 fn exposure(page: &mut Page, totals: &Totals) {
     for (site, risk) in Site::BOTH.iter().zip(&totals.at_risk) {
         let site = [("site", &*site.to_string())];
+        page.gauge("at_risk_groups", "Groups whose newest writes only this site may hold.")
+            .set(&site, risk.groups as f64);
         page.gauge("at_risk_writes", "Acknowledged writes that only this site holds, at least.")
             .set(&site, risk.writes as f64);
         page.gauge("at_risk_bytes", "Their data.").set(&site, risk.bytes as f64);

@@ -78,13 +78,15 @@ impl<'a> Evidence<'a> {
     pub(crate) fn view(&self) -> GroupView {
         let (group, state, held_sites) = (self.group, self.state(), self.held_sites());
         let serves_hosts = |site: &Site| self.is_shown_serving(*site) && !held_sites.contains(site);
+        // A survivor that has gone may have acknowledged writes that it had no time to tell of.
+        let is_real = |at_risk: &AtRisk| at_risk.writes > 0 || state == GroupState::Unavailable;
         let sizes = group.volumes.iter().filter_map(|volume| volume.committed);
         GroupView {
             name: group.name.clone(),
             state,
             serving_sites: Site::BOTH.into_iter().filter(serves_hosts).collect(),
             copies: group.holders().map(|seat| self.copy_view(*seat)).collect(),
-            at_risk: self.memory.and_then(exposure).filter(|at_risk| at_risk.writes > 0),
+            at_risk: self.memory.and_then(exposure).filter(is_real),
             resync: self.resync(),
             reason: (state != GroupState::InSync || !self.is_arranged()).then(|| self.reason()),
             waiting_for: match state {

@@ -200,10 +200,17 @@ fn resync_is_summed_over_the_shards() {
 #[test]
 fn only_writes_that_one_site_holds_are_at_risk() {
     for (members, writes, shown) in [("a0", 0, false), ("a0", 1, true), ("a0 b0", 1, false)] {
-        let mut scene = pair(members);
+        let mut scene = pair(members).says(members, Serving);
         scene.memory.see_counts(Exposure { writes, bytes: 512 });
         assert_eq!(scene.view().at_risk.is_some(), shown, "{members}, {writes}");
     }
+}
+
+#[test]
+fn a_survivor_that_dies_before_it_has_counted_leaves_its_window() {
+    let at_risk = pair("a0").says("b0", Out).view().at_risk.unwrap();
+    assert_eq!((at_risk.site, at_risk.writes), (Site::A, 0));
+    assert_eq!(pair("a0 b0").view().at_risk, None);
 }
 
 #[test]
