@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{NodeId, ShardIndex, Site, WitnessId, newtype};
-use crate::layout::{Layout, Seat};
+use crate::layout::{Layout, Resume, Seat};
 use crate::tables::Few;
 use crate::time::WallTime;
 
@@ -59,6 +59,9 @@ pub struct Config {
     pub admissions: Few<(NodeId, Seal)>,
     /// How often each site has dropped out.
     pub losses: [u32; 2],
+    /// The last of each site's `losses` that may have left its hosts with stale caches. A clean
+    /// handover does not, since they go on through the other site.
+    pub last_defeat: [u32; 2],
     /// When the members came to lie in one site.
     pub exposed_since: Option<WallTime>,
 }
@@ -76,6 +79,7 @@ impl Config {
             fallback: Few::new(),
             admissions: Few::new(),
             losses: [0; 2],
+            last_defeat: [0; 2],
             exposed_since: None,
         }
     }
@@ -160,6 +164,7 @@ impl Config {
         match next.sole_site().map(Site::other) {
             Some(lost) if self.has_site(lost) => {
                 next.losses[lost.index()] += 1;
+                next.defeat(lost);
                 let leavers = self.members.iter().filter(|seat| seat.site == lost);
                 next.fallback = leavers.map(|seat| seat.node).collect();
             }
@@ -167,6 +172,16 @@ impl Config {
             None => next.fallback.clear(),
         }
         next
+    }
+
+    pub(crate) fn defeat(&mut self, site: Site) {
+        self.last_defeat[site.index()] = self.losses[site.index()];
+    }
+
+    /// Whether the hosts at `site` wait for the operator's word.
+    pub fn holds(&self, site: Site, resume: Resume) -> bool {
+        matches!(resume, Resume::Manual { acknowledged }
+            if self.last_defeat[site.index()] > acknowledged[site.index()])
     }
 
     /// The successor that adds these sealed copies.

@@ -52,6 +52,8 @@ pub struct Report {
     pub joiners: Vec<(NodeId, Option<Seal>)>,
     /// Whether its node is shutting down, and would like the others to go on without it.
     pub departing: bool,
+    /// Whether it is departing, and would leave no stale caches even if it took its site out.
+    pub harmless: bool,
     pub wish: Option<Wish>,
 }
 

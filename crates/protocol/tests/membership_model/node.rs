@@ -205,6 +205,7 @@ impl Node {
             met: mates.filter_map(|node| Some((node, *self.run.met.get(&node)?))).collect(),
             joiners: self.joiners().map(|it| (it, self.run.seals.get(&it).copied())).collect(),
             departing: self.run.departing,
+            harmless: false,
             wish: None,
         }
     }

@@ -123,6 +123,7 @@ impl Referee {
             return Ok(false);
         }
         trace!(world, "config", "{group:?} {config:?}");
+        p5_one_winner::on_succession(evidence, group, config)?;
         p8_humble_resync::on_succession(group, membership.newest(), config)?;
         if config.id.era != membership.newest().id.era {
             self.on_promotion(world.now, evidence, group, config.clone());

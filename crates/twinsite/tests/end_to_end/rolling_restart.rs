@@ -1,6 +1,15 @@
 //! Stopping each node cleanly in turn, under verified load at both sites.
 
-use crate::harness::{Expect, Lab, Load, SITES, eventually};
+use serde_json::json;
+
+use crate::harness::{Expect, KIB, Lab, Load, SITES, eventually};
+
+fn stop_cleanly(lab: &Lab, node: &str) {
+    lab.wait_in_sync();
+    let pid = lab.pid(node).expect("the node runs");
+    lab.run("sh", "-c").arg(format!("kill -TERM {pid}")).succeeds();
+    eventually("the node has stopped", || lab.pid(node).is_none());
+}
 
 #[test]
 fn a_node_that_is_told_to_stop_hands_over_and_no_host_gets_an_error() {
@@ -10,10 +19,7 @@ fn a_node_that_is_told_to_stop_hands_over_and_no_host_gets_an_error() {
     let hosts = SITES.map(|site| Load::start(&lab, site, "v"));
 
     for node in ["a-node-0", "b-node-0", "a-node-1", "b-node-1"] {
-        lab.wait_in_sync();
-        let pid = lab.pid(node).expect("the node runs");
-        lab.run("sh", "-c").arg(format!("kill -TERM {pid}")).succeeds();
-        eventually("the node has stopped", || lab.pid(node).is_none());
+        stop_cleanly(&lab, node);
         hosts.iter().for_each(Load::wait_for_writes);
         lab.control(&format!("start {node}")).succeeds();
     }
@@ -25,4 +31,35 @@ fn a_node_that_is_told_to_stop_hands_over_and_no_host_gets_an_error() {
         assert_eq!(host.errors(), 0);
         host.finish(&lab);
     }
+}
+
+#[test]
+fn a_rolling_restart_holds_only_hosts_whose_caches_may_be_stale() {
+    let lab = Lab::up("");
+    for stale in ["forward", "refuse"] {
+        let options = format!("--prefer a --resume manual --when-stale {stale}");
+        lab.admin(&format!("group create {stale} {options}")).succeeds();
+        lab.admin(&format!("volume create {stale} --group {stale} --size 1MiB")).succeeds();
+    }
+    for (site, other) in [("b", "a"), ("a", "b")] {
+        lab.admin("wait witness").succeeds();
+        stop_cleanly(&lab, &format!("{site}-node-0"));
+        let data = lab.fill(site, "forward", 0, 4 * KIB);
+        lab.expect_contents(other, "forward", &data);
+        lab.control(&format!("start {site}-node-0")).succeeds();
+        lab.wait_in_sync();
+    }
+    assert_eq!(lab.group("forward")["held_sites"], json!([]));
+    assert_eq!(lab.group("refuse")["held_sites"], json!(["b"]));
+    lab.fill("a", "refuse", 0, 4 * KIB);
+
+    // The hosts at b have seen writes that its image lacks.
+    stop_cleanly(&lab, "b-node-0");
+    lab.fill("b", "forward", 0, 4 * KIB);
+    for step in ["kill a-node-0", "start b-node-0"] {
+        lab.control(step).succeeds();
+    }
+    eventually("the group is unavailable", || lab.group("forward")["state"] == "unavailable");
+    lab.admin("group promote forward --site b --accept-data-loss").succeeds();
+    assert_eq!(lab.group("forward")["held_sites"], json!(["a", "b"]));
 }

@@ -6,6 +6,8 @@
 
 use super::choice::{self, Choice};
 use super::{Case, Circumstances, Patience, Phase};
+use crate::config::Config;
+use crate::ids::Site;
 use crate::membership::Report;
 use crate::status::Rule;
 
@@ -44,12 +46,22 @@ impl Case {
                     base.has(node) && self.oath(node).is_some_and(|it| knows(it) && it.is_out())
                 };
                 kept.fallback.retain(|node| !(sharded && unfit(*node)));
+                if kept.sole_site().is_some_and(|site| self.leaves_amicably(base, site.other())) {
+                    kept.last_defeat = base.last_defeat;
+                }
                 self.grant(kept, choice.rule, circumstances);
             }
             // Waiting out the poll keeps a hopeless case from being polled without pause.
             _ if self.is_troubled() && circumstances.patience == Patience::Fresh => {}
             _ => self.phase = Phase::Calm,
         }
+    }
+
+    /// Whether nothing is wrong but that `site` is leaving, at no risk to its hosts.
+    fn leaves_amicably(&self, base: &Config, site: Site) -> bool {
+        let reports = || base.members.iter().map(|seat| self.present(seat.node));
+        reports().all(|it| it.is_some_and(|it| it.answered == self.poll && it.suspects.is_empty()))
+            && reports().flatten().any(|it| it.seat.site == site && it.harmless)
     }
 
     pub(super) fn is_troubled(&self) -> bool {

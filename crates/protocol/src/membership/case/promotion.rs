@@ -64,6 +64,10 @@ impl Case {
         }
 
         let mut promoted = base.keeping(members);
+        // However the site left, its hosts may have seen writes that its images lack.
+        if !base.has_site(site) {
+            promoted.defeat(site);
+        }
         let promotions = base.id.era.max(known).promotions.saturating_add(1);
         // If the survivor's own site goes on, the other's image is no newer than it was.
         promoted.exposed_since = base.exposed_since.filter(|_| base.has_site(site));
@@ -97,6 +101,7 @@ mod tests {
             fallback: Few::from_slice(&[NodeId(1), NodeId(2)]),
             admissions: Few::new(),
             losses: [1, 0],
+            last_defeat: [0; 2],
             exposed_since: None,
         }
     }
@@ -128,6 +133,7 @@ mod tests {
             met: Few::new(),
             joiners: Vec::new(),
             departing: false,
+            harmless: false,
             wish: None,
         };
         case.hear(node, report);

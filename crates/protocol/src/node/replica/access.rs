@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Replica;
 use crate::config::Config;
 use crate::ids::{Peer, Site};
-use crate::layout::{Resume, WhenStale};
+use crate::layout::WhenStale;
 use crate::membership::Fitness;
 use crate::message::{Route, Stance};
 use crate::node::host::{Cx, Host};
@@ -114,10 +114,15 @@ impl Replica {
 
 /// Whether the group's settings keep the hosts at `site` from using this copy.
 fn is_barred(copy: &Copy, site: Site) -> bool {
-    let losses = copy.allegiance.in_force.as_ref().map_or(0, |config| config.losses[site.index()]);
-    let held = match copy.layout.resume {
-        Resume::Auto => false,
-        Resume::Manual { acknowledged } => losses > acknowledged[site.index()],
-    };
-    held || (site != copy.seat.site && copy.layout.when_stale == WhenStale::Refuse)
+    is_held(copy, site) || (site != copy.seat.site && copy.layout.when_stale == WhenStale::Refuse)
+}
+
+fn is_held(copy: &Copy, site: Site) -> bool {
+    copy.allegiance.in_force.as_ref().is_some_and(|it| it.holds(site, copy.layout.resume))
+}
+
+/// Caches go stale when their hosts are shut out while others write. So it is enough that this
+/// site's hosts would be forwarded, or that the other site's are held.
+pub(super) fn may_leave_harmlessly(copy: &Copy) -> bool {
+    copy.layout.when_stale == WhenStale::Forward || is_held(copy, copy.seat.site.other())
 }

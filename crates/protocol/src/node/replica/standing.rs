@@ -1,6 +1,7 @@
 //! A replica's part in membership: adopting grants, and saying where it stands.
 
 use super::Replica;
+use super::access::may_leave_harmlessly;
 use crate::config::Config;
 use crate::ids::{NodeId, Peer};
 use crate::membership::{Fitness, Image, Pledge, Report, Wish};
@@ -180,6 +181,7 @@ impl Replica {
             met,
             joiners: self.sources.offers(),
             departing: self.departing,
+            harmless: self.departing && may_leave_harmlessly(cx.copy),
             wish: wish.filter(|_| !self.mending),
         };
         self.petition.report(cx, &report);

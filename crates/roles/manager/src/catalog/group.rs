@@ -121,6 +121,13 @@ impl Group {
         });
     }
 
+    pub(crate) fn resume(&self) -> Resume {
+        match self.options.resume {
+            ResumeMode::Auto => Resume::Auto,
+            ResumeMode::Manual => Resume::Manual { acknowledged: self.acknowledged },
+        }
+    }
+
     pub(crate) fn layout(&self) -> Layout {
         let (deleting, kept): (Vec<_>, Vec<_>) =
             self.volumes.iter().partition(|volume| volume.deleted_in.is_some());
@@ -130,10 +137,7 @@ impl Group {
             revision: self.revision,
             prefer: self.prefer,
             when_stale: self.options.when_stale,
-            resume: match self.options.resume {
-                ResumeMode::Auto => Resume::Auto,
-                ResumeMode::Manual => Resume::Manual { acknowledged: self.acknowledged },
-            },
+            resume: self.resume(),
             seats: self.seats.clone(),
             founded: self.founded,
             volumes: kept.iter().map(|volume| volume.spec).collect(),

@@ -122,6 +122,7 @@ impl World {
         config.exposed_since = config.sole_site().map(|_| at);
         if let Some(winner) = config.sole_site() {
             config.losses[winner.other().index()] += 1;
+            config.last_defeat = config.losses;
         }
         (*at_risk, *at_risk_by_witness, *resyncs) = Default::default();
         Arbitration { group, at, config: config.clone(), rule }

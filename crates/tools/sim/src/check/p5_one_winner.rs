@@ -2,7 +2,7 @@
 
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{GroupId, Site};
-use twinsite_protocol::layout::{Resume, WhenStale};
+use twinsite_protocol::layout::{Resume, Seat, WhenStale};
 use twinsite_protocol::status::{CopyState, CopyStatus};
 
 use super::{Verdict, require};
@@ -25,6 +25,27 @@ pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) ->
     let rival = config.id.era == newest.id.era
         && config.sole_site().is_some_and(|site| newest.sole_site() == Some(site.other()));
     require!(!namesake && !rival, "P5 two winners", "{group:?} {config:?} after {newest:?}");
+    Ok(())
+}
+
+/// A site that drops out is held, unless one of its nodes was told to stop, and either its hosts can
+/// go on or the other site's could not.
+pub(crate) fn on_succession(evidence: &Evidence, group: GroupId, new: &Config) -> Verdict {
+    let (old, layout) = (evidence.membership(group).newest(), evidence.layout(group));
+    for site in Site::BOTH {
+        let defeated = new.last_defeat[site.index()] == new.losses[site.index()];
+        let departed = |seat: &Seat| seat.site == site && evidence.departed.contains(&seat.node);
+        let harmless = layout.when_stale == WhenStale::Forward
+            || (layout.resume != Resume::Auto && old.last_defeat[site.other().index()] > 0);
+        let excused = harmless && old.members.iter().any(departed) && new.id.era == old.id.era;
+        let dropped_out = old.has_site(site) && !new.has_site(site);
+        let promoted = new.id.era != old.id.era && !old.has_site(site) && new.has_site(site);
+        require!(
+            defeated || excused || !(dropped_out || promoted),
+            "P5 a site that lost would not be held",
+            "{group:?} {new:?} after {old:?}"
+        );
+    }
     Ok(())
 }
 
@@ -55,7 +76,7 @@ pub(crate) fn on_success(evidence: &Evidence, request: &Request) -> Verdict {
     );
     if let Resume::Manual { acknowledged } = layout.resume {
         require!(
-            configs().any(|config| config.losses[site.index()] <= acknowledged[site.index()]),
+            configs().any(|config| config.last_defeat[site.index()] <= acknowledged[site.index()]),
             "P5 a site resumed without the operator",
             "{request}"
         );

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use twinsite_protocol::ids::{GatewayId, GroupId, Site};
+use twinsite_protocol::layout::WhenStale;
 
 use super::{Verdict, require};
 use crate::agenda::{NEVER, Time, ms};
@@ -60,8 +61,11 @@ fn after_clean_fault(evidence: &Evidence, group: GroupId, fault: Fault) -> Verdi
         "P6 the preferred site lost a clean cut",
         "{group:?}"
     );
+    // After a clean stop even the hosts of a site that is out go on, if they may be forwarded.
+    let forwarded =
+        fault == Fault::Departure && evidence.layout(group).when_stale == WhenStale::Forward;
     for (request, waited, succeeded) in
-        answers(evidence, group).filter(|(request, ..)| won(request.site()))
+        answers(evidence, group).filter(|(request, ..)| forwarded || won(request.site()))
     {
         require!(succeeded, "P6 the winner gave an error", "{fault:?}: {request}");
         require!(

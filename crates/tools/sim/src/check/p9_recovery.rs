@@ -114,7 +114,7 @@ pub(crate) fn has_converged(evidence: &Evidence) -> bool {
     let mut known = copies.chain(evidence.verdicts.iter().flatten().map(|status| status.group));
     known.all(|group| !evidence.is_deleted(group))
         && evidence.layouts.iter().all(|layout| {
-            let losses = evidence.membership(layout.group).newest().losses;
+            let losses = evidence.membership(layout.group).newest().last_defeat;
             let is_held = matches!(layout.resume, Resume::Manual { acknowledged }
             if acknowledged[0] < losses[0] || acknowledged[1] < losses[1]);
             let obeys = |copy: &CopyStatus| {

@@ -34,6 +34,8 @@ pub(crate) struct Evidence {
     pub(crate) verdicts: Vec<Vec<GroupStatus>>,
     /// Copies whose disk was harmed, and which have not claimed to be serving since.
     pub(crate) harmed: BTreeSet<(NodeId, GroupId)>,
+    /// The nodes that have ever been told to stop.
+    pub(crate) departed: BTreeSet<NodeId>,
     /// Each time that bits rotted, and where.
     pub(crate) rot: Vec<(Time, NodeId)>,
     /// When more disks were harmed than any system could survive.
@@ -50,6 +52,7 @@ impl Evidence {
             copies: scenario.topology.nodes().map(|_| Vec::new()).collect(),
             verdicts: scenario.topology.witnesses().map(|_| Vec::new()).collect(),
             harmed: BTreeSet::new(),
+            departed: BTreeSet::new(),
             rot: Vec::new(),
             calamity: None,
             first_fault: None,

@@ -203,6 +203,14 @@ impl Nemesis {
             | Fault::EmptyWitnessDisk => self.harm(world, evidence, blow),
             Fault::Calamity => self.bring_calamity(world, evidence, blow),
             Fault::SurvivorLoss => self.lay_siege(world, evidence, blow),
+            Fault::Departure => {
+                let node = blow.node(world);
+                trace!(world, "fault", "{} departs", Name::from(node));
+                evidence.departed.insert(node);
+                world.tell(Peer::Node(node), Input::Node(NodeInput::Depart));
+                self.agenda.add(world.now, Step::SeeOff(node, world.now + ms(2000), until));
+                true
+            }
             _ => {
                 self.disturb(world, blow);
                 true
@@ -222,12 +230,6 @@ impl Nemesis {
         let has_disk = |peer| !matches!(peer, Peer::Gateway(_));
         match blow.fault {
             Fault::NodeKill => self.fell_one(world, blow, Death::Kill, is_node),
-            Fault::Departure => {
-                let node = blow.node(world);
-                trace!(world, "fault", "{} departs", Name::from(node));
-                world.tell(Peer::Node(node), Input::Node(NodeInput::Depart));
-                self.agenda.add(world.now, Step::SeeOff(node, world.now + ms(2000), until));
-            }
             Fault::PowerLoss => self.fell_one(world, blow, Death::PowerLoss, has_disk),
             Fault::GatewayKill => {
                 let death = world.dice.one_of(&[Death::Kill, Death::PowerLoss]);

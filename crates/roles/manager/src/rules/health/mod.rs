@@ -8,7 +8,7 @@ mod resync;
 #[cfg(test)]
 mod tests;
 
-use twinsite_api::admin::{AtRisk, GroupState, GroupView, ResumeMode};
+use twinsite_api::admin::{AtRisk, GroupState, GroupView};
 use twinsite_api::sync::GivenUpStatus;
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
@@ -243,11 +243,8 @@ impl<'a> Evidence<'a> {
     }
 
     fn held_sites(&self) -> Vec<Site> {
-        let losses = self.config().map_or([0; 2], |config| config.losses);
-        let is_held = |site: &Site| {
-            self.group.options.resume == ResumeMode::Manual
-                && losses[site.index()] > self.group.acknowledged[site.index()]
-        };
+        let is_held =
+            |site: &Site| self.config().is_some_and(|it| it.holds(*site, self.group.resume()));
         Site::BOTH.into_iter().filter(is_held).collect()
     }
 }

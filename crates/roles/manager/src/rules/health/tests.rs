@@ -1,4 +1,4 @@
-use twinsite_api::admin::{GroupOptions, GroupState::*, ResyncPhase, Shortage};
+use twinsite_api::admin::{GroupOptions, GroupState::*, ResumeMode, ResyncPhase, Shortage};
 use twinsite_protocol::ids::ShardIndex;
 use twinsite_protocol::status::ResyncState::{Away, Copying, NoRoom, Paused, Queued};
 use twinsite_protocol::status::{CopyState::*, Exposure, ResyncState, ResyncStatus};
@@ -248,7 +248,7 @@ fn a_site_is_held_until_its_loss_is_acknowledged() {
         (ResumeMode::Manual, 2, false),
     ] {
         let mut scene = pair("a0 b0").says("a0 b0", Serving);
-        scene.memory.config.losses = [0, 2];
+        scene.memory.config.last_defeat = [0, 2];
         (scene.group.options.resume, scene.group.acknowledged) = (resume, [0, acknowledged]);
         let view = scene.view();
         assert_eq!(view.state, InSync);
