@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::JoinHandle;
 
-use super::exchange::Contact;
+use super::Contact;
 use crate::standing::{canvass, listed};
 
 pub(super) struct Compass {

@@ -7,39 +7,17 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_identity::Credential;
 
-use super::Chart;
 use super::compass::Compass;
 use super::wire::{Call, Cursor, HOLD, Reply, Report, Run, Stamp};
+use super::{Chart, Contact};
 use crate::Standing;
 
-/// A cut link says nothing, so this is also how soon the manager hears of a heal.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// For a whole call, whose bodies may be megabytes.
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// However the manager hurries it, a role rests this many times as long as it takes to report.
 const REST_FACTOR: u32 = 20;
-
-/// Where the manager is, and who is calling it.
-#[derive(Clone, Debug)]
-pub struct Contact {
-    /// `HOST:PORT`, or several with commas between them.
-    pub address: String,
-    pub credential: Credential,
-    /// Whatever is on it goes with every call.
-    pub chart: Chart,
-}
-
-impl Contact {
-    pub(super) fn agent(&self) -> ureq::Agent {
-        crate::transport::tls_agent(
-            &self.credential,
-            twinsite_identity::Role::Manager,
-            CONNECT_TIMEOUT,
-        )
-    }
-}
 
 pub(super) trait Role: Send + 'static {
     const PATH: &str;

@@ -6,8 +6,8 @@ use twinsite_protocol::extent::Piece;
 use twinsite_protocol::ids::{GroupId, VolumeId};
 
 use super::compass::Compass;
-use super::exchange::{self, Contact};
 use super::wire::EXCERPT_PATH;
+use super::{Contact, exchange};
 use crate::Name;
 
 /// A node's account of what it keeps of one group.

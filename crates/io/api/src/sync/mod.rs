@@ -6,6 +6,7 @@
 //! A role that blocks for long looks silent, as it should.
 
 mod compass;
+mod contact;
 mod directory;
 mod exchange;
 mod given_up;
@@ -14,8 +15,9 @@ mod tracker;
 mod vitals;
 pub mod wire;
 
+pub use contact::Contact;
 pub use directory::{Directory, Listing};
-pub use exchange::{Contact, SyncThread};
+pub use exchange::SyncThread;
 pub use given_up::{Delivery, Errand, Excerpt, GivenUpStatus, Parcel, ParcelStatus, Porter};
 pub use roles::{NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;

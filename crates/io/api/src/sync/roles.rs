@@ -7,7 +7,8 @@ use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, WitnessId};
 use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
-use super::exchange::{self, Contact, Role, SyncThread};
+use super::Contact;
+use super::exchange::{self, Role, SyncThread};
 use super::tracker::{Tracker, Update};
 use super::wire::{self, GatewayOrder, NodeNews, NodeOrder, Notice, WitnessNews, WitnessOrder};
 use super::{Directory, DiskUse, GivenUpStatus};
