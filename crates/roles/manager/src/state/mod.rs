@@ -1,6 +1,7 @@
 //! Everything that the manager has in memory. Nothing here does I/O.
 
 mod absences;
+mod account;
 mod exchange;
 mod feed;
 mod findings;
@@ -19,10 +20,11 @@ mod wanted;
 use std::collections::HashMap;
 use std::time::Duration;
 
+pub(crate) use account::{Moment, SILENCE};
 pub(crate) use exchange::{Gateways, Nodes, Role, Witnesses};
 pub(crate) use fleet::Fleet;
 pub(crate) use meter::Meter;
-pub(crate) use reports::{Certificate, Moment, Reports, SILENCE};
+pub(crate) use reports::{Certificate, Reports};
 pub(crate) use resync::{is_moving, reading};
 pub(crate) use timeline::Point;
 use twinsite_api::Name;

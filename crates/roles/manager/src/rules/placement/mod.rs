@@ -5,6 +5,7 @@
 //! partner, so few are cheap; but a lost node is rebuilt from its partners, so several are quick.
 
 pub(crate) mod moves;
+mod rank;
 pub(crate) mod shape;
 #[cfg(test)]
 mod tests;
@@ -15,12 +16,9 @@ use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::layout::Seat;
 
 use self::moves::Motive;
+use self::rank::Rank;
 use crate::catalog::Group;
 
-/// A node is given more partners than this only if no other choice keeps its copies apart.
-const PARTNERS_MAX: usize = 32;
-/// New partners are sought until a node has this many for each other copy in a shard.
-const SCATTER: usize = 4;
 /// A node may carry this many times its site's mean load, to stay with its partners.
 const SLACK: f64 = 1.08;
 /// What may be on its way to one node. The first move is allowed whatever it weighs.
@@ -79,30 +77,6 @@ struct Vacancy<'a> {
     copies_per_site: u8,
     /// None in a new shard, to which no data has to be copied.
     motive: Option<Motive>,
-}
-
-/// What speaks against a node, the gravest first.
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
-struct Rank {
-    closeness: Closeness,
-    short_of_room: bool,
-    partners_over_max: usize,
-    busy: bool,
-    /// Zero within the slack.
-    overload: f64,
-    /// Only rebalancing seeks out idle nodes, whatever partners that brings.
-    has_its_share: bool,
-    /// Partners beyond the scatter, and chances missed to come up to it.
-    off_scatter: usize,
-    load: f64,
-}
-
-/// What one failure could take from a shard, besides this copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Closeness {
-    Apart,
-    SameRack,
-    SameHost,
 }
 
 impl Placer {
@@ -192,51 +166,6 @@ impl Placer {
         open.filter(|node| !taken.contains(node) && !vacancy.mates.contains(node))
             .map(|node| (node, self.rank(node, vacancy)))
             .reduce(|best, next| if next.1 < best.1 { next } else { best })
-    }
-
-    fn rank(&self, node: usize, vacancy: &Vacancy) -> Rank {
-        let tally = &self.tallies[node];
-        let load = (tally.weight + vacancy.weight) / tally.capacity;
-        let scatter = SCATTER * (2 * usize::from(vacancy.copies_per_site) - 1);
-        Rank {
-            closeness: self.closeness(node, vacancy.mates),
-            short_of_room: tally.short_of_room,
-            partners_over_max: self.partners_over(PARTNERS_MAX, node, vacancy.mates),
-            busy: vacancy.motive.is_some() && tally.is_busy(),
-            overload: if self.is_overloaded(node) { load } else { 0.0 },
-            has_its_share: vacancy.motive == Some(Motive::Balance) && !self.is_idle(node),
-            off_scatter: self.partners_over(scatter, node, vacancy.mates)
-                + self.repeats_under(scatter, node, vacancy.mates),
-            load,
-        }
-    }
-
-    fn closeness(&self, node: usize, mates: &[usize]) -> Closeness {
-        let me = &self.tallies[node];
-        let local = mates.iter().map(|mate| &self.tallies[*mate]).filter(|it| it.site == me.site);
-        let closeness = |mate: &Tally| match (mate.host, mate.rack) {
-            (Some(_), _) if mate.host == me.host => Closeness::SameHost,
-            (_, Some(_)) if mate.rack == me.rack => Closeness::SameRack,
-            _ => Closeness::Apart,
-        };
-        local.map(closeness).max().unwrap_or(Closeness::Apart)
-    }
-
-    /// How many ends of the partnerships that joining `mates` would begin are beyond `limit`.
-    fn partners_over(&self, limit: usize, node: usize, mates: &[usize]) -> usize {
-        let (mut mine, mut over) = (self.tallies[node].partners, 0);
-        for &mate in mates.iter().filter(|mate| self.shared[self.pair(**mate, node)] == 0) {
-            over += usize::from(mine >= limit) + usize::from(self.tallies[mate].partners >= limit);
-            mine += 1;
-        }
-        over
-    }
-
-    /// How many of `mates` are the node's partners already, though both have fewer than `limit`.
-    fn repeats_under(&self, limit: usize, node: usize, mates: &[usize]) -> usize {
-        let is_under = |node: usize| self.tallies[node].partners < limit;
-        let repeats = mates.iter().filter(|mate| self.shared[self.pair(**mate, node)] > 0);
-        repeats.filter(|mate| is_under(node) && is_under(**mate)).count()
     }
 
     /// Its load, as a multiple of its site's mean.

@@ -3,11 +3,9 @@
 use twinsite_protocol::ids::NodeId;
 use twinsite_protocol::layout::Seat;
 
-use super::{Closeness, Placer, Rank, Vacancy, shape};
+use super::rank::Closeness;
+use super::{Placer, Vacancy, shape};
 use crate::catalog::Group;
-
-/// A seat moves for balance only to a node whose load is then lower by this factor.
-const GAIN_MIN: f64 = 1.02;
 
 /// The most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,16 +72,5 @@ impl Placer {
     fn has_idle_neighbour(&self, node: usize) -> bool {
         let mut neighbours = self.sites[self.tallies[node].site.index()].all.iter();
         neighbours.any(|other| self.is_idle(*other) && !self.tallies[*other].is_busy())
-    }
-}
-
-impl Rank {
-    /// Every such move parts two copies, or else lowers the higher load of its two nodes, so
-    /// rebalancing comes to an end.
-    fn improves_on(&self, old: &Rank) -> bool {
-        let levels = self.closeness == old.closeness
-            && self.partners_over_max == 0
-            && self.load * GAIN_MIN < old.load;
-        self.short_of_room <= old.short_of_room && (self.closeness < old.closeness || levels)
     }
 }

@@ -6,6 +6,7 @@ use rand::{Rng, SeedableRng};
 use twinsite_api::admin::GroupOptions;
 
 use super::moves::{Motive, Move};
+use super::rank::{Closeness, PARTNERS_MAX, SCATTER};
 use super::shape::{Bulk, lightest_shard};
 use super::*;
 
