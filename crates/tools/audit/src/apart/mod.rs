@@ -72,7 +72,9 @@ impl Record {
         }
         if !self.duration.is_zero() {
             let mut patterns = Pattern::ORDINARY.to_vec();
-            patterns.extend(self.scatter.iter().flat_map(|_| [Pattern::Scatter, Pattern::Roam]));
+            patterns.extend(
+                self.scatter.iter().flat_map(|_| [Pattern::Scatter, Pattern::Roam, Pattern::Burst]),
+            );
             let _load = Load::start(&recorder, &groups, &patterns, self.seed);
             thread::sleep(self.duration);
         }

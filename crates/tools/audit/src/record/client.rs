@@ -22,21 +22,27 @@ pub struct Client<'r> {
     site: Site,
     volume: VolumeId,
     connection: Option<(Connection, Time)>,
+    requests_sent: u64,
 }
 
 /// A request that has been sent. It joins the record when its answer is collected.
 #[must_use]
 pub struct InFlight<'c, 'r> {
     client: &'c mut Client<'r>,
+    request: Pending,
+}
+
+struct Pending {
+    cookie: u64,
     written: Option<Value>,
     sectors: Range<u64>,
     start: Time,
-    sent: io::Result<()>,
+    sent: bool,
 }
 
 impl<'r> Client<'r> {
     pub fn new(recorder: &'r Recorder, site: Site, volume: VolumeId) -> Self {
-        Client { recorder, site, volume, connection: None }
+        Client { recorder, site, volume, connection: None, requests_sent: 0 }
     }
 
     pub fn connect(&mut self) -> io::Result<()> {
@@ -57,6 +63,22 @@ impl<'r> Client<'r> {
     /// Fails only if there is no connection, in which case nothing was sent.
     pub fn send(&mut self, request: Request, sectors: Range<u64>) -> io::Result<InFlight<'_, 'r>> {
         self.connect()?;
+        let request = self.transmit(request, sectors);
+        Ok(InFlight { client: self, request })
+    }
+
+    /// Sends them all before taking any answer, as a guest with a deep queue does, so they must be
+    /// small enough for the sockets to hold. Returns whether all succeeded.
+    pub fn ask_at_once(&mut self, requests: Vec<(Request, Range<u64>)>) -> bool {
+        if self.connect().is_err() {
+            return false;
+        }
+        let pending =
+            requests.into_iter().map(|(it, sectors)| self.transmit(it, sectors)).collect();
+        self.collect(pending).iter().all(Option::is_some)
+    }
+
+    fn transmit(&mut self, request: Request, sectors: Range<u64>) -> Pending {
         let mut payload = Vec::new();
         let (command, written) = match request {
             Request::Read => (Command::Read, None),
@@ -72,28 +94,33 @@ impl<'r> Client<'r> {
         };
         let (connection, _) = self.connection.as_mut().expect("just connected");
         let (offset, length) = (sectors.start * SECTOR as u64, byte_length(&sectors) as u32);
-        let start = self.recorder.now();
-        let sent = connection.send(command, offset, length, &payload);
-        Ok(InFlight { client: self, written, sectors, start, sent })
+        self.requests_sent += 1;
+        let (cookie, start) = (self.requests_sent, self.recorder.now());
+        let sent = connection.send(cookie, command, offset, length, &payload).is_ok();
+        Pending { cookie, written, sectors, start, sent }
     }
-}
 
-impl InFlight<'_, '_> {
-    /// Waits for the answer. Returns as [`Client::ask`] does.
-    pub fn collect(self) -> Option<Values> {
-        let InFlight { client, written, sectors, start, sent } = self;
-        let Client { recorder, site, volume, .. } = *client;
-        let (connection, opened) = client.connection.as_mut().expect("sent on it");
-        let mut data = vec![0; if written.is_none() { byte_length(&sectors) } else { 0 }];
-        let outcome = match sent.and_then(|()| connection.receive(&mut data)) {
-            Ok(0) => Outcome::Done,
-            Ok(error) => Outcome::Error(error),
-            Err(_) => Outcome::Disconnected(*opened),
-        };
-        let end = recorder.now();
-        if let Outcome::Disconnected(_) = outcome {
-            client.connection = None;
+    /// Returns the answers in the order in which they came.
+    fn collect(&mut self, mut pending: Vec<Pending>) -> Vec<Option<Values>> {
+        let (mut connection, opened) = self.connection.take().expect("they were sent on it");
+        let mut answers = Vec::new();
+        let all_sent = pending.iter().all(|request| request.sent);
+        while all_sent && !pending.is_empty() {
+            let Ok((index, outcome, data)) = next_reply(&mut connection, &pending) else { break };
+            answers.push(self.record(pending.swap_remove(index), outcome, &data));
         }
+        if pending.is_empty() {
+            self.connection = Some((connection, opened));
+        }
+        let lost = |request| self.record(request, Outcome::Disconnected(opened), &[]);
+        answers.extend(pending.into_iter().map(lost));
+        answers
+    }
+
+    fn record(&self, request: Pending, outcome: Outcome, data: &[u8]) -> Option<Values> {
+        let Pending { written, sectors, start, .. } = request;
+        let Client { recorder, site, volume, .. } = *self;
+        let end = recorder.now();
         let seen = (outcome == Outcome::Done).then(|| {
             let returned = sectors.clone().zip(data.chunks(SECTOR));
             returned.map(|(sector, bytes)| recorder.place(volume, sector).decode(bytes)).collect()
@@ -105,6 +132,29 @@ impl InFlight<'_, '_> {
         recorder.add(Op { site, volume, sectors, action, start, end, outcome });
         seen
     }
+}
+
+impl InFlight<'_, '_> {
+    /// Waits for the answer. Returns as [`Client::ask`] does.
+    pub fn collect(self) -> Option<Values> {
+        self.client.collect(vec![self.request]).remove(0)
+    }
+}
+
+/// Which of `pending` is answered next, how, and with what data.
+fn next_reply(
+    connection: &mut Connection,
+    pending: &[Pending],
+) -> io::Result<(usize, Outcome, Vec<u8>)> {
+    let (error, cookie) = connection.receive()?;
+    let index = pending.iter().position(|request| request.cookie == cookie);
+    let index = index.ok_or_else(|| io::Error::other("a reply to no request"))?;
+    let Pending { written, sectors, .. } = &pending[index];
+    Ok(match (error, written) {
+        (0, None) => (index, Outcome::Done, connection.receive_data(byte_length(sectors))?),
+        (0, Some(_)) => (index, Outcome::Done, Vec::new()),
+        _ => (index, Outcome::Error(error), Vec::new()),
+    })
 }
 
 fn byte_length(sectors: &Range<u64>) -> usize {

@@ -17,6 +17,7 @@ pub const BUSY_SECTORS: u64 = 2 * MIB;
 
 const HOT: Range<u64> = 0..16;
 const CHAINS: Range<u64> = 16..1024;
+const BURST_DEPTH: usize = 16;
 const THINK_TIME: Duration = Duration::from_millis(4);
 const BACK_OFF: Duration = Duration::from_millis(25);
 
@@ -35,6 +36,8 @@ pub enum Pattern {
     Scatter,
     /// Likewise, but from 512 B, with trims, and so slowly that a lost write is not soon replaced.
     Roam,
+    /// Many small requests at once on one connection, which overlap each other and the chains.
+    Burst,
 }
 
 impl Pattern {
@@ -97,8 +100,9 @@ impl Worker {
                 Pattern::Chain => self.step as usize % volumes.len(),
                 _ => self.rng.random_range(0..volumes.len()),
             };
-            let (request, sectors) = self.choose(recorder.volume(volumes[index]).sectors);
-            if clients[index].ask(request, sectors).is_none() {
+            let sectors = recorder.volume(volumes[index]).sectors;
+            let depth = if let Pattern::Burst = self.pattern { BURST_DEPTH } else { 1 };
+            if !clients[index].ask_at_once((0..depth).map(|_| self.choose(sectors)).collect()) {
                 thread::sleep(BACK_OFF);
                 continue;
             }
@@ -106,6 +110,7 @@ impl Worker {
             let think_time = match self.pattern {
                 Pattern::Flood | Pattern::Scatter => continue,
                 Pattern::Roam => 5 * THINK_TIME,
+                Pattern::Burst => 25 * THINK_TIME,
                 Pattern::Hot | Pattern::Mixed | Pattern::Chain => THINK_TIME,
             };
             thread::sleep(think_time.mul_f64(self.rng.random_range(0.0..2.0)));
@@ -142,6 +147,10 @@ impl Worker {
             Pattern::Scatter => {
                 let length = 8 << self.rng.random_range(0..=6);
                 (self.any_request(), self.somewhere(0..volume_sectors, length))
+            }
+            Pattern::Burst => {
+                let length = self.rng.random_range(1..=24);
+                (self.any_request(), self.somewhere(0..128, length))
             }
             Pattern::Roam => {
                 let length = 1 << self.rng.random_range(0..=9);

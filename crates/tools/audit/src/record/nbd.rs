@@ -1,4 +1,4 @@
-//! Just enough of an NBD client: fixed newstyle, `NBD_OPT_GO`, simple replies, one request at a time.
+//! Just enough of an NBD client: fixed newstyle, `NBD_OPT_GO` and simple replies.
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -32,7 +32,6 @@ pub(super) enum Command {
 
 pub(super) struct Connection {
     stream: TcpStream,
-    cookie: u64,
 }
 
 impl Connection {
@@ -45,7 +44,7 @@ impl Connection {
         sockopt::set_tcp_keepintvl(&stream, PROBE_EVERY)?;
         sockopt::set_tcp_keepcnt(&stream, GIVE_UP_AFTER.div_duration_f32(PROBE_EVERY) as u32)?;
         sockopt::set_socket_keepalive(&stream, true)?;
-        let mut connection = Connection { stream, cookie: 0 };
+        let mut connection = Connection { stream };
         connection.negotiate(export)?;
         Ok(connection)
     }
@@ -79,17 +78,17 @@ impl Connection {
     /// Never sets FUA and never flushes: every acknowledged write is promised durable without.
     pub(super) fn send(
         &mut self,
+        cookie: u64,
         command: Command,
         offset: u64,
         length: u32,
         payload: &[u8],
     ) -> io::Result<()> {
-        self.cookie += 1;
         let request: [&[u8]; 7] = [
             &REQUEST_MAGIC.to_be_bytes(),
             &0u16.to_be_bytes(),
             &(command as u16).to_be_bytes(),
-            &self.cookie.to_be_bytes(),
+            &cookie.to_be_bytes(),
             &offset.to_be_bytes(),
             &length.to_be_bytes(),
             payload,
@@ -97,15 +96,16 @@ impl Connection {
         self.stream.write_all(&request.concat())
     }
 
-    /// Returns the NBD error number, and fills `data` if that is zero.
-    pub(super) fn receive(&mut self, data: &mut [u8]) -> io::Result<u32> {
+    /// Returns the next reply's NBD error number and its cookie.
+    pub(super) fn receive(&mut self) -> io::Result<(u32, u64)> {
         expect(self.take_u32()? == SIMPLE_REPLY_MAGIC, "bad reply")?;
-        let error = self.take_u32()?;
-        expect(u64::from_be_bytes(self.take()?) == self.cookie, "reply to another request")?;
-        if error == 0 {
-            self.stream.read_exact(data)?;
-        }
-        Ok(error)
+        Ok((self.take_u32()?, u64::from_be_bytes(self.take()?)))
+    }
+
+    /// What follows the reply to a read that succeeded.
+    pub(super) fn receive_data(&mut self, length: usize) -> io::Result<Vec<u8>> {
+        let mut data = vec![0; length];
+        self.stream.read_exact(&mut data).map(|()| data)
     }
 
     fn take_u32(&mut self) -> io::Result<u32> {

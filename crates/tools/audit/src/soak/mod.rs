@@ -92,7 +92,13 @@ impl Layout {
             group_options,
             journal_size: "16MiB",
             volume_sectors: 16 * MIB,
-            patterns: &[Pattern::Hot, Pattern::Mixed, Pattern::Chain, Pattern::Roam],
+            patterns: &[
+                Pattern::Hot,
+                Pattern::Mixed,
+                Pattern::Chain,
+                Pattern::Roam,
+                Pattern::Burst,
+            ],
             compressible: true,
             ..Plan::USUAL
         }
