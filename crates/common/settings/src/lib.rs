@@ -29,6 +29,9 @@ pub struct NodeSettings {
     pub journal_bytes: Option<u64>,
     /// Whether data for the other site is compressed when that pays. It is unless this is false.
     pub compress: Option<bool>,
+    /// Whether to poll between steady writes, which is quicker than sleeping and takes more CPU.
+    /// Unless this says, it is done where there are eight cores or more.
+    pub poll: Option<bool>,
     pub disk_faults_file: Option<PathBuf>,
     pub cuts_file: Option<PathBuf>,
     pub nodes: Vec<NodeEntry>,
@@ -61,8 +64,9 @@ pub struct GatewaySettings {
     pub serve_unattached: bool,
     pub manager: String,
     pub metrics: Option<SocketAddr>,
-    /// As for a node.
+    /// These two are as for a node.
     pub compress: Option<bool>,
+    pub poll: Option<bool>,
     pub cuts_file: Option<PathBuf>,
     pub nodes: Vec<NodeEntry>,
 }

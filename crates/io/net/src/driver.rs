@@ -39,6 +39,11 @@ pub trait Host<M: Machine> {
 
     /// Ends a turn. Its messages are on their way.
     fn end_turn(&mut self) {}
+
+    /// Whether to look for events again at once, having found none, instead of sleeping.
+    fn stays_awake(&mut self) -> bool {
+        false
+    }
 }
 
 /// Runs `machine` until its host fails. It is meant for a task of a single-threaded runtime.
@@ -54,8 +59,9 @@ pub async fn drive<M: Machine, H: Host<M>>(
     // Turns are bounded already, and the runtime's own budget would only put off their writes.
     unconstrained(async move {
         loop {
-            poll_fn(|cx| driver.poll_events(cx)).await?;
-            driver.take_turn();
+            if poll_fn(|cx| driver.poll_events(cx)).await? {
+                driver.take_turn();
+            }
             // The runtime asks the kernel what is ready, so that the next turn misses no beat.
             tokio::task::yield_now().await;
         }
@@ -74,7 +80,8 @@ struct Driver<M: Machine, H> {
 }
 
 impl<M: Machine, H: Host<M>> Driver<M, H> {
-    fn poll_events(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), H::Error>> {
+    /// Whether there is anything for a turn to do.
+    fn poll_events(&mut self, cx: &mut Context<'_>) -> Poll<Result<bool, H::Error>> {
         self.network.receive(cx, |arrival| self.events.push(event_of(arrival)));
         self.host.poll_inputs(&mut self.machine, cx, &mut self.inputs)?;
         let ticked = self.ticks.poll_tick(cx).is_ready();
@@ -86,9 +93,9 @@ impl<M: Machine, H: Host<M>> Driver<M, H> {
         self.events.extend(ticked.then_some(Event::Tick));
         if self.events.is_empty() && !self.machine.has_backlog() {
             self.network.flush();
-            return Poll::Pending;
+            return if self.host.stays_awake() { Poll::Ready(Ok(false)) } else { Poll::Pending };
         }
-        Poll::Ready(Ok(()))
+        Poll::Ready(Ok(true))
     }
 
     fn take_turn(&mut self) {

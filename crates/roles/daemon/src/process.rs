@@ -12,6 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use twinsite_net::{Compression, Destination};
 use twinsite_protocol::ids::{Peer, Site};
 use twinsite_settings::NodeEntry;
+use twinsite_vigil::Vigil;
 
 /// Runs a role on this thread until it fails or is told to stop.
 ///
@@ -90,4 +91,10 @@ pub(crate) fn node_addresses(nodes: &[NodeEntry]) -> BTreeMap<Peer, String> {
 pub(crate) fn compression(setting: Option<bool>, here: Site, nodes: &[NodeEntry]) -> Compression {
     let far = nodes.iter().filter(|node| node.site != here).map(|node| Peer::Node(node.id));
     if setting.unwrap_or(true) { Compression::Towards(far.collect()) } else { Compression::Off }
+}
+
+/// Unless told, only a machine with cores to spare polls.
+pub(crate) fn vigil(setting: Option<bool>) -> Vigil {
+    let is_roomy = || std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 8);
+    Vigil::new(setting.unwrap_or_else(is_roomy))
 }

@@ -151,6 +151,9 @@ pub(crate) struct Up {
     /// Whether data is compressed on the link when that pays [default: true]
     #[arg(long, value_name = "BOOL")]
     pub(crate) compress: Option<bool>,
+    /// Whether nodes and gateways poll between steady writes [default: true with 8 cores or more]
+    #[arg(long, value_name = "BOOL")]
+    pub(crate) poll: Option<bool>,
     /// The round trip between the witness's site and a or b [default: 10ms]
     #[arg(long, value_name = "DURATION", value_parser = round_trip)]
     pub(crate) witness_rtt: Option<Duration>,

@@ -30,6 +30,7 @@ pub(crate) struct State {
     pub(crate) topology: Topology,
     pub(crate) shape: Shape,
     pub(crate) compress: Option<bool>,
+    pub(crate) poll: Option<bool>,
     pub(crate) repair_after: Option<Duration>,
     pub(crate) first_port: u16,
     pub(crate) cuts: CutList,
@@ -103,7 +104,7 @@ impl Lab {
     }
 
     pub(crate) fn write_configs(&self) -> anyhow::Result<()> {
-        let (plan, folder, State { shape, topology, compress, repair_after, .. }) =
+        let (plan, folder, State { shape, topology, compress, poll, repair_after, .. }) =
             (&self.plan(), &self.folder, &self.state);
         let configs = Configs {
             plan,
@@ -111,6 +112,7 @@ impl Lab {
             shape: *shape,
             journal_bytes: topology.journal_bytes,
             compress: *compress,
+            poll: *poll,
             repair_after: *repair_after,
         };
         folder.make_subfolders()?;
@@ -166,6 +168,7 @@ impl State {
             topology,
             shape: Shape::default(),
             compress: None,
+            poll: None,
             repair_after: None,
             first_port: 0,
             cuts: CutList::default(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use twinsite_protocol::ids::Lsn;
 use twinsite_protocol::node::{NodeInput, Record};
+use twinsite_vigil::Vigil;
 
 use super::gauge::Pressure;
 use super::threads::Context;
@@ -29,6 +30,7 @@ pub(super) struct Journaler {
     pub(super) journal: Journal,
     pub(super) jobs: Receiver<JournalJob>,
     pub(super) marks: Sender<Mark>,
+    pub(super) vigil: Vigil,
 }
 
 impl Journaler {
@@ -64,6 +66,7 @@ impl Journaler {
                 let durable = self.journal.synced(batch);
                 if std::mem::replace(&mut reported, durable) < durable {
                     context.deliver(NodeInput::Synced(durable));
+                    self.vigil.worked();
                 }
             }
         }
@@ -74,6 +77,11 @@ impl Journaler {
     fn wait(&mut self) -> Option<JournalJob> {
         if self.journal.has_batch() {
             return self.jobs.try_recv().ok();
+        }
+        while self.vigil.keep() {
+            if let Ok(job) = self.jobs.try_recv() {
+                return Some(job);
+            }
         }
         let job = self.jobs.recv_timeout(IDLE).ok();
         if job.is_none() {

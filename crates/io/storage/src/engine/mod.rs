@@ -30,6 +30,7 @@ use std::time::{Duration, Instant};
 use twinsite_protocol::ids::{Lsn, NodeId};
 use twinsite_protocol::node::{Ledger, NodeInput, Record};
 use twinsite_protocol::store::{StoreOp, Unencoded};
+use twinsite_vigil::Vigil;
 
 use self::checkpointer::Checkpointer;
 use self::journaler::{JournalJob, Journaler};
@@ -52,6 +53,8 @@ pub struct EngineOptions {
     pub node: NodeId,
     /// The size of the ring, if not that of [`Geometry::PRODUCTION`].
     pub journal_bytes: Option<u64>,
+    /// For the journal's thread.
+    pub vigil: Vigil,
     /// For tests: a file that may hold [`twinsite_settings::DiskFaults`].
     pub disk_faults_file: Option<PathBuf>,
 }
@@ -147,7 +150,7 @@ impl Engine {
         }
 
         let ((to_journal, jobs), (to_marks, marks)) = (channel(), channel());
-        let journaler = Journaler { journal, jobs, marks: to_marks };
+        let journaler = Journaler { journal, jobs, marks: to_marks, vigil: options.vigil };
         let (store, (to_saver, sealed)) = (Arc::new(Mutex::new(store)), channel());
         let saver =
             Checkpointer { store: store.clone(), sealed, marks, journal: to_journal.clone() };

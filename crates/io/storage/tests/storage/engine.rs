@@ -11,6 +11,7 @@ use twinsite_protocol::node::{Ledger, NodeInput, Record};
 use twinsite_protocol::store::{Answer, Asker, Query, QueryId, StoreOp, Unencoded};
 use twinsite_settings::DiskFaults;
 use twinsite_storage::{DiskError, Engine, EngineOptions};
+use twinsite_vigil::Vigil;
 
 use crate::model::{Model, Op, Sector, sectors_of};
 use crate::rig::dice;
@@ -28,6 +29,7 @@ struct Node {
 impl Node {
     fn open(dir: &Path) -> Node {
         let options = EngineOptions {
+            vigil: Vigil::new(true),
             dir: dir.join("node"),
             node: NodeId(1),
             journal_bytes: Some(64 << 10),

@@ -55,7 +55,7 @@ async fn serve(settings: GatewaySettings, file: PathBuf) -> anyhow::Result<Infal
     }));
     tracing::info!(volumes = volumes.current().volumes.len(), "the gateway is up");
 
-    let desk = Rc::new(Desk::new(volumes, admission, monitor));
+    let desk = Rc::new(Desk::new(volumes, admission, monitor, process::vigil(settings.poll)));
     spawn_local(desk.clone().follow_directory());
     spawn_local(twinsite_nbd::serve(listener, Some(tls), desk.clone(), Limits::default()));
     let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now());

@@ -24,6 +24,7 @@ use twinsite_protocol::store::StoreOp;
 use twinsite_protocol::time::Instant;
 use twinsite_settings::NodeSettings;
 use twinsite_storage::{DiskError, Engine, EngineOptions};
+use twinsite_vigil::Vigil;
 
 use self::departure::{Departure, departure};
 use self::given_up::Keeper;
@@ -74,8 +75,19 @@ async fn serve(
     let _manager = follow_manager(&manager, settings.id, courier, keeper.clone(), space);
     let node = Node::new(node_options(&settings), ledger, last, clock::now());
     let (records, ops, synced) = (Vec::new(), Vec::new(), last);
-    let host =
-        NodeHost { engine, records, ops, monitor, synced, completions, keeper, mailbox, departure };
+    let vigil = process::vigil(settings.poll);
+    let host = NodeHost {
+        engine,
+        records,
+        ops,
+        monitor,
+        synced,
+        completions,
+        keeper,
+        mailbox,
+        departure,
+        vigil,
+    };
     let failed = drive(node, network, host).await;
     failed.with_context(|| format!("the disk under {} has failed", settings.dir.display()))
 }
@@ -85,6 +97,7 @@ fn engine_options(settings: &NodeSettings) -> EngineOptions {
         dir: settings.dir.clone(),
         node: settings.id,
         journal_bytes: settings.journal_bytes,
+        vigil: process::vigil(settings.poll),
         disk_faults_file: settings.disk_faults_file.clone(),
     }
 }
@@ -163,6 +176,7 @@ struct NodeHost {
     synced: Lsn,
     keeper: Keeper,
     departure: Departure,
+    vigil: Vigil,
     mailbox: Mailbox<NodeInput, Update<CopyStatus>>,
 }
 
@@ -206,10 +220,17 @@ impl Host<Node> for NodeHost {
     }
 
     fn before_sending(&mut self) {
+        if !self.records.is_empty() {
+            self.vigil.worked();
+        }
         self.engine.append(self.records.drain(..));
     }
 
     fn end_turn(&mut self) {
         self.engine.perform(self.ops.drain(..));
+    }
+
+    fn stays_awake(&mut self) -> bool {
+        self.vigil.keep()
     }
 }

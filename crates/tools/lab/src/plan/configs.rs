@@ -18,6 +18,7 @@ pub(crate) struct Configs<'a> {
     pub(crate) shape: Shape,
     pub(crate) journal_bytes: Option<u64>,
     pub(crate) compress: Option<bool>,
+    pub(crate) poll: Option<bool>,
     pub(crate) repair_after: Option<Duration>,
 }
 
@@ -47,6 +48,7 @@ impl Configs<'_> {
             metrics: member.metrics(),
             journal_bytes: self.journal_bytes,
             compress: self.compress,
+            poll: self.poll,
             cuts_file: Some(self.folder.cuts(member)),
             disk_faults_file: Some(self.folder.disk_faults(member)),
             nodes: self.nodes(member),
@@ -67,6 +69,7 @@ impl Configs<'_> {
             metrics: member.metrics(),
             manager: self.managers(member),
             compress: self.compress,
+            poll: self.poll,
             cuts_file: Some(self.folder.cuts(member)),
             nodes: self.nodes(member),
         }

@@ -17,12 +17,16 @@ use twinsite_protocol::ids::{GroupId, VolumeId};
 use twinsite_protocol::layout::Seat;
 use twinsite_protocol::message::Message;
 use twinsite_protocol::time::Instant;
+use twinsite_vigil::Vigil;
 
 use super::directory::Volumes;
 use super::entrance::Admission;
 use super::translate;
 use super::turnstile::{Permit, Turnstile};
 use crate::monitor::Monitor;
+
+/// With this many requests running, each waits so long in queues that polling would hardly hasten it.
+const THRONG: usize = 256;
 
 pub(super) struct Desk {
     volumes: Volumes,
@@ -36,6 +40,7 @@ pub(super) struct Desk {
     inputs: RefCell<Vec<GatewayInput>>,
     driver: Cell<Option<Waker>>,
     monitor: RefCell<Monitor>,
+    vigil: RefCell<Vigil>,
     /// When the first request since the last turn came. Those after it share the reading.
     arrived: Cell<Option<Instant>>,
     waking: watch::Sender<bool>,
@@ -71,7 +76,12 @@ pub(super) struct Visit {
 }
 
 impl Desk {
-    pub(super) fn new(volumes: Volumes, admission: Admission, monitor: Monitor) -> Desk {
+    pub(super) fn new(
+        volumes: Volumes,
+        admission: Admission,
+        monitor: Monitor,
+        vigil: Vigil,
+    ) -> Desk {
         let (attached, seats, turnstile, last_tag, running, inputs, driver) = Default::default();
         Desk {
             volumes,
@@ -84,6 +94,7 @@ impl Desk {
             inputs,
             driver,
             monitor: monitor.into(),
+            vigil: vigil.into(),
             arrived: Cell::new(None),
             waking: watch::Sender::new(false),
         }
@@ -241,7 +252,9 @@ impl Host<Gateway> for &Desk {
     }
 
     fn begin_turn(&mut self, now: Instant, gateway: &Gateway, network: &mut Network<Message>) {
-        self.arrived.set(None);
+        if self.arrived.take().is_some() {
+            self.vigil.borrow_mut().worked();
+        }
         let waking = gateway.is_waking(now);
         self.waking.send_if_modified(|was| std::mem::replace(was, waking) != waking);
         self.monitor.borrow_mut().begin_turn(now, gateway, network);
@@ -253,10 +266,15 @@ impl Host<Gateway> for &Desk {
         let bytes = answer.is_ok().then_some(running.data_bytes);
         self.monitor.borrow_mut().answered(running.writes, running.arrived, bytes);
         running.reply.send(answer);
+        self.vigil.borrow_mut().worked();
     }
 
     fn end_turn(&mut self) {
         self.turnstile.advance();
+    }
+
+    fn stays_awake(&mut self) -> bool {
+        self.running.borrow().len() < THRONG && self.vigil.borrow_mut().keep()
     }
 }
 

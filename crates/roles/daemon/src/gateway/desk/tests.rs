@@ -83,8 +83,12 @@ fn answer(mut desk: &Desk, tag: Tag, result: Result<Outcome, Failure>) {
 async fn with_desk(test: impl AsyncFnOnce(Rc<Desk>, watch::Sender<Directory>, Client)) {
     let scene = async {
         let (manager, directory) = watch::channel(directory_of(&[("v", 1, 4096)]));
-        let desk =
-            Rc::new(Desk::new(Volumes::new(directory), Admission::Everybody, Monitor::default()));
+        let desk = Rc::new(Desk::new(
+            Volumes::new(directory),
+            Admission::Everybody,
+            Monitor::default(),
+            Vigil::new(false),
+        ));
         spawn_local(desk.clone().follow_directory());
         let client = Client::connect(&desk, 1).await;
         assert!(matches!(next_inputs(&desk).await[..], [GatewayInput::Seats(..)]));
