@@ -19,6 +19,7 @@ pub mod message;
 pub mod node;
 pub mod sabotage;
 pub mod session;
+mod slab;
 pub mod status;
 pub mod store;
 pub mod tables;

@@ -61,6 +61,7 @@ pub enum Entry {
 pub struct Write {
     pub origin: Origin,
     pub volume: VolumeId,
+    #[serde(deserialize_with = "crate::slab::piece")]
     pub piece: Piece,
     /// Whether it is the first part of what the host sent, so that the host's write counts once.
     pub first: bool,
