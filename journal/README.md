@@ -22,6 +22,8 @@ written when the decision was made, so its figures are of that day. The present 
 
 ## Membership and scale
 - [membership-by-reports](membership-by-reports.md): members report, and the witness chooses.
+- [holds-and-handovers](holds-and-handovers.md): why a clean stop keeps no hosts out.
+- [older-images](older-images.md): promoting what is older than the split, and saying so first.
 - [stampede](stampede.md): deciding 12,000 groups at once.
 - [idle-wake-ups](idle-wake-ups.md): what an idle node wakes for.
 

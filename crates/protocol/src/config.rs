@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{NodeId, ShardIndex, Site, WitnessId, newtype};
 use crate::layout::{Layout, Resume, Seat};
+use crate::log::Index;
 use crate::tables::Few;
 use crate::time::WallTime;
 
@@ -44,6 +45,26 @@ newtype! {
     Seal(u64)
 }
 
+/// How far a log has got. Each era numbers its own.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Reach {
+    pub era: Era,
+    pub index: Index,
+}
+
+/// What an absent copy had when it left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Leaver {
+    pub node: NodeId,
+    pub at: WallTime,
+    /// A lower bound. A log that is shorter has been rolled back.
+    pub reach: Reach,
+    /// Whether an older image has since been promoted, so that this one has writes to give up.
+    pub passed_over: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Config {
     pub id: ConfigId,
@@ -52,6 +73,8 @@ pub struct Config {
     pub members: Few<Seat, 4>,
     /// Copies that have been members, sorted.
     pub absent: Few<Seat, 4>,
+    /// One for each absent copy.
+    pub leavers: Few<Leaver, 1>,
     /// While a site is out, the copies that it had when it dropped out. Only together do their
     /// images keep the order of writes.
     pub fallback: Few<NodeId>,
@@ -76,6 +99,7 @@ impl Config {
             prefer: layout.prefer,
             members,
             absent: Few::new(),
+            leavers: Few::new(),
             fallback: Few::new(),
             admissions: Few::new(),
             losses: [0; 2],
@@ -130,6 +154,10 @@ impl Config {
     /// The copy that numbers a shard's log.
     pub fn sequencer(&self, shard: ShardIndex) -> Option<NodeId> {
         self.lead_nearest(shard, self.prefer)
+    }
+
+    pub fn leaver(&self, node: NodeId) -> Option<&Leaver> {
+        self.leavers.iter().find(|leaver| leaver.node == node)
     }
 
     pub fn admission_of(&self, node: NodeId) -> Option<Seal> {

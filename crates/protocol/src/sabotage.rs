@@ -35,10 +35,12 @@ pub enum Bug {
     SealInDoubt,
     /// A witness keeps the shards' progress only in memory.
     UnsavedProgress,
+    /// A promotion takes an image that has been rolled back without saying so.
+    TrustOldHeir,
 }
 
 impl Bug {
-    pub const ALL: [Bug; 15] = [
+    pub const ALL: [Bug; 16] = [
         Bug::AckBeforeSync,
         Bug::CommitAlone,
         Bug::SkipLeaseWait,
@@ -54,6 +56,7 @@ impl Bug {
         Bug::SkipOaths,
         Bug::SealInDoubt,
         Bug::UnsavedProgress,
+        Bug::TrustOldHeir,
     ];
 }
 

@@ -138,6 +138,16 @@ pub struct GroupStatus {
     pub heard: Vec<NodeId>,
     /// Summed over the shards. It outlives the survivor.
     pub at_risk: Exposure,
+    /// Those that a promotion of their site would take now.
+    pub older_images: Vec<OlderImage>,
+}
+
+/// An image that lacks writes from while its site was in sync.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OlderImage {
+    pub seat: Seat,
+    /// When it left, with all that had been acknowledged. None if its disk has lost some of that.
+    pub left: Option<WallTime>,
 }
 
 /// A configuration came into force.

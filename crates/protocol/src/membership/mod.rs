@@ -19,9 +19,9 @@ mod rearrange;
 use serde::{Deserialize, Serialize};
 
 pub use self::allegiance::{Allegiance, Image, Pledge};
-pub use self::case::{Case, Circumstances, Patience, PromotionRefused};
+pub use self::case::{Case, Circumstances, Patience, Promotion, PromotionRefused, Vouchers};
 pub use self::rearrange::Wish;
-use crate::config::{Config, ConfigId, Seal, Term};
+use crate::config::{Config, ConfigId, Reach, Seal, Term};
 use crate::ids::{Boot, NodeId, newtype};
 use crate::layout::Seat;
 use crate::log::Index;
@@ -43,6 +43,11 @@ pub struct Report {
     pub fitness: Fitness,
     /// Whether it is known to have lost journal records that had been durable.
     pub damaged: bool,
+    /// The end of its log. A trusted member's never rests, so it gives what was committed when it
+    /// last answered a poll.
+    pub reach: Reach,
+    /// The end of the log that it will have if the admission that it has adopted comes into force.
+    pub sealed: Option<(Seal, Reach)>,
     pub answered: Poll,
     /// Members of its shard that it cannot work with.
     pub suspects: Few<NodeId>,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::host::Cx;
 use super::ledger::Step;
-use crate::config::{Config, Era, Term};
+use crate::config::{Config, Era, Reach, Term};
 use crate::ids::{Lsn, Peer, WitnessId};
 use crate::log::Index;
 use crate::membership::{Pledge, Poll, Report, Ruling};
@@ -35,6 +35,8 @@ pub(super) struct Petition {
     /// The highest term that any witness has told this run of.
     highest_term: Option<Term>,
     answered: Poll,
+    /// What was committed at that poll.
+    committed: Reach,
     /// A report speaks only of what is durable, so none goes out before this is.
     pledged: Lsn,
     reported: BTreeMap<WitnessId, Box<Report>>,
@@ -51,6 +53,7 @@ impl Petition {
             undecided_since: None,
             highest_term: None,
             answered: Poll(0),
+            committed: Reach::default(),
             pledged: Lsn(0),
             reported: BTreeMap::new(),
             progress: None,
@@ -79,6 +82,10 @@ impl Petition {
 
     pub(super) fn answered(&self) -> Poll {
         self.answered
+    }
+
+    pub(super) fn committed(&self) -> Reach {
+        self.committed
     }
 
     pub(super) fn pledged(&self) -> Lsn {
@@ -113,6 +120,7 @@ impl Petition {
         }
         if poll > self.answered {
             self.answered = poll;
+            self.committed = Reach { era: cx.copy.era, index: cx.copy.log.committed().index };
             self.probe(cx);
         }
         in_force

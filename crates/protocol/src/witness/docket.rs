@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::config::Config;
+use crate::config::{Config, Reach};
 use crate::ids::{NodeId, ShardIndex};
 use crate::log::Index;
 use crate::membership::Case;
@@ -77,6 +77,10 @@ impl Docket {
     pub fn voucher(&self, node: NodeId) -> Option<Index> {
         let progress = self.shard_of(node).and_then(|shard| self.shards.get(&shard));
         progress?.committed
+    }
+
+    pub(super) fn reach(&self, node: NodeId) -> Option<Reach> {
+        Some(Reach { era: self.in_force.id.era, index: self.voucher(node)? })
     }
 
     pub(super) fn at_risk(&self) -> Exposure {

@@ -14,10 +14,10 @@ use self::saves::Saves;
 use crate::alarms::Alarms;
 use crate::config::Era;
 use crate::dice::Dice;
-use crate::ids::{GroupId, NodeId, Peer, Site, WitnessId, newtype};
+use crate::ids::{GroupId, NodeId, Peer, WitnessId, newtype};
 use crate::machine::GROUPS_PER_POLL;
-pub use crate::membership::PromotionRefused;
 use crate::membership::{Case, Circumstances, Patience};
+pub use crate::membership::{Promotion, PromotionRefused};
 use crate::message::Note;
 use crate::sabotage::{self, Bug};
 use crate::session::{Change, Heard, Sessions};
@@ -45,14 +45,8 @@ pub enum WitnessInput {
     Saved(SaveId),
     /// The time of day, for reports. A driver sends it with every tick.
     WallTime(WallTime),
-    /// The operator's word that a group is to go on at `site`, and that the survivor is off.
     /// Answered by one [`WitnessOutput::Promotion`].
-    Promote {
-        group: GroupId,
-        site: Site,
-        /// The newest era that the manager knows to have been in force.
-        known: Era,
-    },
+    Promote(GroupId, Promotion),
     DeleteGroup(GroupId),
 }
 
@@ -125,6 +119,7 @@ impl Witness {
             waiting_for: file.case.waiting_for(),
             heard: members.filter(|node| self.sessions.is_up(Peer::Node(*node))).collect(),
             at_risk: docket.at_risk(),
+            older_images: file.case.older_images(&|node| docket.reach(node)),
         })
     }
 
@@ -204,8 +199,8 @@ impl Witness {
                 }
             }
             WitnessInput::WallTime(wall) => self.wall = wall,
-            WitnessInput::Promote { group, site, known } => {
-                let promote = |case: &mut Case, it: &Circumstances| case.promote(site, known, it);
+            WitnessInput::Promote(group, promotion) => {
+                let promote = |case: &mut Case, it: &Circumstances| case.promote(promotion, it);
                 let verdict = self.consider(group, Patience::Fresh, promote);
                 let verdict = verdict.unwrap_or(Err(PromotionRefused::UnknownGroup));
                 self.disk.outputs.push(WitnessOutput::Promotion(group, verdict));
@@ -228,8 +223,9 @@ impl Witness {
     ) -> Option<T> {
         let connected = &|node| self.sessions.is_up(Peer::Node(node));
         let (witness, nonce, wall) = (self.id, self.dice.narrow(), self.wall);
-        let circumstances = Circumstances { witness, nonce, wall, connected, patience };
-        Some(act(&mut self.files.get_mut(&group)?.case, &circumstances))
+        let File { case, docket, .. } = &mut **self.files.get_mut(&group)?;
+        let vouchers = &|node| docket.as_ref()?.reach(node);
+        Some(act(case, &Circumstances { witness, nonce, wall, connected, vouchers, patience }))
     }
 
     fn advance(&mut self, now: Instant, group: GroupId) -> Option<()> {
@@ -238,7 +234,8 @@ impl Witness {
         if sabotage::active(Bug::JoinerClaims) {
             self.consider(group, patience, |case, circumstances| {
                 let survivor = case.in_force()?.sole_site().filter(|_| case.awaited().is_none())?;
-                case.promote(survivor.other(), Era::default(), circumstances).ok()
+                let (site, known) = (survivor.other(), Era::default());
+                case.promote(Promotion { site, known, accept_older: false }, circumstances).ok()
             });
         }
         let rule = self.consider(group, patience, Case::deliberate)?;

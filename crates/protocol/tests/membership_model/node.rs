@@ -200,6 +200,8 @@ impl Node {
                 Image::Current => Fitness::Unvouched,
             },
             damaged: false,
+            reach: Default::default(),
+            sealed: None,
             answered: self.run.answered,
             suspects: mates.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),
             met: mates.filter_map(|node| Some((node, *self.run.met.get(&node)?))).collect(),

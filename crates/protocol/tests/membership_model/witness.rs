@@ -64,6 +64,7 @@ impl Witness {
                 nonce: witness.nonce.into(),
                 wall: WallTime::default(),
                 connected: &|node| witness.is_connected(node),
+                vouchers: &|_| None,
                 patience: match wait {
                     Wait::None => Patience::Fresh,
                     Wait::HeadStart => Patience::Thin,

@@ -94,6 +94,11 @@ pub(crate) enum Error {
     #[error("the witness will not promote group {group}: {refusal}; see `twinsite status`")]
     PromotionRefused { group: Name, refusal: PromotionRefused },
     #[error(
+        "nothing was changed: promotion of group {group} would also lose writes from while site \
+         {site} was in sync, since {images}; bring back a better disk, or add --accept-older-image"
+    )]
+    OlderImageNotAccepted { group: Name, site: Site, images: String },
+    #[error(
         "nothing was discarded: group {0} is resyncing, and may give up more; repeat this after \
          `twinsite wait in-sync`, or after `twinsite resync pause --group {0}`"
     )]

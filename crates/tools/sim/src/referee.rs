@@ -126,7 +126,7 @@ impl Referee {
         p5_one_winner::on_succession(evidence, group, config)?;
         p8_humble_resync::on_succession(group, membership.newest(), config)?;
         if config.id.era != membership.newest().id.era {
-            self.on_promotion(world.now, evidence, group, config.clone());
+            self.on_promotion(world, evidence, group, config.clone())?;
         }
         let reign = Reign { since: world.now, config: config.clone() };
         evidence.memberships[group.0 as usize].reigns.push(reign);
@@ -185,16 +185,40 @@ impl Referee {
         }
     }
 
-    fn on_promotion(&mut self, now: Time, evidence: &mut Evidence, group: GroupId, config: Config) {
-        // What is left on a harmed disk is whatever it is, but it must stay that.
-        if config.members.iter().any(|seat| evidence.harmed.contains(&(seat.node, group))) {
-            return evidence.history.forfeit(group, Time::ZERO, now);
+    fn on_promotion(
+        &mut self,
+        world: &mut World,
+        evidence: &mut Evidence,
+        group: GroupId,
+        config: Config,
+    ) -> Verdict {
+        let left_early = p2_exposure::on_heirs(evidence, group, &config)?;
+        evidence.older_accepted.remove(&group);
+        evidence.old_heirs.retain(|(_, of)| *of != group);
+        let membership = evidence.membership(group);
+        let left = config.members.iter().filter_map(|seat| membership.absent_since(seat.node));
+        let mut split = left.min().unwrap_or(world.now);
+        // What is left on a harmed disk, or from another era, is whatever it is. But it must stay that.
+        let forked = left_early && !membership.era_began().is_zero();
+        if forked || config.members.iter().any(|seat| evidence.harmed.contains(&(seat.node, group)))
+        {
+            split = Time::ZERO;
+        } else {
+            let history = evidence.history.clone();
+            self.inquests.push(Inquest {
+                group,
+                config,
+                split,
+                left_early,
+                history,
+                images: Vec::new(),
+            });
         }
-        let out_since = |site| evidence.membership(group).out_since(site);
-        let split = config.sole_site().and_then(out_since).unwrap_or(now);
-        let history = evidence.history.clone();
-        self.inquests.push(Inquest { group, config, split, history, images: Vec::new() });
-        evidence.history.forfeit(group, split, now);
+        if left_early {
+            world.coverage.count(Mark::new("promotion", "LeftEarly"));
+        }
+        evidence.history.forfeit(group, split, world.now);
+        Ok(())
     }
 
     /// Looks for requests that are never answered at all.

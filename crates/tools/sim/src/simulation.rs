@@ -6,11 +6,10 @@ use twinsite_protocol::config::Config;
 use twinsite_protocol::extent::{Extent, SECTOR};
 use twinsite_protocol::ids::{GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::status::{CopyStatus, GroupStatus};
-use twinsite_protocol::witness::PromotionRefused;
 
 use crate::actors::{Clients, Manager};
 use crate::agenda::{Time, ms};
-use crate::check::{Verdict, Violation, p6_short_stall, p9_recovery, require};
+use crate::check::{Verdict, Violation, p2_exposure, p6_short_stall, p9_recovery, require};
 use crate::coverage::{self, Mark};
 use crate::dice::Dice;
 use crate::evidence::{Evidence, Verb};
@@ -190,8 +189,10 @@ impl Simulation {
                 self.take_config(arbitration.group, &arbitration.config)?;
             }
             Notice::Promotion(witness, group, result) => {
-                if result == Err(PromotionRefused::NoImage) {
-                    self.nemesis.promotions.ask_next(world, group);
+                if let Some(refusal) = result.as_ref().err().filter(|_| !evidence.is_deleted(group))
+                {
+                    p2_exposure::on_refusal(evidence, group, refusal)?;
+                    self.nemesis.promotions.on_refusal(world, evidence, group, refusal);
                 }
                 self.mark(Peer::Witness(witness), Mark::of("promotion", &result));
             }
@@ -229,7 +230,7 @@ impl Simulation {
     fn take_groups(&mut self, witness: WitnessId, groups: Vec<GroupStatus>) -> Verdict {
         for status in &groups {
             if self.evidence.verdict(status.group, witness) != Some(status) {
-                let GroupStatus { group, config, waiting_for, heard, at_risk } = status;
+                let GroupStatus { group, config, waiting_for, heard, at_risk, .. } = status;
                 let what = (config.id, at_risk);
                 trace!(
                     self.world,

@@ -29,6 +29,8 @@ fn every_promise_holds() {
         "fate RolledBack",
         "fate RottenJournal",
         "promotion Examined",
+        "promotion LeftEarly",
+        "fault HeirRolledBack",
         "copy ResyncComparing",
         "copy Repaired",
         "disk Checkpoint",

@@ -52,8 +52,8 @@ impl Scene {
         Scene { lab, diverged, promoted }
     }
 
-    /// The files must hold exactly the blocks in which the two images differ, as they were at a.
-    fn expect_given_up(&self, volume: &Value) {
+    /// The files must hold exactly the blocks in which the two images differ, as `node` had them.
+    fn expect_given_up(&self, volume: &Value, node: &str) {
         let list = Path::new(volume["path"].as_str().unwrap());
         let (raw, list) = (fs::read(list.with_extension("raw")), fs::read_to_string(list));
         let (raw, list, mut restored) = (raw.unwrap(), list.unwrap(), self.promoted.clone());
@@ -68,11 +68,11 @@ impl Scene {
                 _ => panic!("{line}"),
             }
         }
-        assert!(restored == self.diverged, "the extents do not restore what site a had");
+        assert!(restored == self.diverged, "the extents do not restore what {node} had");
         let blocks = self.diverged.chunks(4096).zip(self.promoted.chunks(4096));
         assert_eq!(volume["bytes"], 4096 * blocks.filter(|(old, new)| old != new).count());
         assert_eq!(volume["extents"], list.lines().count());
-        assert_eq!((&volume["volume"], &volume["node"]), (&"v".into(), &"a-node-0".into()));
+        assert_eq!((&volume["volume"], &volume["node"]), (&"v".into(), &node.into()));
     }
 }
 
@@ -98,14 +98,14 @@ fn an_ex_survivor_never_serves_what_it_gave_up_and_keeps_it_for_export() {
     lab.expect_mirrored("g", "v", &scene.promoted);
     let kept = lab.report("group given-up g");
     assert_eq!(kept["complete"], true);
-    scene.expect_given_up(&kept["volumes"][0]);
+    scene.expect_given_up(&kept["volumes"][0], "a-node-0");
     lab.expect_status_says(&["33.0 MiB given up, see `group given-up g`"]);
 
     let exported = lab.report("group given-up g --export out");
     assert!(exported["volumes"][0]["path"].as_str().unwrap().contains("/out/a-node-0/"));
     lab.admin("group given-up g --export out").fails_saying("not empty");
     lab.admin("group given-up g --discard").succeeds();
-    scene.expect_given_up(&exported["volumes"][0]);
+    scene.expect_given_up(&exported["volumes"][0], "a-node-0");
     assert_eq!(lab.group("g")["given_up_bytes"], 0);
     assert_eq!(fs::read_dir(lab.path("lab/a-node-0/given-up")).unwrap().count(), 0);
     assert_eq!(
@@ -129,7 +129,7 @@ fn what_is_given_up_outlives_power_losses_on_the_way() {
     lab.control("start a-node-0").succeeds();
     lab.admin("resync cap none").succeeds();
     lab.expect_mirrored("g", "v", &scene.promoted);
-    scene.expect_given_up(&lab.report("group given-up g --export out")["volumes"][0]);
+    scene.expect_given_up(&lab.report("group given-up g --export out")["volumes"][0], "a-node-0");
 }
 
 #[test]
@@ -149,7 +149,7 @@ fn what_is_given_up_stays_listed_after_the_copy_has_moved() {
     }
     eventually("it is listed", || lab.group("g")["given_up_bytes"].as_u64() > Some(0));
     lab.admin("node remove a-node-0").fails_saying("given-up");
-    scene.expect_given_up(&lab.report("group given-up g --export out")["volumes"][0]);
+    scene.expect_given_up(&lab.report("group given-up g --export out")["volumes"][0], "a-node-0");
     lab.admin("group given-up g --discard").succeeds();
     lab.admin("node remove a-node-0").succeeds();
     lab.expect_mirrored("g", "v", &scene.promoted);
@@ -174,5 +174,65 @@ fn an_ex_survivor_keeps_its_writes_though_its_sibling_was_admitted_first() {
     lab.control("start a-node-0").succeeds();
     lab.expect_mirrored("g", "v", &promoted);
     let exported = lab.report("group given-up g --export out");
-    Scene { lab, diverged, promoted }.expect_given_up(&exported["volumes"][0]);
+    Scene { lab, diverged, promoted }.expect_given_up(&exported["volumes"][0], "a-node-0");
+}
+
+/// Status and the preview both have the `complaint`, and promotion waits for a further flag.
+fn promote_older_image(lab: &Lab, complaint: &str) {
+    eventually("status tells of the image", || {
+        lab.group("g")["reason"].as_str().is_some_and(|reason| reason.contains(complaint))
+    });
+    let preview = lab.admin("group promote g --site b").output().unwrap();
+    assert!(String::from_utf8_lossy(&preview.stdout).contains(complaint), "{preview:?}");
+    lab.admin("group promote g --site b --accept-data-loss").fails_saying("--accept-older-image");
+    assert_eq!(lab.group("g")["state"], "unavailable");
+    lab.admin("group promote g --site b --accept-data-loss --accept-older-image").succeeds();
+    assert!(lab.admin("events").succeeds().contains(complaint));
+}
+
+#[test]
+fn a_copy_that_left_early_can_be_promoted_and_its_sibling_keeps_the_rest() {
+    let lab = Lab::up("--nodes-per-site 2");
+    lab.admin("group create g --prefer a --copies-per-site 2").succeeds();
+    lab.admin("volume create v --group g --size 1MiB").succeeds();
+    let promoted = lab.fill("a", "v", 0, MIB);
+    lab.wait_in_sync();
+    lab.control("kill b-node-1").succeeds();
+    let diverged = lab.fill("a", "v", 0, MIB);
+    lab.control("kill b-node-0").succeeds();
+    lab.fill("a", "v", 0, 4 * KIB);
+    for step in
+        ["kill a-node-0", "kill a-node-1", "wipe a-node-0", "wipe a-node-1", "start b-node-1"]
+    {
+        lab.control(step).succeeds();
+    }
+    promote_older_image(&lab, "the image on b-node-1 is from 2");
+    lab.expect_contents("b", "v", &promoted);
+
+    for node in ["a-node-0", "a-node-1", "b-node-0"] {
+        lab.control(&format!("start {node}")).succeeds();
+    }
+    lab.expect_mirrored("g", "v", &promoted);
+    let exported = lab.report("group given-up g --export out");
+    Scene { lab, diverged, promoted }.expect_given_up(&exported["volumes"][0], "b-node-0");
+}
+
+#[test]
+fn a_disk_from_before_the_split_is_promoted_only_with_the_operator_s_knowledge() {
+    let lab = Lab::with_volume("1MiB");
+    let old = lab.fill("a", "v", 0, MIB);
+    lab.control("kill b-node-0").succeeds();
+    lab.run("cp", "-a lab/b-node-0 old").succeeds();
+    lab.control("start b-node-0").succeeds();
+    lab.wait_in_sync();
+    lab.fill("a", "v", 0, 4 * KIB);
+    lab.split(&[("g", "a")]);
+    for step in ["kill a-node-0", "kill b-node-0", "wipe b-node-0"] {
+        lab.control(step).succeeds();
+    }
+    lab.run("cp", "-aT old lab/b-node-0").succeeds();
+    lab.control("start b-node-0").succeeds();
+
+    promote_older_image(&lab, "the image on b-node-0 is old or damaged");
+    lab.expect_contents("b", "v", &old);
 }

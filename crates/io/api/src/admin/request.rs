@@ -77,6 +77,9 @@ pub struct Promote {
     pub site: Site,
     /// Also the operator's word that the survivor is off.
     pub accept_data_loss: bool,
+    /// Go on even from an image that lacks writes from while the site was in sync.
+    #[serde(default)]
+    pub accept_older_image: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]

@@ -198,6 +198,26 @@ pub struct Imported {
 pub struct Loss {
     /// None if no site is known to have run alone. The counts may be zero, as a lower bound.
     pub exposure: Option<AtRisk>,
+    /// Promoting the site of one of these loses more than that.
+    pub older_images: Vec<OlderImage>,
+}
+
+/// A site's best image of a shard, which lacks writes from while the site was in sync.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct OlderImage {
+    pub node: String,
+    pub site: Site,
+    /// It has all that was acknowledged until then. None if its disk is old or damaged.
+    pub as_of: Option<String>,
+}
+
+impl std::fmt::Display for OlderImage {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match &self.as_of {
+            Some(time) => write!(f, "the image on {} is from {time}", self.node),
+            None => write!(f, "the image on {} is old or damaged, and of unknown age", self.node),
+        }
+    }
 }
 
 /// A comparison of a group's copies, summed over its shards.

@@ -4,12 +4,11 @@
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::config::Era;
-use twinsite_protocol::ids::{GroupId, Site, VolumeId};
+use twinsite_protocol::ids::{GroupId, VolumeId};
 use twinsite_protocol::layout::{Layout, ResyncLimit};
 pub use twinsite_protocol::status::Changes;
 use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
-use twinsite_protocol::witness::PromotionRefused;
+use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
 use super::{Errand, GivenUpStatus, Listing, Parcel, Vitals};
 use crate::Name;
@@ -123,6 +122,6 @@ pub enum GatewayOrder {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WitnessOrder {
-    Promote { group: GroupId, site: Site, known: Era },
+    Promote(GroupId, Promotion),
     DeleteGroup(GroupId),
 }

@@ -13,20 +13,22 @@
 //! ```
 //!
 //! A new term, or news of a newer configuration, leads back to `Swearing` from anywhere. Each phase
-//! has its module: [`term`], [`calm`], [`poll`] and [`grant`]. A [`promotion`] skips to `Granted`.
+//! has its module: [`term`], [`calm`], [`poll`] and [`grant`]. A [`promotion`] skips to `Granted`,
+//! with the site's [`heirs`].
 
 mod calm;
 mod choice;
 mod grant;
+mod heirs;
 mod poll;
 mod promotion;
 mod term;
 
 use std::collections::BTreeMap;
 
-pub use self::promotion::PromotionRefused;
+pub use self::promotion::{Promotion, PromotionRefused};
 use super::{Poll, Report, Ruling};
-use crate::config::{Config, Term};
+use crate::config::{Config, Reach, Term};
 use crate::ids::{Boot, NodeId, WitnessId};
 use crate::status::Rule;
 use crate::tables::Few;
@@ -35,6 +37,9 @@ use crate::time::WallTime;
 /// How many of a node's runs a term remembers the oaths of.
 const OATHS_KEPT: usize = 8;
 
+/// How far the log of a copy's shard is known to have got.
+pub type Vouchers<'a> = &'a dyn Fn(NodeId) -> Option<Reach>;
+
 /// What the witness knows beyond the reports.
 pub struct Circumstances<'a> {
     pub witness: WitnessId,
@@ -42,6 +47,7 @@ pub struct Circumstances<'a> {
     pub nonce: u32,
     pub wall: WallTime,
     pub connected: &'a dyn Fn(NodeId) -> bool,
+    pub vouchers: Vouchers<'a>,
     pub patience: Patience,
 }
 
@@ -61,7 +67,7 @@ enum Phase {
     Swearing,
     Calm,
     Polling,
-    Granted(Config, Rule),
+    Granted(Box<Config>, Rule),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -193,7 +199,7 @@ impl Case {
     /// The ruling for `node`. The caller adds the voucher.
     pub fn ruling(&self, node: NodeId, connected: &dyn Fn(NodeId) -> bool) -> Option<Ruling> {
         let grant = match &self.phase {
-            Phase::Granted(grant, _) if !self.deposed => Some(grant.clone()),
+            Phase::Granted(grant, _) if !self.deposed => Some(Config::clone(grant)),
             _ => None,
         };
         Some(Ruling {
@@ -228,8 +234,7 @@ impl Case {
 
     /// The report of a copy that is connected now and sworn to this term.
     fn present(&self, node: NodeId) -> Option<&Report> {
-        let testimony = self.testimonies.get(&node).filter(|testimony| testimony.live)?;
-        Some(&testimony.report).filter(|report| report.sworn == self.term)
+        self.live(node).filter(|report| report.sworn == self.term)
     }
 
     fn hears_all(&self, connected: &dyn Fn(NodeId) -> bool) -> bool {

@@ -2,7 +2,7 @@
 
 use super::Replica;
 use super::access::may_leave_harmlessly;
-use crate::config::Config;
+use crate::config::{Config, Reach};
 use crate::ids::{NodeId, Peer};
 use crate::membership::{Fitness, Image, Pledge, Report, Wish};
 use crate::message::{Credit, Note, Readiness, Stance, Standing};
@@ -164,17 +164,23 @@ impl Replica {
         };
         let allegiance = &cx.copy.allegiance;
         let wish = cx.membership().and_then(|config| Wish::unmet(&cx.copy.layout, config));
+        let fitness = match allegiance.image {
+            Image::Blank => Fitness::Blank,
+            Image::Stale => Fitness::Stale,
+            Image::Current => self.trust,
+        };
         let report = Report {
             seat: cx.copy.seat,
             boot: cx.host.boot,
             sworn: allegiance.sworn,
             in_force: allegiance.in_force.clone(),
             adopted: allegiance.adopted.clone(),
-            fitness: match allegiance.image {
-                Image::Blank => Fitness::Blank,
-                Image::Stale => Fitness::Stale,
-                Image::Current => self.trust,
+            fitness,
+            reach: match fitness {
+                Fitness::Trusted => self.petition.committed(),
+                _ => Reach { era: cx.copy.era, index: cx.copy.log.end().index },
             },
+            sealed: cx.copy.sealed_reach().filter(|_| allegiance.adopted.is_some()),
             damaged: cx.copy.damaged,
             answered: self.petition.answered(),
             suspects,

@@ -44,6 +44,12 @@ pub(super) struct Farewell {
     kept: ChunkId,
 }
 
+/// Whether it ran in one site alone, or an image older than its own was promoted.
+fn has_unique_writes(cx: &Cx) -> bool {
+    let leaver = cx.copy.allegiance.in_force.as_ref().and_then(|config| config.leaver(cx.host.id));
+    cx.copy.at_risk.is_exposed() || leaver.is_some_and(|leaver| leaver.passed_over)
+}
+
 impl Farewell {
     pub(super) fn if_due(cx: &Cx) -> Option<Farewell> {
         let allegiance = &cx.copy.allegiance;
@@ -52,7 +58,7 @@ impl Farewell {
         // One that had merely been left behind has nothing that the group lacks. The fallback ends
         // when any copy at this site is admitted, so a survivor must not depend on it.
         let deposed = cx.copy.deposed && config.fallback.contains(&cx.host.id);
-        let ahead = deposed || cx.copy.at_risk.is_exposed();
+        let ahead = deposed || has_unique_writes(cx);
         (outlived && ahead && allegiance.image != Image::Blank).then(Farewell::default)
     }
 
@@ -60,7 +66,7 @@ impl Farewell {
     pub(super) fn of_whole_image(cx: &mut Cx) -> Farewell {
         let allegiance = &cx.copy.allegiance;
         let outlived = allegiance.in_force.as_ref().is_some_and(|it| it.id.era != cx.copy.era);
-        if !outlived || !cx.copy.at_risk.is_exposed() || allegiance.image == Image::Blank {
+        if !outlived || !has_unique_writes(cx) || allegiance.image == Image::Blank {
             return Farewell::default();
         }
         // The tail may hold acknowledged writes, and only what is in the store is handed over.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::Missed;
-use crate::config::{Era, Seal};
+use crate::config::{Era, Reach, Seal};
 use crate::extent::Piece;
 use crate::ids::{NodeId, VolumeId};
 use crate::log::{Index, Log};
@@ -92,6 +92,11 @@ impl Copy {
             }
             (_, None) => unreachable!("staging has not begun"),
         }
+    }
+
+    pub(in crate::node) fn sealed_reach(&self) -> Option<(Seal, Reach)> {
+        let Handover { era, log, .. } = &**self.staging.as_ref()?.sealed.as_ref()?;
+        Some((self.allegiance.seal?, Reach { era: *era, index: log.end().index }))
     }
 
     pub(in crate::node) fn discard_staged(&mut self, changes: &mut Vec<Change>) {

@@ -64,15 +64,7 @@ enum Command {
         consent: Consent,
     },
     /// Carry on from a site's old copy after the survivor has been lost.
-    Promote {
-        name: Name,
-        #[arg(long, value_name = "a|b")]
-        site: Site,
-        /// Give up the writes that only the survivor has. This is also your word that it is off.
-        /// Without it, the command only shows what would be lost.
-        #[arg(long)]
-        accept_data_loss: bool,
-    },
+    Promote(promote::Args),
     /// Show, export or discard what an ex-survivor gave up when it returned after a promotion.
     GivenUp(given_up::Args),
     /// Let the hosts of a site that lost use a `--resume manual` group again.
@@ -105,9 +97,7 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         }
         Command::GivenUp(args) => given_up::run(client, args, format),
         Command::Delete { name, consent } => delete(client, &name, consent, format),
-        Command::Promote { name, site, accept_data_loss } => {
-            promote::run(client, &name, site, accept_data_loss, format)
-        }
+        Command::Promote(args) => promote::run(client, args, format),
         Command::Resume { name, site } => format.print(&client.resume(&name, site)?, |group| {
             format!("Site {site} is no longer held for group {name}, which is {}.", group.state)
         }),

@@ -64,9 +64,7 @@ fn follow_manager(
     let obey = move |orders: Vec<WitnessOrder>| {
         for order in orders {
             courier.order(match order {
-                WitnessOrder::Promote { group, site, known } => {
-                    WitnessInput::Promote { group, site, known }
-                }
+                WitnessOrder::Promote(group, promotion) => WitnessInput::Promote(group, promotion),
                 WitnessOrder::DeleteGroup(group) => WitnessInput::DeleteGroup(group),
             });
         }

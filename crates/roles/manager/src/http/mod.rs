@@ -93,6 +93,7 @@ fn status_of(error: &Error) -> StatusCode {
         | ResumesByItself(_)
         | PromotionUnderWay(_)
         | StillGivingUp(_)
+        | OlderImageNotAccepted { .. }
         | PromotionRefused { .. } => StatusCode::CONFLICT,
         Standby | Superseded => StatusCode::MISDIRECTED_REQUEST,
         CannotFound { .. }

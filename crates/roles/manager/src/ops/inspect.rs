@@ -106,8 +106,11 @@ pub(crate) fn group(state: &State, name: &Name) -> Result<GroupView, Error> {
 }
 
 pub(crate) fn loss(state: &State, name: &Name) -> Result<Loss, Error> {
-    let memory = state.memories.get(&state.wanted.group(name)?.id);
-    Ok(Loss { exposure: memory.and_then(health::exposure) })
+    let group = state.wanted.group(name)?;
+    Ok(Loss {
+        exposure: state.memories.get(&group.id).and_then(health::exposure),
+        older_images: health::Evidence::of(state, group).older_images().collect(),
+    })
 }
 
 pub(crate) fn volume(state: &State, name: &Name) -> Result<VolumeView, Error> {

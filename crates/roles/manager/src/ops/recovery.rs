@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use twinsite_api::Name;
-use twinsite_api::admin::{AtRisk, GroupView, Promote, ResumeMode};
+use twinsite_api::admin::{AtRisk, EventKind, GroupView, Promote, ResumeMode};
 use twinsite_protocol::ids::{GroupId, Site, WitnessId};
-use twinsite_protocol::witness::PromotionRefused;
+use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
 use super::{inspect, reason, record};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::health::Evidence;
+use crate::rules::health::{self, Evidence};
 use crate::state::State;
 
 /// The witness takes a moment to miss a survivor that has just been switched off, and to hear from
@@ -33,15 +33,12 @@ pub(crate) async fn promote(
         None => "no known writes".to_owned(),
     };
     let _hurry = manager.hurry();
-    let began = manager.now();
-    while let Err(refusal) = ask_witnesses(&manager, &name, id, site).await? {
-        if manager.now() - began >= REFUSAL_GRACE {
-            record(&manager, Some(&name), format!("promotion at site {site} refused: {refusal}"));
-            return Err(Error::PromotionRefused { group: name, refusal });
-        }
-        tokio::time::sleep(ASK_AGAIN).await;
-    }
+    let older = obtain_grant(&manager, &name, id, request).await?;
     record(&manager, Some(&name), format!("promoted at site {site}, giving up {lost}"));
+    if let Some(images) = older {
+        let message = format!("the promotion also gave up earlier writes: {images}");
+        manager.update(|state| state.record_as(EventKind::Warning, Some(&name), message));
+    }
 
     let granted = manager.now();
     let serves = |state: &State| {
@@ -55,12 +52,52 @@ pub(crate) async fn promote(
     })
 }
 
-/// A witness that the copies have left for a standby does not know it, and just finds no image.
+/// Describes the older images, if it takes any. It does so only once every witness has had time to
+/// hear of better ones.
+async fn obtain_grant(
+    manager: &Manager,
+    name: &Name,
+    group: GroupId,
+    Promote { site, accept_older_image, .. }: Promote,
+) -> Result<Option<String>, Error> {
+    let (began, mut older) = (manager.now(), None);
+    loop {
+        let known = manager.state().config(group).map(|config| config.id.era).unwrap_or_default();
+        let promotion = Promotion { site, known, accept_older: older.is_some() };
+        let Err(refusal) = ask_witnesses(manager, name, group, promotion).await? else {
+            return Ok(older);
+        };
+        if manager.now() - began < REFUSAL_GRACE {
+            tokio::time::sleep(ASK_AGAIN).await;
+            continue;
+        }
+        let images = older_images(&manager.state(), &refusal);
+        if accept_older_image && images.is_some() && older.is_none() {
+            older = images;
+            continue;
+        }
+        record(manager, Some(name), format!("promotion at site {site} refused: {refusal}"));
+        let group = name.clone();
+        return Err(match images {
+            Some(images) => Error::OlderImageNotAccepted { group, site, images },
+            None => Error::PromotionRefused { group, refusal },
+        });
+    }
+}
+
+fn older_images(state: &State, refusal: &PromotionRefused) -> Option<String> {
+    let PromotionRefused::OlderImages(images) = refusal else { return None };
+    let images = images.iter().map(|image| health::older_image(&state.fleet, image).to_string());
+    Some(Vec::from_iter(images).join(", and "))
+}
+
+/// A witness that the copies have left for a standby does not know it, and just finds no image, or
+/// only an older one.
 async fn ask_witnesses(
     manager: &Manager,
     name: &Name,
     group: GroupId,
-    site: Site,
+    promotion: Promotion,
 ) -> Result<Result<(), PromotionRefused>, Error> {
     // The witness that is asked may be a standby, which does not hear the survivor although we do.
     let server = |state: &State| Evidence::of(state, state.wanted.get(group)?).server();
@@ -73,13 +110,19 @@ async fn ask_witnesses(
         Some(knowing.map(|(_, (id, _))| id).collect::<Vec<_>>()).filter(|ids| !ids.is_empty())
     };
     let witnesses = manager.until(manager.patience() / 2, heard).await;
+    let mut refusal = PromotionRefused::NoImage;
     for witness in witnesses.ok_or_else(|| Error::NoWitness(name.clone()))? {
-        let answer = ask_witness(manager, name, witness, group, site).await?;
-        if answer != Err(PromotionRefused::NoImage) {
-            return Ok(answer);
+        match ask_witness(manager, name, witness, group, promotion).await? {
+            Err(PromotionRefused::NoImage) => {}
+            Err(older @ PromotionRefused::OlderImages(_)) => {
+                if refusal == PromotionRefused::NoImage {
+                    refusal = older;
+                }
+            }
+            answer => return Ok(answer),
         }
     }
-    Ok(Err(PromotionRefused::NoImage))
+    Ok(Err(refusal))
 }
 
 async fn ask_witness(
@@ -87,13 +130,10 @@ async fn ask_witness(
     name: &Name,
     witness: WitnessId,
     group: GroupId,
-    site: Site,
+    promotion: Promotion,
 ) -> Result<Result<(), PromotionRefused>, Error> {
     let mut begun = false;
-    manager.update(|state| {
-        let known = state.config(group).map(|config| config.id.era).unwrap_or_default();
-        begun = state.orders.begin_promotion(witness, group, site, known);
-    });
+    manager.update(|state| begun = state.orders.begin_promotion(witness, group, promotion));
     if !begun {
         return Err(Error::PromotionUnderWay(name.clone()));
     }

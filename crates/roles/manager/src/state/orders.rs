@@ -5,10 +5,9 @@ use std::collections::{BTreeSet, HashMap};
 use twinsite_api::Name;
 use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, WitnessOrder};
 use twinsite_api::sync::{Delivery, Errand, Excerpt, Listing};
-use twinsite_protocol::config::Era;
 use twinsite_protocol::gateway::VolumeAddress;
-use twinsite_protocol::ids::{GroupId, NodeId, Site, VolumeId, WitnessId};
-use twinsite_protocol::witness::PromotionRefused;
+use twinsite_protocol::ids::{GroupId, NodeId, VolumeId, WitnessId};
+use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
 use super::feed::Feed;
 use crate::catalog::{Group, Tombstone};
@@ -86,14 +85,13 @@ impl Orders {
         &mut self,
         witness: WitnessId,
         group: GroupId,
-        site: Site,
-        known: Era,
+        promotion: Promotion,
     ) -> bool {
         if self.witnesses.get(&group).is_some() {
             return false;
         }
         self.promotions.insert(group, None);
-        self.witnesses.set(group, (Some(witness), WitnessOrder::Promote { group, site, known }));
+        self.witnesses.set(group, (Some(witness), WitnessOrder::Promote(group, promotion)));
         true
     }
 

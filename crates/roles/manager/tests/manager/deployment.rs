@@ -139,8 +139,8 @@ impl Deployment {
             let mut world = told.lock().unwrap();
             for order in orders {
                 world.witness_orders.push(order);
-                if let WitnessOrder::Promote { group, site, .. } = order {
-                    witness.promotion(group, world.promote(site));
+                if let WitnessOrder::Promote(group, promotion) = order {
+                    witness.promotion(group, world.promote(promotion.site));
                 }
             }
         });

@@ -101,7 +101,7 @@ fn no_witness_is_asked_to_promote_while_the_survivor_is_heard_to_serve() {
     let lab = Deployment::with_volume(GroupOptions::default());
     lab.arbitrate(&[A], Rule::Preference);
     eventually(SingleSite, || lab.group().state);
-    assert_refused(lab.client.promote(&name("g"), B), "a current copy is reachable");
+    assert_refused(lab.client.promote(&name("g"), B, false), "a current copy is reachable");
     assert_eq!(lab.world().witness_orders, []);
 }
 
@@ -113,7 +113,7 @@ fn promotion_is_the_witness_s_to_grant_or_refuse() {
     eventually(Some(3), || writes_at_risk(&lab));
     lab.nodes.remove(&A0);
     lab.world().refusal = Some(PromotionRefused::CurrentCopyReachable(A0));
-    assert_refused(lab.client.promote(&name("g"), B), "a current copy is reachable");
+    assert_refused(lab.client.promote(&name("g"), B, false), "a current copy is reachable");
 
     lab.world().refusal = None;
     lab.world().witness_orders.clear();
@@ -124,7 +124,7 @@ fn promotion_is_the_witness_s_to_grant_or_refuse() {
     assert_eq!(lab.world().witness_orders, [], "the operator's word has lapsed");
 
     assert_eq!(lab.client.loss(&name("g")).unwrap().exposure.unwrap().writes, 3);
-    let group = lab.client.promote(&name("g"), B).unwrap();
+    let group = lab.client.promote(&name("g"), B, false).unwrap();
     assert_eq!((group.state, group.serving_sites, group.at_risk), (SingleSite, vec![B], None));
 }
 

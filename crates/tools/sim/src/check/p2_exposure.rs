@@ -6,8 +6,9 @@ use std::time::Duration;
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{GroupId, WitnessId};
 use twinsite_protocol::status::{Exposure, GroupStatus};
+use twinsite_protocol::witness::PromotionRefused;
 
-use super::{Verdict, require, unless};
+use super::{Verdict, Violation, require, unless};
 use crate::agenda::{Time, ms};
 use crate::evidence::{Evidence, Inquest, Membership, Verb};
 
@@ -90,7 +91,44 @@ pub(crate) fn on_config(config: &Config) -> Verdict {
     Ok(())
 }
 
-/// A promoted copy has everything from before its site dropped out.
+/// Says whether a promotion takes a copy that left before the rest of its site. That, and one that
+/// has been rolled back, take the operator's consent.
+pub(crate) fn on_heirs(
+    evidence: &Evidence,
+    group: GroupId,
+    promoted: &Config,
+) -> Result<bool, Violation> {
+    let base = evidence.membership(group).newest();
+    let heirs = || promoted.members.iter().map(|seat| (seat.node, group));
+    let left_early = heirs().any(|(node, _)| !base.has(node) && !base.fallback.contains(&node));
+    let rolled_back =
+        heirs().any(|it| evidence.old_heirs.contains(&it) && evidence.harmed.contains(&it));
+    require!(
+        !(left_early || rolled_back) || evidence.older_accepted.contains(&group),
+        "P2 an older image was promoted unannounced",
+        "{group:?} {promoted:?}"
+    );
+    Ok(left_early)
+}
+
+/// No sound disk is called old.
+pub(crate) fn on_refusal(
+    evidence: &Evidence,
+    group: GroupId,
+    refusal: &PromotionRefused,
+) -> Verdict {
+    let PromotionRefused::OlderImages(images) = refusal else { return Ok(()) };
+    for node in images.iter().filter(|image| image.left.is_none()).map(|image| image.seat.node) {
+        require!(
+            evidence.harmed.contains(&(node, group)),
+            "P2 a sound disk was called old",
+            "{group:?} {node:?}"
+        );
+    }
+    Ok(())
+}
+
+/// A promoted copy has everything from before it dropped out.
 pub(crate) fn on_promotion(inquest: &Inquest) -> Verdict {
     let gap = inquest.images.iter().find_map(|image| image.gap(&inquest.history, inquest.split));
     unless("P2 promotion lost a write from before the split", gap)

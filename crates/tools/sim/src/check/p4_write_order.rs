@@ -11,9 +11,12 @@ pub(crate) fn on_image(evidence: &Evidence, image: &Image) -> Verdict {
     unless("P4 a copy is out of order", gap(&evidence.history, std::slice::from_ref(image)))
 }
 
-/// The copies that a promotion chose are one image of the whole group.
+/// The copies that a promotion chose are one image of the whole group, unless the operator has
+/// accepted that they left at different times.
 pub(crate) fn on_promotion(inquest: &Inquest) -> Verdict {
-    unless("P4 a promoted site is out of order", gap(&inquest.history, &inquest.images))
+    let together = if inquest.left_early { 1 } else { inquest.images.len() };
+    let gap = inquest.images.chunks(together).find_map(|images| gap(&inquest.history, images));
+    unless("P4 a promoted site is out of order", gap)
 }
 
 fn gap(history: &History, images: &[Image]) -> Option<String> {

@@ -11,8 +11,10 @@ use crate::world::World;
 pub(crate) struct Inquest {
     pub(crate) group: GroupId,
     pub(crate) config: Config,
-    /// When the promoted site had dropped out.
+    /// When the first of the promoted copies had dropped out.
     pub(crate) split: Time,
+    /// Whether that was before the rest of its site.
+    pub(crate) left_early: bool,
     /// As it was before the promotion forfeited anything.
     pub(crate) history: History,
     pub(crate) images: Vec<Image>,

@@ -42,6 +42,11 @@ impl Membership {
         self.unbroken_since(|config| config.has(node))
     }
 
+    /// Since when a node has been no member, if it is none now.
+    pub(crate) fn absent_since(&self, node: NodeId) -> Option<Time> {
+        self.unbroken_since(|config| !config.has(node))
+    }
+
     /// When the group last began a new history: at its founding, or at a promotion.
     pub(crate) fn era_began(&self) -> Time {
         self.unbroken_since(|config| config.id.era == self.newest().id.era).unwrap_or_default()

@@ -34,6 +34,10 @@ pub(crate) struct Evidence {
     pub(crate) verdicts: Vec<Vec<GroupStatus>>,
     /// Copies whose disk was harmed, and which have not claimed to be serving since.
     pub(crate) harmed: BTreeSet<(NodeId, GroupId)>,
+    /// Copies that are out, and have been rolled back by more than a witness could fail to see.
+    pub(crate) old_heirs: BTreeSet<(NodeId, GroupId)>,
+    /// The groups for whose next promotion the operator has accepted an older image.
+    pub(crate) older_accepted: BTreeSet<GroupId>,
     /// The nodes that have ever been told to stop.
     pub(crate) departed: BTreeSet<NodeId>,
     /// Each time that bits rotted, and where.
@@ -52,6 +56,8 @@ impl Evidence {
             copies: scenario.topology.nodes().map(|_| Vec::new()).collect(),
             verdicts: scenario.topology.witnesses().map(|_| Vec::new()).collect(),
             harmed: BTreeSet::new(),
+            old_heirs: BTreeSet::new(),
+            older_accepted: BTreeSet::new(),
             departed: BTreeSet::new(),
             rot: Vec::new(),
             calamity: None,

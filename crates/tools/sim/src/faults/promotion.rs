@@ -3,17 +3,23 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use twinsite_protocol::config::Era;
 use twinsite_protocol::ids::{GroupId, Peer, Site, WitnessId};
-use twinsite_protocol::witness::WitnessInput;
+use twinsite_protocol::witness::{Promotion, PromotionRefused, WitnessInput};
 
 use crate::evidence::Evidence;
 use crate::trace::trace;
 use crate::world::{Input, World};
 
-/// For each group, the site last asked for, the newest era then, and the witnesses not yet tried, the best placed last.
+/// The latest for each group.
 #[derive(Default)]
-pub(crate) struct Promotions(BTreeMap<GroupId, (Site, Era, Vec<WitnessId>)>);
+pub(crate) struct Promotions(BTreeMap<GroupId, Round>);
+
+struct Round {
+    promotion: Promotion,
+    /// The witnesses not yet tried, the best placed last.
+    witnesses: Vec<WitnessId>,
+    offered_older: bool,
+}
 
 impl Promotions {
     pub(super) fn order(
@@ -23,6 +29,17 @@ impl Promotions {
         group: GroupId,
         site: Site,
     ) {
+        let known = evidence.membership(group).newest().id.era;
+        self.begin(world, evidence, group, Promotion { site, known, accept_older: false });
+    }
+
+    fn begin(
+        &mut self,
+        world: &mut World,
+        evidence: &Evidence,
+        group: GroupId,
+        promotion: Promotion,
+    ) {
         let standing = |id| {
             let verdict = evidence.verdict(group, id)?;
             Some((verdict.config.id, verdict.waiting_for.is_empty(), verdict.heard.len()))
@@ -30,17 +47,44 @@ impl Promotions {
         let awake = world.topology.witnesses().filter(|id| world.is_awake(Peer::Witness(*id)));
         let mut witnesses: Vec<_> = awake.collect();
         witnesses.sort_by_key(|id| (standing(*id), Reverse(*id)));
-        self.0.insert(group, (site, evidence.membership(group).newest().id.era, witnesses));
-        self.ask_next(world, group);
+        let mut round = Round { promotion, witnesses, offered_older: false };
+        round.ask_next(world, group);
+        self.0.insert(group, round);
     }
 
-    /// At first, and whenever a witness has found no image.
-    pub(crate) fn ask_next(&mut self, world: &mut World, group: GroupId) {
-        let Some((site, known, witnesses)) = self.0.get_mut(&group) else { return };
-        if let Some(witness) = witnesses.pop() {
-            trace!(world, "manager", "promote {group:?} at {site} by {witness:?}");
-            let order = WitnessInput::Promote { group, site: *site, known: *known };
-            world.tell(Peer::Witness(witness), Input::Witness(order));
+    /// If no witness has better than an older image, the operator either takes it or waits.
+    pub(crate) fn on_refusal(
+        &mut self,
+        world: &mut World,
+        evidence: &mut Evidence,
+        group: GroupId,
+        refusal: &PromotionRefused,
+    ) {
+        let Some(round) = self.0.get_mut(&group) else { return };
+        match refusal {
+            PromotionRefused::NoImage => {}
+            PromotionRefused::OlderImages(_) => round.offered_older = true,
+            PromotionRefused::UnknownGroup | PromotionRefused::CurrentCopyReachable(_) => return,
         }
+        let nothing_to_wait_for = evidence.harmed.iter().any(|(_, harmed)| *harmed == group);
+        if !round.ask_next(world, group)
+            && round.offered_older
+            && (nothing_to_wait_for || world.dice.chance(0.5))
+        {
+            evidence.older_accepted.insert(group);
+            let promotion = Promotion { accept_older: true, ..round.promotion };
+            self.begin(world, evidence, group, promotion);
+        }
+    }
+}
+
+impl Round {
+    /// Says whether there was a witness left to ask.
+    fn ask_next(&mut self, world: &mut World, group: GroupId) -> bool {
+        let Some(witness) = self.witnesses.pop() else { return false };
+        trace!(world, "manager", "{:?} of {group:?} by {witness:?}", self.promotion);
+        let order = WitnessInput::Promote(group, self.promotion);
+        world.tell(Peer::Witness(witness), Input::Witness(order));
+        true
     }
 }

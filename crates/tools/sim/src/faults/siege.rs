@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use twinsite_protocol::ids::{Peer, Site, WitnessId};
+use twinsite_protocol::layout::Seat;
 
 use super::budget::{
     Harm, REPORTING_TIME, could_inform_standbys, may_destroy_site, rollback_shows,
@@ -37,6 +38,13 @@ impl Nemesis {
         let survivors =
             evidence.groups().filter_map(|group| evidence.membership(group).newest().sole_site());
         let Some(site) = world.dice.pick(survivors) else {
+            if blow.aim.is_none() && world.topology.nodes > 2 && world.dice.chance(0.5) {
+                // Let one copy leave before the rest of its site.
+                let until = self.within_storm(world.now + ms(3000));
+                self.disturb(world, Blow { fault: Fault::NodeKill, until, ..blow });
+                self.agenda.add(world.now + ms(1500), Step::Strike(blow.fault, None));
+                return false;
+            }
             // Make a survivor, and try again.
             self.disturb(world, Blow { fault: Fault::LinkCut, ..blow });
             if blow.aim.is_none() {
@@ -69,9 +77,52 @@ impl Nemesis {
             self.siege = Some(Siege { site, off_since: None });
             self.switch_on(world, site);
             next += ms(2000);
+        } else if world.dice.chance(0.4) {
+            self.roll_heirs_back(world, evidence, site.other());
+        } else {
+            self.hide_best_heirs(world, evidence, site.other());
         }
         self.agenda.add(world.now + next, Step::Besiege);
         true
+    }
+
+    /// Switches off for a while the copies that left a site last, if it has one that left earlier.
+    fn hide_best_heirs(&mut self, world: &mut World, evidence: &Evidence, site: Site) {
+        for config in evidence.groups().map(|group| evidence.membership(group).newest()) {
+            let absent = || config.absent.iter().filter(|seat| seat.site == site);
+            let is_best = |seat: &&Seat| config.fallback.contains(&seat.node);
+            let has_sibling =
+                |best: &&Seat| absent().any(|it| it.shard == best.shard && !is_best(&it));
+            let hidden = absent().filter(is_best).filter(has_sibling).map(|it| Peer::Node(it.node));
+            self.fell(world, hidden, Death::PowerLoss, self.within_storm(world.now + ms(5000)));
+        }
+    }
+
+    /// Gives a site that is out of every group old disks, as long as they have an image of each.
+    fn roll_heirs_back(&mut self, world: &mut World, evidence: &mut Evidence, site: Site) {
+        let splits = evidence.groups().map(|group| evidence.membership(group).out_since(site));
+        let Some(splits) = splits.collect::<Option<Vec<_>>>() else { return };
+        let Some(index) = world.dice.pick(0..self.snapshots.len()) else { return };
+        for node in world.topology.nodes_at(site) {
+            self.fell(world, [Peer::Node(node)], Death::PowerLoss, world.now);
+            let snapshot = &self.snapshots[index];
+            let held = world.groups_on(&snapshot.nodes[node.0 as usize], node);
+            if !evidence.groups().all(|group| held.contains(&group)) || world.dice.chance(0.2) {
+                continue;
+            }
+            swap_disk(world, evidence, node, Some(snapshot));
+            world.coverage.count(Mark::new("fault", "HeirRolledBack"));
+            for (group, split) in evidence.groups().zip(&splits) {
+                let shard = evidence.seat(group, node).shard;
+                let shows = evidence.history.writes(group).any(|write| {
+                    write.address.shard == shard
+                        && write.issued > snapshot.taken
+                        && write.acknowledged_before(*split)
+                        && self.vouchers.is_owed_for(evidence, write)
+                });
+                evidence.old_heirs.extend(shows.then_some((node, group)));
+            }
+        }
     }
 
     /// The operator's round: keep the site off, and promote what it still holds.

@@ -209,6 +209,10 @@ impl World {
         Salvage::new(disk.clone(), self.drives[node.0 as usize].geometry, node).log_end(group)
     }
 
+    pub(crate) fn groups_on(&self, disk: &SimDisk, node: NodeId) -> Vec<GroupId> {
+        Salvage::new(disk.clone(), self.drives[node.0 as usize].geometry, node).into_groups()
+    }
+
     /// Gives a stopped node an old disk, or an empty one.
     pub(crate) fn swap_disk(&mut self, node: NodeId, disk: Option<&SimDisk>) {
         self.drives[node.0 as usize].disk = disk.cloned().unwrap_or_default();

@@ -47,8 +47,13 @@ impl Client {
     }
 
     /// Accepts the loss, and returns once the group serves at `site`.
-    pub fn promote(&self, group: &Name, site: Site) -> Result<GroupView, Error> {
-        let request = Promote { site, accept_data_loss: true };
+    pub fn promote(
+        &self,
+        group: &Name,
+        site: Site,
+        accept_older_image: bool,
+    ) -> Result<GroupView, Error> {
+        let request = Promote { site, accept_data_loss: true, accept_older_image };
         self.post(&format!("groups/{group}/promote"), &request, Some(CHANGE_TIMEOUT))
     }
 

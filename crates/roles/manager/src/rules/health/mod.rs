@@ -8,12 +8,12 @@ mod resync;
 #[cfg(test)]
 mod tests;
 
-use twinsite_api::admin::{AtRisk, GroupState, GroupView};
+use twinsite_api::admin::{AtRisk, GroupState, GroupView, OlderImage};
 use twinsite_api::sync::GivenUpStatus;
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::layout::Seat;
-use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus, Wait};
+use twinsite_protocol::status::{self, CopyState, CopyStatus, GroupStatus, Wait};
 
 use super::{given_up, warnings};
 use crate::catalog::{Finding, Group, Memory};
@@ -49,6 +49,11 @@ pub(crate) fn exposure(memory: &Memory) -> Option<AtRisk> {
         writes: memory.at_risk.writes,
         bytes: memory.at_risk.bytes,
     })
+}
+
+pub(crate) fn older_image(fleet: &Fleet, image: &status::OlderImage) -> OlderImage {
+    let as_of = image.left.map(clock::rfc3339);
+    OlderImage { node: fleet.name(image.seat.node), site: image.seat.site, as_of }
 }
 
 impl<'a> Evidence<'a> {
@@ -192,6 +197,12 @@ impl<'a> Evidence<'a> {
             })
     }
 
+    /// Those that a promotion would take, while there is cause for one.
+    pub(crate) fn older_images(&self) -> impl Iterator<Item = OlderImage> {
+        let images = self.docket.into_iter().flat_map(|docket| &docket.older_images);
+        images.filter(|_| !self.serves()).map(|image| older_image(self.fleet, image))
+    }
+
     /// What is wrong with each copy that is not in sync.
     pub(crate) fn reason(&self) -> String {
         let seats = self.group.seats.iter().filter(|seat| !self.is_in_sync(**seat));
@@ -204,7 +215,8 @@ impl<'a> Evidence<'a> {
         let preference = (!self.has_wanted_preference())
             .then(|| format!("its preference for site {} is not in force yet", self.group.prefer));
         let parts = founding.into_iter().chain(seats.map(complaint)).chain(leaving);
-        let parts: Vec<_> = parts.chain(preference).collect();
+        let older = self.older_images().map(|image| image.to_string());
+        let parts: Vec<_> = parts.chain(older).chain(preference).collect();
         if parts.is_empty() { "all its copies serve".to_owned() } else { parts.join("; ") }
     }
 

@@ -88,6 +88,7 @@ impl Scene {
             config: self.memory.config.clone(),
             waiting_for: vec![node(name)],
             heard: Vec::new(),
+            older_images: Vec::new(),
             at_risk: Exposure::default(),
         });
         self

@@ -1,0 +1,87 @@
+//! The operator's way out when nobody can vouch for a group.
+
+use serde::{Deserialize, Serialize};
+
+use super::heirs::Heir;
+use super::{Case, Circumstances};
+use crate::config::Era;
+use crate::ids::{NodeId, Site};
+use crate::layout::Seat;
+use crate::membership::Fitness;
+use crate::status::{OlderImage, Rule};
+
+/// The operator's word that a group is to go on at `site`, and that the survivor is off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promotion {
+    pub site: Site,
+    /// The newest era that the manager has seen, of which the witness may not have heard.
+    pub known: Era,
+    /// Whether the word extends to an [`OlderImage`].
+    pub accept_older: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum PromotionRefused {
+    #[error("the witness has not heard of this group")]
+    UnknownGroup,
+    #[error("a current copy is reachable, so there is no need to lose anything")]
+    CurrentCopyReachable(NodeId),
+    #[error("that site has no complete image of the group within the witness's reach")]
+    NoImage,
+    #[error("that site's best image lacks writes from while it was in sync")]
+    OlderImages(Vec<OlderImage>),
+}
+
+impl Case {
+    /// Grants the group to the images at a site, in a new era that outranks every term.
+    pub fn promote(
+        &mut self,
+        Promotion { site, known, accept_older }: Promotion,
+        circumstances: &Circumstances,
+    ) -> Result<(), PromotionRefused> {
+        let base = self.in_force.as_ref().ok_or(PromotionRefused::UnknownGroup)?;
+        let fitness = |seat: Seat| self.live(seat.node).map(|report| report.fitness);
+        let trusted = |seat| fitness(seat) == Some(Fitness::Trusted);
+        let current = |seat| trusted(seat) || fitness(seat) == Some(Fitness::Unvouched);
+
+        // A site that is whole still waits for a member whose last run never swore to this term.
+        let can_go_on = |site| {
+            let at_site = base.members.iter().copied().filter(|seat| seat.site == site);
+            let winners: Vec<_> = at_site.filter(|seat| trusted(*seat)).collect();
+            base.is_covered_by(&winners, |_| true) && self.oaths_cover(&winners, |_| true)
+        };
+        let needless = self.decides() && Site::BOTH.into_iter().any(can_go_on);
+        let wrong_site = !base.has_site(site) && base.is_covered_by(&base.members, current);
+        if let Some(seat) = base.members.iter().find(|s| current(**s) && (needless || wrong_site)) {
+            return Err(PromotionRefused::CurrentCopyReachable(seat.node));
+        }
+
+        let heirs = self.heirs(site, circumstances.vouchers).ok_or(PromotionRefused::NoImage)?;
+        let older: Vec<_> = heirs.iter().filter_map(Heir::as_older).collect();
+        if !older.is_empty() && !accept_older {
+            return Err(PromotionRefused::OlderImages(older));
+        }
+
+        let mut promoted = base.keeping(heirs.iter().map(|heir| heir.seat).collect());
+        self.note_leavers(&mut promoted, circumstances);
+        for (seat, leaver) in promoted.absent.iter().zip(&mut promoted.leavers) {
+            let mut older = heirs.iter().filter(|heir| heir.as_older().is_some());
+            leaver.passed_over |=
+                older.any(|heir| heir.seat.shard == seat.shard && heir.reach < leaver.reach);
+        }
+        // However the site left, its hosts may have seen writes that its images lack.
+        if !base.has_site(site) {
+            promoted.defeat(site);
+        }
+        let promotions = base.id.era.max(known).promotions.saturating_add(1);
+        // If the survivor's own site goes on, the other's image is no newer than it was.
+        promoted.exposed_since = base.exposed_since.filter(|_| base.has_site(site));
+        self.start_term(circumstances);
+        promoted.id.era = Era { promotions, term: self.term.expect("a term has just begun") };
+        self.grant(promoted, Rule::Promotion, circumstances);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,132 @@
+use super::*;
+use crate::config::{Config, ConfigId, Leaver, Reach, Term};
+use crate::ids::{Boot, ShardIndex, WitnessId};
+use crate::log::Index;
+use crate::membership::{Allegiance, Image, Patience, Pledge, Poll, Report};
+use crate::tables::Few;
+use crate::time::WallTime;
+
+fn seat(node: u32) -> Seat {
+    let site = if node == 0 { Site::B } else { Site::A };
+    Seat { shard: ShardIndex(0), site, node: NodeId(node) }
+}
+
+fn reach(index: u64) -> Reach {
+    Reach { era: Era::default(), index: Index(index) }
+}
+
+/// It left at the time that its log had got to.
+fn leaver(node: u32, index: u64) -> Leaver {
+    Leaver { node: NodeId(node), at: WallTime(index), reach: reach(index), passed_over: false }
+}
+
+/// Node 0 is the survivor, and has gone.
+fn base() -> Config {
+    Config {
+        id: ConfigId { term: Term { counter: 1, ..Term::default() }, ..ConfigId::default() },
+        prefer: Site::B,
+        members: Few::from_slice(&[seat(0)]),
+        absent: Few::from_slice(&[seat(1), seat(2)]),
+        leavers: [1, 2].map(|node| leaver(node, 20)).into_iter().collect(),
+        fallback: Few::from_slice(&[NodeId(1), NodeId(2)]),
+        admissions: Few::new(),
+        losses: [1, 0],
+        last_defeat: [0; 2],
+        exposed_since: None,
+    }
+}
+
+fn left_behind(node: u32) -> Allegiance {
+    Allegiance { image: Image::Stale, ..Allegiance::founder(NodeId(node), base()) }
+}
+
+fn circumstances(witness: u8, nonce: u32) -> Circumstances<'static> {
+    Circumstances {
+        witness: WitnessId(witness),
+        nonce,
+        wall: Default::default(),
+        connected: &|node| node != NodeId(0),
+        vouchers: &|_| None,
+        patience: Patience::Fresh,
+    }
+}
+
+fn report(copy: &Allegiance, index: u64) -> Report {
+    Report {
+        seat: seat(copy.node.0),
+        boot: Boot(1),
+        sworn: copy.sworn,
+        in_force: copy.in_force.clone(),
+        adopted: copy.adopted.clone(),
+        fitness: Fitness::Stale,
+        damaged: false,
+        reach: reach(index),
+        sealed: None,
+        answered: Poll(0),
+        suspects: Few::new(),
+        met: Few::new(),
+        joiners: Vec::new(),
+        departing: false,
+        harmless: false,
+        wish: None,
+    }
+}
+
+/// A witness that hears only `copy` is told to promote it, and the copy adopts the grant.
+fn promote(copy: &mut Allegiance, witness: u8, nonce: u32, known: Era) -> Era {
+    let (mut case, node) = (Case::remembered(base()), copy.node);
+    let circumstances = circumstances(witness, nonce);
+    case.hear(node, report(copy, 20));
+    case.promote(Promotion { site: Site::A, known, accept_older: false }, &circumstances).unwrap();
+    let ruling = case.ruling(node, circumstances.connected).unwrap();
+    copy.apply(&copy.swear(&ruling).unwrap());
+    let grant = copy.grant_to_adopt(&ruling).unwrap().clone();
+    copy.apply(&Pledge::Adopt(grant.clone()));
+    grant.id.era
+}
+
+#[test]
+fn of_two_promotions_of_one_copy_the_later_wins_whatever_the_nonces() {
+    let mut copy = left_behind(1);
+    let first = promote(&mut copy, 1, u32::MAX, Era::default());
+    assert!(promote(&mut copy, 0, 0, Era::default()) > first);
+}
+
+#[test]
+fn a_promotion_outranks_one_that_only_the_manager_has_heard_of() {
+    let first = promote(&mut left_behind(1), 1, u32::MAX, Era::default());
+    assert!(promote(&mut left_behind(2), 0, 0, first) > first);
+}
+
+#[test]
+fn the_newest_image_is_taken_and_an_older_one_only_by_consent() {
+    let mut base = base();
+    base.fallback.pop();
+    base.leavers[1] = leaver(2, 10);
+    // Where the logs of nodes 1 and 2 end; the heir; if it is older, when it left; and whether the
+    // other is passed over.
+    for (ends, heir, older, passed_over) in [
+        ([Some(20), Some(10)], 1, None, false),
+        ([None, Some(10)], 2, Some(Some(WallTime(10))), true),
+        ([Some(19), Some(10)], 1, Some(None), false),
+        ([Some(9), Some(10)], 2, Some(Some(WallTime(10))), true),
+        ([None, Some(9)], 2, Some(None), true),
+    ] {
+        let (mut case, circumstances) = (Case::remembered(base.clone()), circumstances(0, 0));
+        for (node, end) in (1..).zip(ends).filter_map(|(node, end)| Some((node, end?))) {
+            case.hear(NodeId(node), report(&left_behind(node), end));
+        }
+        let older = Vec::from_iter(older.map(|left| OlderImage { seat: seat(heir), left }));
+        assert_eq!(case.older_images(circumstances.vouchers), older, "{ends:?}");
+
+        let order = |accept_older| Promotion { site: Site::A, known: Era::default(), accept_older };
+        if !older.is_empty() {
+            let refusal = case.promote(order(false), &circumstances);
+            assert_eq!(refusal, Err(PromotionRefused::OlderImages(older.clone())), "{ends:?}");
+        }
+        case.promote(order(!older.is_empty()), &circumstances).unwrap();
+        let grant = case.ruling(NodeId(heir), circumstances.connected).unwrap().grant.unwrap();
+        assert_eq!(grant.members[..], [seat(heir)], "{ends:?}");
+        assert_eq!(grant.leaver(NodeId(3 - heir)).unwrap().passed_over, passed_over, "{ends:?}");
+    }
+}
