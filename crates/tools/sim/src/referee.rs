@@ -83,6 +83,9 @@ impl Referee {
         if copy.state == CopyState::Serving && evidence.harmed.remove(&(node, group)) {
             p9_recovery::on_return(evidence, &evidence.image(world, group, node))?;
         }
+        if copy.state == CopyState::Serving {
+            evidence.departures.on_serving(node, group);
+        }
         for inquest in &mut self.inquests {
             if inquest.hear(world, copy) {
                 world.coverage.count(Mark::new("promotion", "Examined"));
@@ -127,6 +130,10 @@ impl Referee {
         p8_humble_resync::on_succession(group, membership.newest(), config)?;
         if config.id.era != membership.newest().id.era {
             self.on_promotion(world, evidence, group, config.clone())?;
+        }
+        let members = evidence.membership(group).newest().members.clone();
+        for seat in members.iter().filter(|seat| !config.has(seat.node)) {
+            evidence.departures.on_removal(seat.node, group);
         }
         let reign = Reign { since: world.now, config: config.clone() };
         evidence.memberships[group.0 as usize].reigns.push(reign);

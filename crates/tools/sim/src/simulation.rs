@@ -173,7 +173,12 @@ impl Simulation {
     fn take(&mut self, notice: Notice) -> Verdict {
         let Simulation { world, evidence, referee, .. } = self;
         match notice {
-            Notice::Started(peer) => self.manager.on_start(world, evidence, peer),
+            Notice::Started(peer) => {
+                if let Peer::Node(node) = peer {
+                    evidence.departures.on_start(node);
+                }
+                self.manager.on_start(world, evidence, peer);
+            }
             Notice::Stopped(peer) => referee.on_stop(world, evidence, peer)?,
             Notice::Paused(peer) => referee.on_pause(peer),
             Notice::Resumed(peer) => referee.on_resume(world, peer),

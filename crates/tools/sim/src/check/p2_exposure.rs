@@ -98,9 +98,12 @@ pub(crate) fn on_heirs(
     group: GroupId,
     promoted: &Config,
 ) -> Result<bool, Violation> {
-    let base = evidence.membership(group).newest();
+    let membership = evidence.membership(group);
     let heirs = || promoted.members.iter().map(|seat| (seat.node, group));
-    let left_early = heirs().any(|(node, _)| !base.has(node) && !base.fallback.contains(&node));
+    let left_early = promoted.members.iter().any(|seat| {
+        let left = membership.absent_since(seat.node);
+        left.is_some_and(|left| membership.out_since(seat.site).is_none_or(|split| left < split))
+    });
     let rolled_back =
         heirs().any(|it| evidence.old_heirs.contains(&it) && evidence.harmed.contains(&it));
     require!(

@@ -1,5 +1,6 @@
 //! What can be known from outside the machines: requests, reports and disks.
 
+mod departures;
 mod history;
 mod image;
 mod inquest;
@@ -13,6 +14,7 @@ use twinsite_protocol::ids::{GroupId, NodeId, WitnessId};
 use twinsite_protocol::layout::{Layout, Seat};
 use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus};
 
+use self::departures::Departures;
 pub(crate) use self::history::{History, Request, Verb, Volume};
 pub(crate) use self::image::Image;
 pub(crate) use self::inquest::Inquest;
@@ -38,8 +40,7 @@ pub(crate) struct Evidence {
     pub(crate) old_heirs: BTreeSet<(NodeId, GroupId)>,
     /// The groups for whose next promotion the operator has accepted an older image.
     pub(crate) older_accepted: BTreeSet<GroupId>,
-    /// The nodes that have ever been told to stop.
-    pub(crate) departed: BTreeSet<NodeId>,
+    pub(crate) departures: Departures,
     /// Each time that bits rotted, and where.
     pub(crate) rot: Vec<(Time, NodeId)>,
     /// When more disks were harmed than any system could survive.
@@ -58,7 +59,7 @@ impl Evidence {
             harmed: BTreeSet::new(),
             old_heirs: BTreeSet::new(),
             older_accepted: BTreeSet::new(),
-            departed: BTreeSet::new(),
+            departures: Departures::default(),
             rot: Vec::new(),
             calamity: None,
             first_fault: None,

@@ -206,7 +206,7 @@ impl Nemesis {
             Fault::Departure => {
                 let node = blow.node(world);
                 trace!(world, "fault", "{} departs", Name::from(node));
-                evidence.departed.insert(node);
+                evidence.departures.begin(node, evidence.groups());
                 world.tell(Peer::Node(node), Input::Node(NodeInput::Depart));
                 self.agenda.add(world.now, Step::SeeOff(node, world.now + ms(2000), until));
                 true
