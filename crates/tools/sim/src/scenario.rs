@@ -125,9 +125,14 @@ impl Fault {
 }
 
 impl Scenario {
-    /// Whether stalls are timed under bulk on a slow disk, which must be able to take what is offered.
+    /// Whether stalls are timed under bulk on a slow disk, or against a handover's short limit. The
+    /// journal must then be able to take what is offered.
     pub(crate) fn times_bulk(&self) -> bool {
-        self.load == Load::Bulk && matches!(self.weather, Weather::Benign(Fault::SlowDisk))
+        self.load == Load::Bulk
+            && matches!(
+                self.weather,
+                Weather::Benign(Fault::SlowDisk) | Weather::Clean(Fault::Departure)
+            )
     }
 
     pub(crate) fn draw(dice: &mut Dice) -> Scenario {
