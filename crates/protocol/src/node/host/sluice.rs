@@ -23,9 +23,9 @@ const COMPANY: Duration = Duration::from_secs(1);
 const LIMIT_MIN: u64 = 2 * BULK_PART;
 const LIMIT_MAX: u64 = 16 << 20;
 
-/// The least limit once no bulk has crossed a link for [`LINK_MEMORY`], and until some does.
+/// The limit once no bulk has crossed a link for [`LINK_MEMORY`].
 const LIMIT_ALONE: u64 = 1 << 20;
-const LINK_MEMORY: Duration = Duration::from_millis(100);
+const LINK_MEMORY: Duration = Duration::from_secs(3);
 
 /// A round lasts this many times the base, so that one late batch does not pass for a queue.
 const ROUND_IN_BASES: u32 = 4;
@@ -66,8 +66,6 @@ pub(in crate::node) struct Sluice {
     round: Round,
     late_since: Option<Instant>,
     noise: Noise,
-    last_crossed: Instant,
-    is_alone: bool,
 }
 
 #[derive(Default)]
@@ -113,8 +111,6 @@ impl Sluice {
             round,
             late_since: None,
             noise: Noise::default(),
-            last_crossed: Instant(0),
-            is_alone: false,
         }
     }
 
@@ -123,7 +119,6 @@ impl Sluice {
         let crowded = self.late_since.is_some_and(|since| now.since(since) > CROWDED_AFTER);
         let dripping = self.drip > 0 || now.since(self.last_taken) >= DRIP;
         self.in_flight < self.limit
-            || self.is_alone && self.in_flight < LIMIT_ALONE
             || self.is_noisy(now) && self.in_flight < LIMIT_IN_NOISE
             || crowded && self.in_flight < small
             || dripping && self.in_flight < 2 * LIMIT_MAX
@@ -152,8 +147,8 @@ impl Sluice {
     /// there has been no other for a while, what was learnt of the link no longer holds it back.
     pub(in crate::node) fn complete_alone(&mut self, now: Instant, bytes: u64) {
         self.cancel(bytes);
-        if now.since(self.last_crossed) > LINK_MEMORY {
-            (self.is_alone, self.late_since) = (true, None);
+        if now.since(self.round.began) > LINK_MEMORY {
+            (self.limit, self.late_since) = (LIMIT_ALONE, None);
             self.round = Round { began: now, ..Round::default() };
         }
     }
@@ -170,7 +165,6 @@ impl Sluice {
 
     pub(in crate::node) fn complete(&mut self, now: Instant, bytes: u64, sent: Instant) {
         self.cancel(bytes);
-        (self.last_crossed, self.is_alone) = (now, false);
         let took = now.since(sent);
         self.observe(took);
         self.late_since = (took > LATE).then(|| self.late_since.unwrap_or(now));
@@ -330,9 +324,6 @@ mod tests {
         sluice.take(now, LIMIT_ALONE / 2);
         sluice.complete_alone(now, BULK_PART);
         assert!(sluice.has_room(now, 0));
-        sluice.complete(now, BULK_PART, now);
-        sluice.complete_alone(now, BULK_PART);
-        assert!(!sluice.has_room(now, 0), "the link is back, and its limit with it");
     }
 
     #[test]
