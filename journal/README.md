@@ -12,6 +12,8 @@ written when the decision was made, so its figures are of that day. The present 
 - [gateway-budget](gateway-budget.md): sharing a gateway's memory, so that one stalled group stops no other.
 - [nbd-on-the-gateways-thread](nbd-on-the-gateways-thread.md): an NBD server with no task for each request.
 - [one-task-owns-the-sockets](one-task-owns-the-sockets.md): what a hop between threads costs, and how it is avoided.
+- [keeping-vigil](keeping-vigil.md): polling between steady writes, without robbing other threads.
+- [slabs](slabs.md): why the data of small writes lies end to end.
 - [fresh-memory](fresh-memory.md): the tail was page faults, not the disk.
 
 ## Storage
