@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::extent::BLOCK;
 
 use crate::checksum;
-use crate::disk::{Disk, DiskError, FileId, read_in_steps, write_in_steps};
+use crate::disk::{Disk, DiskError, FileId, STEP, read_in_steps, write_in_steps};
 use crate::store::Snapshot;
 
 /// A chain may grow by half, and by this much besides.
@@ -33,27 +33,34 @@ impl Chain {
         new: &Snapshot,
     ) -> Result<Chain, DiskError> {
         if let Some(chain) = last.filter(|chain| chain.len < chain.limit) {
-            return chain.append(disk, new.steps_from(old));
+            return chain.append(disk, old, new);
         }
         Chain::remove_all_but(disk, last)?;
         let slot = last.is_some_and(|last| !last.slot);
         let empty = Chain { slot, len: 0, sum: checksum::of_bytes(&[]), limit: 0 };
-        let chain = empty.append(disk, new.steps_from(&new.without_map()))?;
+        let chain = empty.append(disk, &new.without_map(), new)?;
         Ok(Chain { limit: chain.len + chain.len / 2 + SLACK, ..chain })
     }
 
     /// Its steps, unless both copies are damaged. If one is, the next save begins afresh.
     pub(crate) fn load(&mut self, disk: &mut impl Disk) -> Result<Option<Vec<u8>>, DiskError> {
-        let mut found = None;
-        for file in files(self.slot) {
-            let len = self.len.min(disk.size(file)?.unwrap_or(0));
-            let steps = read_in_steps(disk, file, len)?;
-            match steps.len() as u64 == self.len && checksum::of_bytes(&steps) == self.sum {
-                true => found = Some(steps),
-                false => self.limit = 0,
-            }
+        let [first, second] = files(self.slot);
+        // Only one copy is in memory at a time.
+        let second_is_good = self.read(disk, second)?.is_some();
+        match self.read(disk, first)? {
+            None if second_is_good => self.read(disk, second),
+            steps => Ok(steps),
         }
-        Ok(found)
+    }
+
+    fn read(&mut self, disk: &mut impl Disk, file: FileId) -> Result<Option<Vec<u8>>, DiskError> {
+        let len = self.len.min(disk.size(file)?.unwrap_or(0));
+        let steps = read_in_steps(disk, file, len)?;
+        let good = steps.len() as u64 == self.len && checksum::of_bytes(&steps) == self.sum;
+        if !good {
+            self.limit = 0;
+        }
+        Ok(good.then_some(steps))
     }
 
     pub(crate) fn remove_all_but(
@@ -64,13 +71,32 @@ impl Chain {
         slots.flat_map(files).try_for_each(|file| disk.remove(file))
     }
 
-    fn append(self, disk: &mut impl Disk, mut steps: Vec<u8>) -> Result<Chain, DiskError> {
+    /// The steps of a whole map are as large as the map, so they are written as they are made.
+    fn append(
+        self,
+        disk: &mut impl Disk,
+        old: &Snapshot,
+        new: &Snapshot,
+    ) -> Result<Chain, DiskError> {
+        let (mut chain, mut steps) = (Ok(self), Vec::new());
+        new.steps_from(old, |step| {
+            let Ok(so_far) = chain else { return };
+            steps.extend_from_slice(step);
+            if steps.len() >= STEP {
+                chain = so_far.write(disk, &steps[..STEP]);
+                steps.drain(..STEP);
+            }
+        });
         // So that the next write shares no physical sector with this one.
         steps.resize(steps.len().next_multiple_of(BLOCK as usize), 0);
+        chain?.write(disk, &steps)
+    }
+
+    fn write(self, disk: &mut impl Disk, steps: &[u8]) -> Result<Chain, DiskError> {
         for file in files(self.slot) {
-            write_in_steps(disk, file, self.len, &steps)?;
+            write_in_steps(disk, file, self.len, steps)?;
         }
-        let (len, sum) = (self.len + steps.len() as u64, checksum::extended(self.sum, &steps));
+        let (len, sum) = (self.len + steps.len() as u64, checksum::extended(self.sum, steps));
         Ok(Chain { len, sum, ..self })
     }
 }

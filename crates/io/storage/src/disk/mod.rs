@@ -151,7 +151,7 @@ pub(crate) fn salvage(
 }
 
 /// The most that is written between two syncs, so that a big map does not hog the disk.
-const STEP: usize = 4 << 20;
+pub(crate) const STEP: usize = 4 << 20;
 
 /// Writes and syncs.
 pub(crate) fn write_in_steps(

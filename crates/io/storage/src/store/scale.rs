@@ -105,7 +105,7 @@ fn a_checkpoint_writes_a_fraction_of_the_map_and_memory_stays_in_its_budget() {
     }
     let peak = memory("VmHWM:");
     println!("{peak} MiB at the peak");
-    assert!(peak <= 256 * gigabytes / 1000 + 64);
+    assert!(peak <= 200 * gigabytes / 1000 + 56);
 
     let began = Instant::now();
     let steps = chain.load(disk).unwrap().unwrap();

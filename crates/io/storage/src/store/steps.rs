@@ -41,11 +41,14 @@ impl Snapshot {
         Snapshot { stacks: self.stacks.clone(), ..Snapshot::empty(self.index.shape) }
     }
 
-    pub(crate) fn steps_from(&self, old: &Snapshot) -> Vec<u8> {
+    /// Gives `sink` one encoded step at a time.
+    pub(crate) fn steps_from(&self, old: &Snapshot, mut sink: impl FnMut(&[u8])) {
         let mut encoded = Vec::new();
         let mut emit = |step: Step| {
-            let so_far = std::mem::take(&mut encoded);
-            encoded = postcard::to_extend(&step, so_far).expect("a step can be encoded");
+            let room = std::mem::take(&mut encoded);
+            encoded = postcard::to_extend(&step, room).expect("a step can be encoded");
+            sink(&encoded);
+            encoded.clear();
         };
         let dropped = old.layers.keys().filter(|id| !self.layers.contains_key(id));
         dropped.for_each(|id| emit(Step::DropLayer(*id)));
@@ -63,7 +66,6 @@ impl Snapshot {
             emit(Step::Heap(kind));
             heap_steps(old.heap(kind), self.heap(kind), &mut emit);
         }
-        encoded
     }
 
     /// Gives a snapshot [without a map](Snapshot::without_map) the one that `steps` make, unless
