@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::dice::Dice;
 use crate::ids::{NodeId, ShardIndex, Site, WitnessId, newtype};
 use crate::layout::{Layout, Resume, Seat};
 use crate::log::Index;
@@ -69,6 +70,8 @@ pub struct Leaver {
 pub struct Config {
     pub id: ConfigId,
     pub prefer: Site,
+    /// Decides which of a site's members leads. It differs from group to group, and never changes.
+    pub lot: u32,
     /// The in-sync copies, sorted. A site has members for every shard or for none.
     pub members: Few<Seat, 4>,
     /// Copies that have been members, sorted.
@@ -97,6 +100,7 @@ impl Config {
         Config {
             id: ConfigId::default(),
             prefer: layout.prefer,
+            lot: Dice::new(layout.group.0).narrow(),
             members,
             absent: Few::new(),
             leavers: Few::new(),
@@ -141,9 +145,12 @@ impl Config {
         self.members.iter().copied().filter(move |seat| seat.shard == shard)
     }
 
-    /// The copy that takes requests for a shard in a site.
+    /// The copy that takes requests for a shard in a site. It has most of the work, so it is drawn
+    /// by lot, and every node leads about half of the groups in which it has a sibling.
     pub fn lead(&self, shard: ShardIndex, site: Site) -> Option<NodeId> {
-        self.members_of(shard).find(|seat| seat.site == site).map(|seat| seat.node)
+        let draw = |node: &NodeId| Dice::new(u64::from(self.lot) << 32 | u64::from(node.0)).wide();
+        let at_site = self.members_of(shard).filter(|seat| seat.site == site);
+        at_site.map(|seat| seat.node).min_by_key(draw)
     }
 
     /// The lead of `site`, or else of the other site.
@@ -221,5 +228,33 @@ impl Config {
         next.admissions.retain(|(node, _)| still_known(*node) && !joins(*node));
         next.admissions.extend(sealed.iter().map(|(seat, seal)| (seat.node, *seal)));
         next
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn siblings_lead_about_as_many_groups_as_each_other() {
+        let (shard, site) = (ShardIndex(0), Site::A);
+        let config = |lot| Config {
+            id: ConfigId::default(),
+            prefer: site,
+            lot,
+            members: [0, 1]
+                .map(|node| Seat { shard, site, node: NodeId(node) })
+                .into_iter()
+                .collect(),
+            absent: Few::new(),
+            leavers: Few::new(),
+            fallback: Few::new(),
+            admissions: Few::new(),
+            losses: [0; 2],
+            last_defeat: Default::default(),
+            exposed_since: None,
+        };
+        let led = (0..1000).filter(|lot| config(*lot).lead(shard, site) == Some(NodeId(0))).count();
+        assert!((450..550).contains(&led), "{led}");
     }
 }

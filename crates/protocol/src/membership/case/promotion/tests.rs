@@ -30,6 +30,7 @@ fn base() -> Config {
         leavers: [1, 2].map(|node| leaver(node, 20)).into_iter().collect(),
         fallback: Few::from_slice(&[NodeId(1), NodeId(2)]),
         admissions: Few::new(),
+        lot: 0,
         losses: [1, 0],
         last_defeat: [0; 2],
         exposed_since: None,
