@@ -16,12 +16,9 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::extent::{BLOCK, Content, Piece};
 use twinsite_protocol::ids::{Lsn, NodeId, VolumeId};
 use twinsite_protocol::store::Change;
-use twinsite_storage::{FileDisk, Fold, Geometry, Recovered, recover_as};
+use twinsite_storage::{FileDisk, Fold, Geometry, Journal, Recovered, recover_as};
 
 const GEOMETRY: Geometry = Geometry::PRODUCTION;
-
-/// What a real record takes besides its data.
-const OVERHEAD: u64 = 64;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Writes;
@@ -34,17 +31,34 @@ impl Fold for Writes {
     }
 
     fn apply(&mut self, (zone, data): &(u64, Bytes), changes: &mut Vec<Change>) {
-        let offset = zone * GEOMETRY.store.zone_blocks * BLOCK;
-        let piece = Piece { offset, content: Content::Data(data.clone()) };
-        changes.push(Change::Write { volume: VolumeId(1), piece });
+        changes.push(Change::Write { volume: VolumeId(1), piece: piece(*zone, data) });
     }
+}
+
+fn piece(zone: u64, data: &Bytes) -> Piece {
+    Piece {
+        offset: zone * GEOMETRY.store.zone_blocks * BLOCK,
+        content: Content::Data(data.clone()),
+    }
+}
+
+/// Returns how many writes it took. The journal asks for a checkpoint when it is half full, and
+/// takes as much again while that is saved.
+fn fill(journal: &mut Journal, last: Lsn, data: &Bytes) -> u64 {
+    let (mut zone, mut half) = (0, None);
+    while half.is_none_or(|half| zone < 2 * half) {
+        journal.append_any(Lsn(last.0 + zone + 1), &(zone, data), Some(&piece(zone, data)), false);
+        zone += 1;
+        half = half.or(journal.take_checkpoint_due().then_some(zone));
+    }
+    zone
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
     let mut args = std::env::args().skip(1);
     let dir = PathBuf::from(args.next().ok_or("name a new folder")?);
     let len: u64 = args.next().map_or(Ok(BLOCK), |len| len.parse())?;
-    let (writes, data) = (GEOMETRY.journal_bytes / (len + OVERHEAD), vec![1; len as usize]);
+    let (mut writes, data) = (0, Bytes::from(vec![1; len as usize]));
     std::fs::create_dir(&dir)?;
     for what in ["formatting", "new blocks", "rewritten blocks"] {
         for entry in std::fs::read_dir(&dir)? {
@@ -54,9 +68,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         let Recovered::<Writes> { mut journal, last, .. } =
             recover_as(&mut disk, GEOMETRY, NodeId(1), 7)?;
         println!("{what}: {:.2?} ({writes} writes of {len} bytes)", began.elapsed());
-        for zone in (0..writes).filter(|_| what != "rewritten blocks") {
-            let record = (zone, Bytes::copy_from_slice(&data));
-            journal.append_any(Lsn(last.0 + zone + 1), &record, false);
+        if what != "rewritten blocks" {
+            writes = fill(&mut journal, last, &data);
         }
         while let Some(batch) = journal.next_batch() {
             batch.write(&mut disk)?;

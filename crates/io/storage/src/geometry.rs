@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::extent::SECTOR;
+use twinsite_protocol::extent::{BLOCK, Piece, SECTOR};
 
 /// The journal's sizes may change at any start. The store's are fixed when a folder is formatted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +67,15 @@ impl Geometry {
     /// The same with a ring of about `bytes`.
     pub fn with_journal_bytes(self, bytes: u64) -> Geometry {
         Geometry { journal_bytes: (bytes / self.journal_align).max(4) * self.journal_align, ..self }
+    }
+
+    /// The room that a write takes in the journal beyond its bytes. Saving it rewrites a page of the
+    /// index however little it carries, and reads and rewrites a block that it covers only in part.
+    pub(crate) fn toll(&self, write: &Piece) -> u64 {
+        let (extent, unit) = (write.extent(), BLOCK.min(self.journal_bytes / 128));
+        let whole = (extent.end() / BLOCK).saturating_sub(extent.offset.div_ceil(BLOCK));
+        let partial = extent.blocks().end - extent.blocks().start - whole;
+        unit * (3 * partial + u64::from(write.payload() == 0))
     }
 
     pub(crate) fn is_valid(&self) -> bool {

@@ -62,6 +62,14 @@ impl Record {
             _ => false,
         }
     }
+
+    /// What it holds of a host's write.
+    pub fn write(&self) -> Option<&Piece> {
+        match self {
+            Record::Step(_, Step::Append(Entry::Write(write))) => Some(&write.piece),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

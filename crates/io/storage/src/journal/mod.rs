@@ -3,6 +3,9 @@
 //! Batches go round a ring that was written in advance, so a sync changes no metadata. At half
 //! full the journal asks for a checkpoint, which frees the ring behind it.
 //!
+//! What a checkpoint or a restart has to do goes by blocks, not by bytes. So a write that is small
+//! for its work also pays a **toll**, which counts as room taken, though nothing is written there.
+//!
 //! A full ring waits for a checkpoint that has begun. It cannot wait for one that has not, because
 //! that one may itself be waiting for the records in the queue. Those go to the spill file, which is
 //! slow but endless, so no size of ring, record or queue can deadlock.
@@ -15,6 +18,7 @@ use std::collections::VecDeque;
 use aligned_vec::{AVec, ConstAlign};
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
+use twinsite_protocol::extent::Piece;
 use twinsite_protocol::ids::Lsn;
 use twinsite_protocol::node::Record;
 
@@ -38,8 +42,10 @@ pub struct Journal {
     tail: Cursor,
     /// The end of the last durable batch.
     head: Cursor,
-    /// The last record and the end of each durable batch after `tail`.
-    history: VecDeque<(Lsn, Cursor)>,
+    /// The last record, the end and the toll of each durable batch after `tail`.
+    history: VecDeque<(Lsn, Cursor, u64)>,
+    /// Of the batches from `tail` to `head`.
+    toll: u64,
     queue: VecDeque<Draft>,
     appended: Lsn,
     durable: Lsn,
@@ -58,6 +64,7 @@ struct Draft {
     /// Starts with room for the header.
     bytes: Buffer,
     last: Lsn,
+    toll: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,7 +72,7 @@ enum Progress {
     Idle,
     Wanted,
     Asked,
-    Saving { tail: Cursor },
+    Saving { tail: Cursor, toll: u64 },
 }
 
 /// Records on their way to the disk. There is one batch at a time.
@@ -75,6 +82,7 @@ pub struct Batch {
     cursor: Cursor,
     bytes: Buffer,
     last: Lsn,
+    toll: u64,
 }
 
 impl Journal {
@@ -86,6 +94,7 @@ impl Journal {
             tail: mark.cursor,
             head: mark.cursor,
             history: VecDeque::new(),
+            toll: 0,
             queue: VecDeque::new(),
             appended: mark.lsn,
             durable: mark.lsn,
@@ -98,11 +107,18 @@ impl Journal {
     }
 
     pub fn append(&mut self, lsn: Lsn, record: &Record) {
-        self.append_any(lsn, record, record.is_lazy());
+        self.append_any(lsn, record, record.write(), record.is_lazy());
     }
 
-    /// [`append`](Journal::append) for any kind of record. A lazy one starts no batch by itself.
-    pub fn append_any(&mut self, lsn: Lsn, record: &impl Serialize, lazy: bool) {
+    /// [`append`](Journal::append) for any kind of record, which may hold a host's `write`. A lazy
+    /// one starts no batch by itself.
+    pub fn append_any(
+        &mut self,
+        lsn: Lsn,
+        record: &impl Serialize,
+        write: Option<&Piece>,
+        lazy: bool,
+    ) {
         assert_eq!(lsn.0, self.appended.0 + 1, "records are numbered without gaps");
         self.appended = lsn;
         let batch_bytes = self.run.geometry.batch_bytes as usize;
@@ -111,6 +127,7 @@ impl Journal {
         }
         let draft = self.queue.back_mut().expect("a draft is open");
         draft.push(lsn, record);
+        draft.toll += write.map_or(0, |write| self.run.geometry.toll(write));
         if !lazy || draft.bytes.len() >= batch_bytes {
             self.urgent = lsn;
         }
@@ -134,14 +151,14 @@ impl Journal {
 
     pub fn next_batch(&mut self) -> Option<Batch> {
         let place = self.next_place()?;
-        let Draft { mut bytes, last } = self.queue.pop_front()?;
+        let Draft { mut bytes, last, toll } = self.queue.pop_front()?;
         let body = &bytes[HEADER_LEN..];
         let (body_len, body_sum) = (body.len() as u64, checksum::of_bytes(body));
         let header = Header { cursor: self.head, after: self.durable, body_len, body_sum };
         bytes[..HEADER_LEN].copy_from_slice(&header.encode(&self.run));
         bytes.resize(self.run.batch_len(body_len) as usize, 0);
         self.batch_in_flight = true;
-        Some(Batch { run: self.run, place, cursor: self.head, bytes, last })
+        Some(Batch { run: self.run, place, cursor: self.head, bytes, last, toll })
     }
 
     /// Takes back a batch that is durable, and returns the last durable record.
@@ -151,7 +168,8 @@ impl Journal {
         self.unsealed = batch.last > self.durable;
         self.durable = batch.last;
         self.head = self.head.advanced(batch.place, batch.bytes.len() as u64);
-        self.history.push_back((self.durable, self.head));
+        self.history.push_back((self.durable, self.head, batch.toll));
+        self.toll += batch.toll;
         if batch.bytes.capacity() as u64 <= 4 * self.run.geometry.batch_bytes
             && self.spares.len() < SPARES_MAX
         {
@@ -160,8 +178,12 @@ impl Journal {
         self.durable
     }
 
-    /// The bytes that fit in the ring before a checkpoint has to free some.
+    /// The bytes and tolls that it takes before a checkpoint has to free some.
     pub(crate) fn room(&self) -> u64 {
+        self.room_in_ring().saturating_sub(self.toll)
+    }
+
+    fn room_in_ring(&self) -> u64 {
         self.run.geometry.journal_bytes - (self.head.ring - self.tail.ring)
     }
 
@@ -174,9 +196,10 @@ impl Journal {
 
     /// Whether to tell the node `CheckpointDue`. True once for each checkpoint.
     pub fn take_checkpoint_due(&mut self) -> bool {
-        let queued: usize = self.queue.iter().map(|draft| draft.bytes.len()).sum();
+        let queued: u64 =
+            self.queue.iter().map(|draft| draft.bytes.len() as u64 + draft.toll).sum();
         let used = (self.head.ring - self.tail.ring) + (self.head.spill - self.tail.spill);
-        if used + queued as u64 >= self.run.geometry.journal_bytes / 2 {
+        if used + self.toll + queued >= self.run.geometry.journal_bytes / 2 {
             self.want_checkpoint();
         }
         let due = self.checkpoint == Progress::Wanted;
@@ -189,18 +212,23 @@ impl Journal {
     pub(crate) fn begin_checkpoint(&mut self, lsn: Lsn) -> Mark {
         assert!(lsn <= self.durable, "a checkpoint covers only durable records");
         assert!(!matches!(self.checkpoint, Progress::Saving { .. }), "one checkpoint at a time");
-        let covered = self.history.partition_point(|(last, _)| *last <= lsn);
-        let tail = self.history.drain(..covered).next_back().map_or(self.tail, |(_, end)| end);
-        self.checkpoint = Progress::Saving { tail };
+        let covered = self.history.partition_point(|(last, ..)| *last <= lsn);
+        let covered = self.history.drain(..covered);
+        let (tail, toll) =
+            covered.fold((self.tail, 0), |(_, sum), (_, end, toll)| (end, sum + toll));
+        self.checkpoint = Progress::Saving { tail, toll };
         Mark { run: self.run, cursor: tail, lsn }
     }
 
     pub(crate) fn finish_checkpoint(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
-        let Progress::Saving { tail } = self.checkpoint else { panic!("no checkpoint has begun") };
+        let Progress::Saving { tail, toll } = self.checkpoint else {
+            panic!("no checkpoint has begun")
+        };
         if tail.spill > self.tail.spill {
             disk.punch(FileId::Spill, self.tail.spill, tail.spill - self.tail.spill)?;
         }
         self.tail = tail;
+        self.toll -= toll;
         self.checkpoint = Progress::Idle;
         Ok(())
     }
@@ -209,7 +237,7 @@ impl Journal {
         let mut bytes = self.spares.pop().unwrap_or_else(|| Buffer::new(0));
         bytes.clear();
         bytes.resize(HEADER_LEN, 0);
-        self.queue.push_back(Draft { bytes, last: self.appended });
+        self.queue.push_back(Draft { bytes, last: self.appended, toll: 0 });
     }
 
     /// Where the first draft goes, if it is to be written now.
@@ -222,9 +250,9 @@ impl Journal {
         }
         let len = self.run.batch_len((draft.bytes.len() - HEADER_LEN) as u64);
         match self.checkpoint {
-            _ if len <= self.room() => Some(Place::Ring),
-            Progress::Saving { .. } => None,
-            Progress::Idle | Progress::Wanted | Progress::Asked => Some(Place::Spill),
+            Progress::Saving { .. } if len + draft.toll > self.room() => None,
+            _ if len <= self.room_in_ring() => Some(Place::Ring),
+            _ => Some(Place::Spill),
         }
     }
 }

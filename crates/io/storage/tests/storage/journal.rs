@@ -52,6 +52,27 @@ fn a_queue_far_longer_than_the_ring_does_not_deadlock() {
 }
 
 #[test]
+fn writes_to_part_of_a_block_fill_the_journal_by_their_work() {
+    let mut rig = Rig::new(Geometry::TINY.with_journal_bytes(1 << 20));
+    let write = |at: u64| Op::Write { volume: 0, sectors: at % 8..at % 8 + 1, value: Sector::Zero };
+    for _ in 0..3 {
+        // No checkpoint ends meanwhile, so this is the most that a restart could find.
+        let first = rig.durable;
+        for at in 0..1000 {
+            rig.append(write(at), false);
+            rig.write_batch().unwrap();
+            rig.apply();
+            if !rig.is_saving() {
+                rig.advance_checkpoint().unwrap();
+            }
+        }
+        assert!((32..=64).contains(&(rig.durable - first)), "{}", rig.durable - first);
+        rig.settle().unwrap();
+        rig.checkpoint();
+    }
+}
+
+#[test]
 fn the_ring_can_change_size_at_a_restart() {
     let mut rig = five_batches();
     for geometry in [GEOMETRY, Geometry::TINY.with_journal_bytes(1 << 20)] {

@@ -67,7 +67,11 @@ impl Rig {
     }
 
     pub(crate) fn append(&mut self, op: Op, lazy: bool) {
-        self.journal.append_any(Lsn(self.ops.len() as u64 + 1), &op, lazy);
+        let write = match op.change() {
+            Some(Change::Write { piece, .. }) => Some(piece),
+            _ => None,
+        };
+        self.journal.append_any(Lsn(self.ops.len() as u64 + 1), &op, write.as_ref(), lazy);
         self.ops.push(op);
     }
 
@@ -96,6 +100,10 @@ impl Rig {
     pub(crate) fn tidy(&mut self) -> Result<(), DiskError> {
         let Some(hole) = self.store.take_hole() else { return Ok(()) };
         retry_if_full(&mut self.disk, |disk| hole.punch(disk))
+    }
+
+    pub(crate) fn is_saving(&self) -> bool {
+        self.checkpoint.is_some()
     }
 
     /// Takes the next step towards a checkpoint, if one is due.

@@ -44,7 +44,7 @@ fn recover(disk: &mut SimDisk) -> Result<Recovered<Count>, OpenError> {
 /// Formats the disk, and returns the word that this run's headers start with.
 fn begin_run(disk: &mut SimDisk) -> u64 {
     let mut journal = recover(disk).unwrap().journal;
-    journal.append_any(Lsn(1), &0u16, false);
+    journal.append_any(Lsn(1), &0u16, None, false);
     let (mut scratch, mut tag) = (disk.clone(), [0; 8]);
     journal.next_batch().unwrap().write(&mut scratch).unwrap();
     scratch.read_at(FileId::Ring, 0, &mut tag).unwrap();
