@@ -33,6 +33,8 @@ pub enum Lane {
 pub enum Message {
     Beat(Beat),
     Note(GroupId, Note),
+    /// A copy of a beat, for when the beats' own lane may be stuck.
+    SpareBeat(Beat),
 }
 
 impl Message {
@@ -42,7 +44,7 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Message::Beat(_) => Lane::Beat,
-            Message::Note(..) => Lane::Data,
+            Message::Note(..) | Message::SpareBeat(_) => Lane::Data,
         }
     }
 }

@@ -6,6 +6,9 @@
 //! that the pair shares. To take something back the peer says so with `Sessions::revoke`, and its
 //! later beats are void until I have received that message.
 //!
+//! Two lost packets in a row make TCP hold a stream back for most of a lease. So while echoes are
+//! late, each beat also goes as a **spare** on the data lane, which is a stream of its own.
+//!
 //! A process beats to all its peers in one **round**, and starts a round early if it hears a beat
 //! when one is nearly due. So processes fall into step, and an idle one wakes for a few bunches of
 //! beats instead of for each.
@@ -24,6 +27,9 @@ const BEAT_PERIOD: Duration = Duration::from_millis(100);
 
 /// How early a round may be. With any less, two sets of processes could stay out of step.
 const HASTE: Duration = Duration::from_millis(50);
+
+/// An echo comes back within two periods and a round trip, unless something is lost.
+const ECHO_LATE: Duration = Duration::from_millis(250);
 
 /// A gap between ticks this long means that we were paused, so others' silence proves nothing.
 const NAP: Duration = Duration::from_millis(400);
@@ -165,7 +171,9 @@ impl Sessions {
         match event {
             Event::Connected(peer) => self.open(now, peer),
             Event::Disconnected(peer) => self.forget(peer),
-            Event::Message(peer, Message::Beat(beat)) => self.hear_beat(now, peer, beat),
+            Event::Message(peer, Message::Beat(beat) | Message::SpareBeat(beat)) => {
+                self.hear_beat(now, peer, beat);
+            }
             Event::Message(peer, Message::Note(group, note)) => {
                 self.contacts.get_mut(&peer)?.session.as_mut()?.hear_note();
                 // The peer sends notes only once it has heard us.
@@ -294,7 +302,7 @@ impl Sessions {
         }
         let contact = self.contacts.entry(peer).or_default();
         contact.session = Some(Session { echoed: now, ..Session::default() });
-        self.outgoing.extend(contact.beat(now, peer));
+        contact.beat(now, peer, &mut self.outgoing);
     }
 
     fn forget(&mut self, peer: Peer) {
@@ -316,6 +324,10 @@ impl Sessions {
     fn hear_beat(&mut self, now: Instant, peer: Peer, beat: Beat) {
         let Some(contact) = self.contacts.get_mut(&peer) else { return };
         let Some(session) = &mut contact.session else { return };
+        // The other lane has brought a later one.
+        if session.peer_clock.is_some_and(|(latest, _)| beat.clock < latest) {
+            return;
+        }
         let first = session.peer_clock.is_none();
         // Only a round trip counts as hearing: a peer behind a one-way cut still beats.
         if beat.echo > Some(session.echoed) || (beat.echo.is_some() && !session.up) {
@@ -325,7 +337,7 @@ impl Sessions {
         if now + HASTE >= self.next_round {
             self.beat_round(now);
         } else if first {
-            self.outgoing.extend(contact.beat(now, peer));
+            contact.beat(now, peer, &mut self.outgoing);
         }
         if beat.echo.is_some() {
             self.come_up(peer);
@@ -343,8 +355,7 @@ impl Sessions {
 
     fn beat_round(&mut self, now: Instant) {
         self.next_round = now + BEAT_PERIOD;
-        let beats = self.contacts.iter_mut().filter_map(|(peer, it)| it.beat(now, *peer));
-        self.outgoing.extend(beats);
+        self.contacts.iter_mut().for_each(|(peer, it)| it.beat(now, *peer, &mut self.outgoing));
     }
 
     /// The contact stays, since it knows of leases that may still run.
@@ -369,8 +380,8 @@ impl Sessions {
 }
 
 impl Contact {
-    fn beat(&mut self, now: Instant, peer: Peer) -> Option<Outgoing> {
-        let session = self.session.as_ref()?;
+    fn beat(&mut self, now: Instant, peer: Peer, outgoing: &mut Vec<Outgoing>) {
+        let Some(session) = &self.session else { return };
         if let Some((_, arrived)) = session.peer_clock {
             self.granted_until = self.granted_until.max(arrived + with_drift(LEASE));
         }
@@ -378,6 +389,9 @@ impl Contact {
         let echo_held = session.peer_clock.map_or(Duration::ZERO, |(_, at)| now.since(at));
         let beat =
             Beat { clock: now, echo, echo_held, sent: session.sent, barrier: session.barrier };
-        Some(Outgoing::Send(peer, Message::Beat(beat)))
+        outgoing.push(Outgoing::Send(peer, Message::Beat(beat)));
+        if now.since(session.echoed) > ECHO_LATE {
+            outgoing.push(Outgoing::Send(peer, Message::SpareBeat(beat)));
+        }
     }
 }
