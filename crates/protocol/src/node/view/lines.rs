@@ -40,6 +40,13 @@ impl<T> Lines<T> {
         self.waiting.remove(&key)
     }
 
+    /// Takes the first of the line that was served last, so that it need not wait for another turn.
+    pub(super) fn pop_again(&mut self) -> Option<T> {
+        let line = (self.served_last, 0)..=(self.served_last, u64::MAX);
+        let key = *self.waiting.range(line).next()?.0;
+        self.waiting.remove(&key)
+    }
+
     pub(super) fn into_items(self) -> impl Iterator<Item = T> {
         self.waiting.into_values()
     }
@@ -56,5 +63,13 @@ mod tests {
             lines.push(VolumeId(item / 10), item);
         }
         assert!(std::iter::from_fn(|| lines.pop()).eq([10, 20, 30, 11, 21, 12, 13]));
+    }
+
+    #[test]
+    fn a_line_can_keep_its_turn() {
+        let mut lines = Lines::default();
+        [10, 11, 20].into_iter().for_each(|item| lines.push(VolumeId(item / 10), item));
+        let popped = [lines.pop(), lines.pop_again(), lines.pop_again(), lines.pop()];
+        assert_eq!(popped, [Some(10), Some(11), None, Some(20)]);
     }
 }

@@ -86,6 +86,17 @@ impl Service {
         }
     }
 
+    /// Gives the next line its turn. What has expired in it goes back, and does not use the turn up.
+    fn next_live_write(&mut self, cx: &mut Cx, class: Class) -> Option<(Caller, Write, Instant)> {
+        let lines = &mut self.new_writes[class];
+        let mut next = lines.pop()?;
+        while has_expired(cx, next.2) {
+            cx.reply(next.0, Reply::Retry);
+            next = lines.pop_again()?;
+        }
+        Some(next)
+    }
+
     fn acknowledge(&mut self, cx: &mut Cx) {
         let committed = cx.copy.log.committed().index;
         let is_local = cx.copy.at_risk.is_exposed();
@@ -209,12 +220,10 @@ impl OpenView {
             if admitted_bytes >= BULK_PART || !room {
                 return cx.host.writers[class].push(cx.group);
             }
-            let Some((caller, write, expires)) = self.service.new_writes[class].pop() else {
-                break;
+            let Some((caller, write, expires)) = self.service.next_live_write(cx, class) else {
+                continue;
             };
-            if has_expired(cx, expires) {
-                cx.reply(caller, Reply::Retry);
-            } else if !cx.copy.log.will_hold(write.volume, write.piece.extent()) {
+            if !cx.copy.log.will_hold(write.volume, write.piece.extent()) {
                 cx.reply(caller, Reply::Failed(Failure::OutOfRange));
             } else if cx.host.nearly_full && write.piece.payload() > 0 {
                 cx.reply(caller, Reply::Failed(Failure::NoSpace));
