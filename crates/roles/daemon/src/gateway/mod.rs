@@ -9,6 +9,7 @@ mod cache;
 mod desk;
 mod directory;
 mod entrance;
+mod ration;
 mod translate;
 mod turnstile;
 

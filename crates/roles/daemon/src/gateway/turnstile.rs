@@ -1,20 +1,24 @@
 //! When a request may be read from its socket. Once it is read, it goes straight to the machine.
 //!
-//! A request waits for two reasons: the [`Budget`] has no room, or it is a write and its volume has
-//! **orphans**. Those are writes still in the machine whose connection has dropped, or may have.
-//! The host will reconnect and write those blocks again, and an orphan must not land on top of that.
+//! A request waits if the [`Budget`] or its line's [`Ration`] has no room, or if it is a write and
+//! its volume has **orphans**. Those are writes still in the machine whose connection has dropped,
+//! or may have. The host will reconnect and write those blocks again, and an orphan must not land
+//! on top of that.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::rc::Rc;
+use std::time::Instant;
 
 use tokio::sync::oneshot;
 use twinsite_nbd::Need;
+use twinsite_protocol::class::Class;
 use twinsite_protocol::extent::BLOCK;
 use twinsite_protocol::gateway::VolumeAddress;
-use twinsite_protocol::ids::VolumeId;
+use twinsite_protocol::ids::{GroupId, ShardIndex, VolumeId};
 
 use super::budget::Budget;
+use super::ration::{Ration, Stamp};
 
 #[derive(Default)]
 pub(super) struct Turnstile {
@@ -26,6 +30,7 @@ pub(super) struct Turnstile {
 #[derive(Default)]
 struct Books {
     budget: Budget,
+    rations: HashMap<Line, Ration>,
     orphans: HashMap<VolumeId, usize>,
 }
 
@@ -36,10 +41,20 @@ struct Claim {
     writes: bool,
 }
 
+/// Requests that go at one pace: those of a shard and a class that write, or those that do not.
+type Line = (GroupId, ShardIndex, Class, bool);
+
+impl Claim {
+    fn line(self) -> Line {
+        (self.address.group, self.address.shard, Class::of(self.bytes), self.writes)
+    }
+}
+
 /// A request's part of the budget, which is given back when this is dropped.
 pub(super) struct Permit {
     books: Rc<RefCell<Books>>,
     claim: Claim,
+    joined: Stamp,
     orphan: bool,
 }
 
@@ -62,15 +77,19 @@ impl Turnstile {
         due.for_each(|(claim, grant)| drop(grant.send(self.issue(claim))));
     }
 
-    fn allows(&self, Claim { address, bytes, writes }: Claim) -> bool {
+    fn allows(&self, claim @ Claim { address, bytes, writes }: Claim) -> bool {
         let books = self.books.borrow();
         !(writes && books.orphans.contains_key(&address.volume))
             && books.budget.has_room(address.group, bytes)
+            && books.rations.get(&claim.line()).is_none_or(Ration::has_room)
     }
 
     fn issue(&self, claim: Claim) -> Permit {
-        self.books.borrow_mut().budget.take(claim.address.group, claim.bytes);
-        Permit { books: self.books.clone(), claim, orphan: false }
+        let mut books = self.books.borrow_mut();
+        books.budget.take(claim.address.group, claim.bytes);
+        let ration = books.rations.entry(claim.line()).or_default();
+        let joined = ration.take(Instant::now(), claim.bytes);
+        Permit { books: self.books.clone(), claim, joined, orphan: false }
     }
 }
 
@@ -91,6 +110,8 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let (mut books, address) = (self.books.borrow_mut(), self.claim.address);
         books.budget.release(address.group, self.claim.bytes);
+        let ration = books.rations.get_mut(&self.claim.line()).expect("a ration is kept");
+        ration.release(Instant::now(), self.claim.bytes, self.joined);
         if self.orphan {
             match books.orphans.remove(&address.volume).expect("every orphan is counted") {
                 1 => {}
@@ -104,8 +125,6 @@ impl Drop for Permit {
 mod tests {
     use std::pin::Pin;
     use std::task::{Context, Poll, Waker};
-
-    use twinsite_protocol::ids::{GroupId, ShardIndex};
 
     use super::*;
 
@@ -149,8 +168,18 @@ mod tests {
     }
 
     #[test]
+    fn writes_that_have_used_up_their_ration_do_not_hold_up_reads() {
+        let (turnstile, write) = (Turnstile::default(), Need { bytes: 1 << 20, writes: true });
+        let _held = ask(&turnstile, 10, write).permit().unwrap();
+        assert!(ask(&turnstile, 11, write).permit().is_none());
+        assert!(ask(&turnstile, 11, Need { writes: false, ..write }).permit().is_some());
+    }
+
+    #[test]
     fn a_stalled_group_delays_only_itself_and_its_waiters_go_in_order() {
         let turnstile = Turnstile::default();
+        // Its ration is then no limit.
+        drop(ask(&turnstile, 10, Need { bytes: 1 << 40, ..LARGE }).permit().unwrap());
         let [first, _second] = [10, 10].map(|v| ask(&turnstile, v, LARGE).permit().unwrap());
         let mut waiters = [10, 10, 11].map(|volume| ask(&turnstile, volume, LARGE));
         assert!(waiters.iter_mut().all(|waiter| waiter.permit().is_none()));

@@ -1,0 +1,100 @@
+//! How much of one line of requests the gateway reads, given how fast that line is answered.
+//!
+//! A request that has been read must be answered within ten seconds, so a queue in the gateway that
+//! is longer than that ends in errors. A line therefore holds only what it would clear in [`AIM`]
+//! at its latest pace. Under overload the rest wait in their sockets.
+
+use std::time::{Duration, Instant};
+
+/// A line may turn more than three times slower at once before a request runs out of time.
+const AIM: Duration = Duration::from_secs(2);
+
+/// Before its first answer, and however slow it is.
+const LIMIT_AT_FIRST: u64 = 256 << 10;
+const LIMIT_MIN: u64 = 64 << 10;
+
+/// Bytes.
+pub(super) struct Ration {
+    held: u64,
+    cleared: u64,
+    limit: u64,
+}
+
+/// When a request joined its line, and how much that had cleared by then.
+#[derive(Clone, Copy)]
+pub(super) struct Stamp {
+    at: Instant,
+    cleared: u64,
+}
+
+impl Default for Ration {
+    fn default() -> Ration {
+        Ration { held: 0, cleared: 0, limit: LIMIT_AT_FIRST }
+    }
+}
+
+impl Ration {
+    pub(super) fn has_room(&self) -> bool {
+        self.held < self.limit
+    }
+
+    pub(super) fn take(&mut self, now: Instant, bytes: u64) -> Stamp {
+        self.held += bytes;
+        Stamp { at: now, cleared: self.cleared }
+    }
+
+    /// The pace is what the whole line cleared during this request's stay. So a request that passed
+    /// others does not overstate it.
+    pub(super) fn release(&mut self, now: Instant, bytes: u64, joined: Stamp) {
+        self.held -= bytes;
+        self.cleared += bytes;
+        let in_aim = (self.cleared - joined.cleared) as f64 * AIM.div_duration_f64(now - joined.at);
+        self.limit = (in_aim as u64).max(LIMIT_MIN);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const REQUEST: u64 = 4096;
+
+    /// Lines that always have more share one queue for 30 s. It answers a request every `gap(now)`,
+    /// and none before `trip` has passed. Returns how many it answered, and the longest stay.
+    fn flood(lines: usize, trip: Duration, gap: fn(Duration) -> Duration) -> (u64, Duration) {
+        let mut rations: Vec<Ration> = (0..lines).map(|_| Ration::default()).collect();
+        let (start, mut queue) = (Instant::now(), VecDeque::new());
+        let (mut now, mut answered, mut longest) = (start, 0, Duration::ZERO);
+        while now - start < Duration::from_secs(30) {
+            // A socket gives up a few at a time.
+            for (line, ration) in rations.iter_mut().enumerate() {
+                if ration.has_room() {
+                    queue.push_back((line, ration.take(now, REQUEST)));
+                }
+            }
+            now += gap(now - start);
+            if let Some((line, stamp)) = queue.pop_front_if(|(_, stamp)| stamp.at + trip <= now) {
+                rations[line].release(now, REQUEST, stamp);
+                (answered, longest) = (answered + 1, longest.max(now - stamp.at));
+            }
+        }
+        (answered, longest)
+    }
+
+    #[test]
+    fn no_request_runs_out_of_time_when_the_pace_halves() {
+        let gap = |now: Duration| Duration::from_micros(if now.as_secs() < 10 { 250 } else { 500 });
+        for lines in [2, 10, 50] {
+            let (answered, longest) = flood(lines, Duration::from_millis(2), gap);
+            assert!(answered > 79_000 && longest < 3 * AIM, "{lines}: {answered}, {longest:?}");
+        }
+    }
+
+    #[test]
+    fn a_slow_disk_is_still_kept_busy() {
+        let (answered, _) = flood(1, Duration::from_secs(1), |_| Duration::from_millis(1));
+        assert!(answered > 25_000, "{answered}");
+    }
+}
