@@ -18,6 +18,10 @@ use crate::window::{Window, cost};
 const LAST_CALL: Duration = Duration::from_millis(7500);
 const DEADLINE: Duration = Duration::from_millis(9200);
 
+/// A shard with a request that has waited this long goes before those without. Equal turns could
+/// leave a busy one, which began its queue in better times, too slow to clear it.
+const URGENT_AFTER: Duration = Duration::from_secs(3);
+
 /// How long requests wait for a shard in which no copy is open.
 const NO_ROUTE: Duration = Duration::from_secs(6);
 
@@ -52,6 +56,8 @@ pub(super) enum Turn {
 pub(super) struct Shortage {
     node: NodeId,
     class: Class,
+    /// The urgent ones sort first, and so are relieved first.
+    can_wait: bool,
     favoured: bool,
 }
 
@@ -219,7 +225,8 @@ impl Shard {
             if now.since(pending.arrived) > LAST_CALL || !jobs.is_wanted(pending.part.tag) {
                 self.fail(now, jobs, id, Failure::Unavailable);
             } else if !links.window(target, class).has_room_for(favoured) {
-                return Turn::NoRoom(Shortage { node: target, class, favoured });
+                let can_wait = now.since(pending.arrived) < URGENT_AFTER;
+                return Turn::NoRoom(Shortage { node: target, class, can_wait, favoured });
             } else if sent >= PART_MAX {
                 return Turn::More;
             } else {
