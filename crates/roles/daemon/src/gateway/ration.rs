@@ -6,18 +6,22 @@
 
 use std::time::{Duration, Instant};
 
-/// A line may turn more than three times slower at once before a request runs out of time.
-const AIM: Duration = Duration::from_secs(2);
+/// A line may turn twenty-five times slower at once before a request runs out of time.
+const AIM: Duration = Duration::from_millis(300);
+
+/// For a line whose answers take longer than [`AIM`] however little it holds, as on a slow disk.
+const PATIENT_AIM: Duration = Duration::from_secs(2);
 
 /// Before its first answer, and however slow it is.
 const LIMIT_AT_FIRST: u64 = 256 << 10;
-const LIMIT_MIN: u64 = 64 << 10;
+const LIMIT_MIN: u64 = 32 << 10;
 
 /// Bytes.
 pub(super) struct Ration {
     held: u64,
     cleared: u64,
     limit: u64,
+    aim: Duration,
 }
 
 /// When a request joined its line, and how much that had cleared by then.
@@ -25,11 +29,13 @@ pub(super) struct Ration {
 pub(super) struct Stamp {
     at: Instant,
     cleared: u64,
+    /// Whether the line was at its least, so that the request's wait was not of its own making.
+    lean: bool,
 }
 
 impl Default for Ration {
     fn default() -> Ration {
-        Ration { held: 0, cleared: 0, limit: LIMIT_AT_FIRST }
+        Ration { held: 0, cleared: 0, limit: LIMIT_AT_FIRST, aim: AIM }
     }
 }
 
@@ -40,15 +46,21 @@ impl Ration {
 
     pub(super) fn take(&mut self, now: Instant, bytes: u64) -> Stamp {
         self.held += bytes;
-        Stamp { at: now, cleared: self.cleared }
+        Stamp { at: now, cleared: self.cleared, lean: self.limit == LIMIT_MIN }
     }
 
     /// The pace is what the whole line cleared during this request's stay. So a request that passed
     /// others does not overstate it.
     pub(super) fn release(&mut self, now: Instant, bytes: u64, joined: Stamp) {
+        let took = now - joined.at;
+        if took < AIM {
+            self.aim = AIM;
+        } else if joined.lean {
+            self.aim = PATIENT_AIM;
+        }
         self.held -= bytes;
         self.cleared += bytes;
-        let in_aim = (self.cleared - joined.cleared) as f64 * AIM.div_duration_f64(now - joined.at);
+        let in_aim = (self.cleared - joined.cleared) as f64 * self.aim.div_duration_f64(took);
         self.limit = (in_aim as u64).max(LIMIT_MIN);
     }
 }
@@ -88,7 +100,10 @@ mod tests {
         let gap = |now: Duration| Duration::from_micros(if now.as_secs() < 10 { 250 } else { 500 });
         for lines in [2, 10, 50] {
             let (answered, longest) = flood(lines, Duration::from_millis(2), gap);
-            assert!(answered > 79_000 && longest < 3 * AIM, "{lines}: {answered}, {longest:?}");
+            assert!(
+                answered > 79_000 && longest < 3 * PATIENT_AIM,
+                "{lines}: {answered}, {longest:?}"
+            );
         }
     }
 
