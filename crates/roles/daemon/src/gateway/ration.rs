@@ -1,8 +1,8 @@
 //! How much of one line of requests the gateway reads, given how fast that line is answered.
 //!
 //! A request that has been read must be answered within ten seconds, so a queue in the gateway that
-//! is longer than that ends in errors. A line therefore holds only what it would clear in [`AIM`]
-//! at its latest pace. Under overload the rest wait in their sockets.
+//! is longer than that ends in errors. A line therefore holds only what it would clear in a short
+//! time at its latest pace. Under overload the rest wait in their sockets.
 
 use std::time::{Duration, Instant};
 
@@ -74,7 +74,7 @@ mod tests {
     const REQUEST: u64 = 4096;
 
     /// Lines that always have more share one queue for 30 s. It answers a request every `gap(now)`,
-    /// and none before `trip` has passed. Returns how many it answered, and the longest stay.
+    /// and none before `trip` has passed. Returns its answers in the second half, and the longest stay.
     fn flood(lines: usize, trip: Duration, gap: fn(Duration) -> Duration) -> (u64, Duration) {
         let mut rations: Vec<Ration> = (0..lines).map(|_| Ration::default()).collect();
         let (start, mut queue) = (Instant::now(), VecDeque::new());
@@ -89,7 +89,8 @@ mod tests {
             now += gap(now - start);
             if let Some((line, stamp)) = queue.pop_front_if(|(_, stamp)| stamp.at + trip <= now) {
                 rations[line].release(now, REQUEST, stamp);
-                (answered, longest) = (answered + 1, longest.max(now - stamp.at));
+                answered += u64::from((now - start).as_secs() >= 15);
+                longest = longest.max(now - stamp.at);
             }
         }
         (answered, longest)
@@ -101,7 +102,7 @@ mod tests {
         for lines in [2, 10, 50] {
             let (answered, longest) = flood(lines, Duration::from_millis(2), gap);
             assert!(
-                answered > 79_000 && longest < 3 * PATIENT_AIM,
+                answered > 29_900 && longest < 3 * PATIENT_AIM,
                 "{lines}: {answered}, {longest:?}"
             );
         }
@@ -110,6 +111,6 @@ mod tests {
     #[test]
     fn a_slow_disk_is_still_kept_busy() {
         let (answered, _) = flood(1, Duration::from_secs(1), |_| Duration::from_millis(1));
-        assert!(answered > 25_000, "{answered}");
+        assert!(answered > 14_900, "{answered}");
     }
 }

@@ -31,6 +31,7 @@ pub(super) struct Turnstile {
 struct Books {
     budget: Budget,
     rations: HashMap<Line, Ration>,
+    waking: bool,
     orphans: HashMap<VolumeId, usize>,
 }
 
@@ -70,6 +71,12 @@ impl Turnstile {
         granted.await.expect("a waiter is dropped only once it has left")
     }
 
+    /// A waking gateway has to read to the end of its sockets, to see which hosts have left. So
+    /// no ration applies meanwhile.
+    pub(super) fn set_waking(&self, waking: bool) {
+        self.books.borrow_mut().waking = waking;
+    }
+
     /// Lets through the waiting requests that can go now.
     pub(super) fn advance(&self) {
         let mut waiting = self.waiting.borrow_mut();
@@ -81,7 +88,7 @@ impl Turnstile {
         let books = self.books.borrow();
         !(writes && books.orphans.contains_key(&address.volume))
             && books.budget.has_room(address.group, bytes)
-            && books.rations.get(&claim.line()).is_none_or(Ration::has_room)
+            && (books.waking || books.rations.get(&claim.line()).is_none_or(Ration::has_room))
     }
 
     fn issue(&self, claim: Claim) -> Permit {

@@ -256,6 +256,7 @@ impl Host<Gateway> for &Desk {
             self.vigil.borrow_mut().worked();
         }
         let waking = gateway.is_waking(now);
+        self.turnstile.set_waking(waking);
         self.waking.send_if_modified(|was| std::mem::replace(was, waking) != waking);
         self.monitor.borrow_mut().begin_turn(now, gateway, network);
     }
