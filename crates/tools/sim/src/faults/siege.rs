@@ -41,7 +41,8 @@ impl Nemesis {
             if blow.aim.is_none() && world.topology.nodes > 2 && world.dice.chance(0.5) {
                 // Let one copy leave before the rest of its site.
                 let until = self.within_storm(world.now + ms(3000));
-                self.disturb(world, Blow { fault: Fault::NodeKill, until, ..blow });
+                let aim = world.dice.pick(likely_early_leavers(evidence));
+                self.disturb(world, Blow { fault: Fault::NodeKill, until, aim, ..blow });
                 self.agenda.add(world.now + ms(1500), Step::Strike(blow.fault, None));
                 return false;
             }
@@ -76,6 +77,7 @@ impl Nemesis {
             }
             self.siege = Some(Siege { site, off_since: None });
             self.switch_on(world, site);
+            self.hide_best_heirs(world, evidence, site.other());
             next += ms(2000);
         } else if world.dice.chance(0.4) {
             self.roll_heirs_back(world, evidence, site.other());
@@ -94,7 +96,7 @@ impl Nemesis {
             let has_sibling =
                 |best: &&Seat| absent().any(|it| it.shard == best.shard && !is_best(&it));
             let hidden = absent().filter(is_best).filter(has_sibling).map(|it| Peer::Node(it.node));
-            self.fell(world, hidden, Death::PowerLoss, self.within_storm(world.now + ms(5000)));
+            self.fell(world, hidden, Death::PowerLoss, self.within_storm(world.now + ms(8000)));
         }
     }
 
@@ -173,4 +175,14 @@ impl Nemesis {
             self.agenda.add(world.now + world.dice.spread(ms(10)..=ms(1500)), Step::Start(peer));
         }
     }
+}
+
+/// The members that have a sibling, at the site that a cut would put out.
+fn likely_early_leavers(evidence: &Evidence) -> impl Iterator<Item = Peer> {
+    evidence.groups().map(|group| evidence.membership(group).newest()).flat_map(|config| {
+        let outsiders = || config.members.iter().filter(|seat| seat.site != config.prefer);
+        let has_sibling =
+            move |seat: &&Seat| outsiders().any(|it| it.shard == seat.shard && it != *seat);
+        outsiders().filter(has_sibling).map(|seat| Peer::Node(seat.node))
+    })
 }
