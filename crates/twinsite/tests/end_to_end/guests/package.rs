@@ -1,6 +1,7 @@
 //! The Debian package is installed in a guest, where docs/deploying.md is followed under systemd.
 
 use std::fs;
+use std::panic::{self, AssertUnwindSafe};
 
 use super::guest::Guest;
 use crate::harness::{Expect, Lab, TWINSITE, eventually};
@@ -39,12 +40,23 @@ fn the_package_deploys_as_documented_and_its_units_have_no_privileges() {
         guest.run(&format!("test -s /usr/share/{file}"));
     }
 
-    deploy(&mut guest);
-    UNITS.iter().for_each(|unit| expect_confined(&mut guest, &format!("twinsite-{unit}.service")));
-    write_and_read_through_a_crash(&mut guest);
+    with_logs_on_failure(&mut guest, |guest| {
+        deploy(guest);
+        UNITS.iter().for_each(|unit| expect_confined(guest, &format!("twinsite-{unit}.service")));
+        write_and_read_through_a_crash(guest);
+    });
 
     guest.run("dpkg --purge twinsite; test -n \"$(ls /var/lib/twinsite/node-1)\"");
     assert_eq!(guest.run("pidof twinsite || true"), "");
+}
+
+/// They are in the guest's journal, and would go with it.
+fn with_logs_on_failure(guest: &mut Guest, steps: impl FnOnce(&mut Guest)) {
+    if let Err(failure) = panic::catch_unwind(AssertUnwindSafe(|| steps(guest))) {
+        let logs = "journalctl --no-pager --no-hostname -o short-monotonic -n 200 -u 'twinsite-*'";
+        eprintln!("--- status\n{}\n--- logs\n{}", admin(guest, "status"), guest.run(logs));
+        panic::resume_unwind(failure);
+    }
 }
 
 /// All three sites are this one guest.
