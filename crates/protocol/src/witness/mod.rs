@@ -16,7 +16,7 @@ use crate::config::Era;
 use crate::dice::Dice;
 use crate::ids::{GroupId, NodeId, Peer, WitnessId, newtype};
 use crate::machine::GROUPS_PER_POLL;
-use crate::membership::{Case, Circumstances, Patience};
+use crate::membership::{Case, Circumstances, Fitness, Patience};
 pub use crate::membership::{Promotion, PromotionRefused};
 use crate::message::Note;
 use crate::sabotage::{self, Bug};
@@ -140,8 +140,9 @@ impl Witness {
         match note {
             Note::Report(report) => {
                 let file = self.files.entry(group).or_default();
-                // It may not have known the group yet when it was last told.
-                if report.sworn.is_none() {
+                // It may not have known the group yet when it was last told, or have dropped its
+                // copy since. A new copy can have its oath from a mate before it first reports.
+                if report.sworn.is_none() || report.fitness == Fitness::Blank {
                     file.told.remove(&node);
                 }
                 file.case.hear(node, *report);

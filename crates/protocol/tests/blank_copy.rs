@@ -1,0 +1,114 @@
+//! A copy that is dropped and made again, on the same connection, knows nothing of its rulings.
+
+use std::time::Duration;
+
+use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer, ShardIndex, Site, WitnessId};
+use twinsite_protocol::layout::{Layout, Resume, Seat, WhenStale};
+use twinsite_protocol::message::{Message, Note};
+use twinsite_protocol::node::{Ledger, Node, NodeInput, NodeOptions, NodeOutput};
+use twinsite_protocol::time::{Instant, TICK};
+use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::{Effect, Event, Machine};
+
+const NODE: NodeId = NodeId(0);
+const WITNESS: WitnessId = WitnessId(0);
+
+struct Pair {
+    now: Instant,
+    node: Node,
+    witness: Witness,
+    last_report: Option<Message>,
+}
+
+impl Pair {
+    fn with_blank_copy() -> Pair {
+        let (now, scrub_pause) = (Instant(0), Duration::from_secs(3600));
+        let options = NodeOptions { id: NODE, witnesses: vec![WITNESS], seed: 1, scrub_pause };
+        let mut node = Node::new(options, Ledger::default(), Lsn(0), now);
+        let mut witness = Witness::new(WITNESS, 2, Vec::new(), now);
+        node.handle(now, Event::Connected(Peer::Witness(WITNESS)));
+        witness.handle(now, Event::Connected(Peer::Node(NODE)));
+        let seat = |site, node| Seat { shard: ShardIndex(0), site, node };
+        let layout = Layout {
+            group: GroupId(0),
+            revision: 1,
+            prefer: Site::A,
+            when_stale: WhenStale::Forward,
+            resume: Resume::Auto,
+            seats: vec![seat(Site::A, NODE), seat(Site::B, NodeId(1))],
+            vacating: Vec::new(),
+            founded: true,
+            volumes: Vec::new(),
+            deleted_volumes: Vec::new(),
+            verify: 0,
+            resync: Default::default(),
+        };
+        node.handle(now, Event::Local(NodeInput::Layout(layout)));
+        Pair { now, node, witness, last_report: None }
+    }
+
+    fn rulings_in_a_second(&mut self) -> usize {
+        let (end, mut rulings) = (self.now + Duration::from_secs(1), 0);
+        while self.now < end {
+            self.now = self.now + TICK;
+            self.poll_node();
+            rulings += self.poll_witness();
+        }
+        rulings
+    }
+
+    fn poll_node(&mut self) {
+        for effect in poll(&mut self.node, self.now) {
+            match effect {
+                Effect::Send(Peer::Witness(_), message) => {
+                    if matches!(message, Message::Note(_, Note::Report(_))) {
+                        self.last_report = Some(message.clone());
+                    }
+                    self.witness.handle(self.now, Event::Message(Peer::Node(NODE), message));
+                }
+                Effect::Local(NodeOutput::Journal(lsn, _)) => {
+                    self.node.handle(self.now, Event::Local(NodeInput::Synced(lsn)));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns how many rulings it sent.
+    fn poll_witness(&mut self) -> usize {
+        let mut rulings = 0;
+        for effect in poll(&mut self.witness, self.now) {
+            match effect {
+                Effect::Send(_, message) => {
+                    rulings += usize::from(matches!(message, Message::Note(_, Note::Ruling(_))));
+                    self.node.handle(self.now, Event::Message(Peer::Witness(WITNESS), message));
+                }
+                Effect::Local(WitnessOutput::Save(id, ..)) => {
+                    self.witness.handle(self.now, Event::Local(WitnessInput::Saved(id)));
+                }
+                _ => {}
+            }
+        }
+        rulings
+    }
+}
+
+fn poll<M: Machine>(machine: &mut M, now: Instant) -> Vec<Effect<M::Output>> {
+    let mut effects = Vec::new();
+    machine.handle(now, Event::Tick);
+    machine.poll(now, &mut effects);
+    effects
+}
+
+/// It can take its oath from a mate before it first reports. Without a ruling it is never dropped.
+#[test]
+fn a_blank_copy_is_told_the_ruling_even_if_it_has_sworn() {
+    let mut pair = Pair::with_blank_copy();
+    assert!(pair.rulings_in_a_second() > 0);
+    assert_eq!(pair.rulings_in_a_second(), 0);
+
+    let report = pair.last_report.take().unwrap();
+    assert!(matches!(&report, Message::Note(_, Note::Report(report)) if report.sworn.is_some()));
+    pair.witness.handle(pair.now, Event::Message(Peer::Node(NODE), report));
+    assert_eq!(pair.rulings_in_a_second(), 1);
+}
