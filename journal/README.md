@@ -10,6 +10,7 @@ written when the decision was made, so its figures are of that day. The present 
 - [small-writes-pass-bulk](small-writes-pass-bulk.md): keeping a journal's writes fast beside large ones.
 - [bulk-on-a-noisy-path](bulk-on-a-noisy-path.md): telling a hiccup from a queue.
 - [gateway-budget](gateway-budget.md): sharing a gateway's memory, so that one stalled group stops no other.
+- [overload-without-errors](overload-without-errors.md): three reasons why requests ran out of time in a queue.
 - [nbd-on-the-gateways-thread](nbd-on-the-gateways-thread.md): an NBD server with no task for each request.
 - [one-task-owns-the-sockets](one-task-owns-the-sockets.md): what a hop between threads costs, and how it is avoided.
 - [keeping-vigil](keeping-vigil.md): polling between steady writes, without robbing other threads.
@@ -19,6 +20,7 @@ written when the decision was made, so its figures are of that day. The present 
 ## Storage
 - [store-layout](store-layout.md): copied on write, not written in place.
 - [checkpoints-at-scale](checkpoints-at-scale.md): what changes when a node holds terabytes, or fills up.
+- [a-toll-for-small-writes](a-toll-for-small-writes.md): bounding a restart by its work, not its bytes.
 - [threads-or-io-uring](threads-or-io-uring.md): why the journal has a thread.
 - [power-loss-as-kill](power-loss-as-kill.md): making a kill lose what was not synced, without root.
 
@@ -44,6 +46,7 @@ written when the decision was made, so its figures are of that day. The present 
 - [rotating-credentials](rotating-credentials.md): a new authority without a restart.
 - [three-way-handshake](three-way-handshake.md): why an old hello cannot replace a live connection.
 - [patience-for-handshakes](patience-for-handshakes.md): the livelock that a short timeout caused.
+- [spare-beats](spare-beats.md): why two lost packets no longer split a group.
 - [hanging-up](hanging-up.md): closing connections that no shard needs.
 - [compressing-the-link](compressing-the-link.md): LZ4, only while it pays.
 
