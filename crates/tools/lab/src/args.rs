@@ -154,6 +154,9 @@ pub(crate) struct Up {
     /// Whether nodes and gateways poll between steady writes [default: true with 8 cores or more]
     #[arg(long, value_name = "BOOL")]
     pub(crate) poll: Option<bool>,
+    /// What delays that wander add to the round trip between a and b, on average [default: 0s]
+    #[arg(long, value_name = "DURATION", value_parser = round_trip)]
+    pub(crate) jitter: Option<Duration>,
     /// The round trip between the witness's site and a or b [default: 10ms]
     #[arg(long, value_name = "DURATION", value_parser = round_trip)]
     pub(crate) witness_rtt: Option<Duration>,

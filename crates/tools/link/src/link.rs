@@ -71,7 +71,8 @@ impl Link {
             Entry::Vacant(entry) => {
                 let name = format!("{}>{}", from.place.name(), to.place.name());
                 let delay = self.shape.round_trip(from.place, to.place) / 2;
-                entry.insert(Arc::new(Lane::start(&name, delay, self.shape.bandwidth)?))
+                let jitter = self.shape.jitter(from.place, to.place) / 2;
+                entry.insert(Arc::new(Lane::start(&name, delay, jitter, self.shape.bandwidth)?))
             }
         };
         Ok(Way { lane: lane.clone(), gate: self.gates.between(from, to) })

@@ -25,6 +25,9 @@ pub struct LinkSettings {
 pub struct Shape {
     /// The round trip between the data sites.
     pub rtt: Duration,
+    /// What the wandering of the delays adds to that, on average.
+    #[serde(default)]
+    pub jitter: Duration,
     /// The round trip between a data site and the witness's site.
     pub witness_rtt: Duration,
     /// The speed of each direction of each link.
@@ -35,6 +38,7 @@ impl Default for Shape {
     fn default() -> Shape {
         Shape {
             rtt: Duration::from_micros(1500),
+            jitter: Duration::ZERO,
             witness_rtt: Duration::from_millis(10),
             bandwidth: Bandwidth(NonZeroU64::new(10_000_000_000).expect("not zero")),
         }
@@ -47,6 +51,13 @@ impl Shape {
             _ if from == to => Duration::ZERO,
             (Place::Witness, _) | (_, Place::Witness) => self.witness_rtt,
             _ => self.rtt,
+        }
+    }
+
+    pub(crate) fn jitter(&self, from: Place, to: Place) -> Duration {
+        match (from, to) {
+            (Place::A, Place::B) | (Place::B, Place::A) => self.jitter,
+            _ => Duration::ZERO,
         }
     }
 }

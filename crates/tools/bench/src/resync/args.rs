@@ -22,6 +22,9 @@ pub(crate) struct ResyncArgs {
     /// The round trip between the sites.
     #[arg(long, value_name = "DURATION", default_value = "1.5ms", value_parser = parse_duration)]
     pub(super) rtt: Duration,
+    /// What delays that wander add to it, on average.
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_duration)]
+    pub(super) jitter: Duration,
     /// How many pairs of nodes share the link.
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u32).range(1..=32))]
     pub(super) pairs: u32,

@@ -35,10 +35,10 @@ pub(super) struct Summary {
 
 impl Summary {
     pub(super) fn new(args: &ResyncArgs) -> Summary {
-        let ResyncArgs { pairs, bandwidth, rtt, backlog, .. } = args;
+        let ResyncArgs { pairs, bandwidth, rtt, jitter, backlog, .. } = args;
         let heading = format!(
             "Resync: {pairs} pairs of nodes on {bandwidth} with a round trip of {rtt:?}, \
-             and {backlog:?} of the link to copy."
+             {jitter:?} of jitter, and {backlog:?} of the link to copy."
         );
         Summary { heading, lines: Vec::new(), met: 0, missed: 0, failed: 0 }
     }

@@ -51,7 +51,8 @@ impl Testbed {
         let (pairs, bandwidth, rtt) = (args.pairs, args.bandwidth, args.rtt.as_micros());
         testbed.lab(&format!(
             "up --detach --nodes-per-site {pairs} --bandwidth {bandwidth} --rtt {rtt}us \
-             --journal-size {JOURNAL_SIZE}"
+             --jitter {}us --journal-size {JOURNAL_SIZE}",
+            args.jitter.as_micros()
         ))?;
         if let Some(cap) = args.cap {
             testbed.admin(&format!("resync cap {cap}"))?;

@@ -82,6 +82,7 @@ fn topology(flags: &Up, former: Topology) -> Topology {
 fn shape(flags: &Up, former: Shape) -> Shape {
     Shape {
         rtt: flags.rtt.unwrap_or(former.rtt),
+        jitter: flags.jitter.unwrap_or(former.jitter),
         witness_rtt: flags.witness_rtt.unwrap_or(former.witness_rtt),
         bandwidth: flags.bandwidth.unwrap_or(former.bandwidth),
     }

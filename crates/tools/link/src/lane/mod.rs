@@ -61,8 +61,13 @@ struct Shared {
 }
 
 impl Lane {
-    pub(crate) fn start(name: &str, delay: Duration, bandwidth: Bandwidth) -> io::Result<Lane> {
-        let wire = Wire::new(delay, bandwidth);
+    pub(crate) fn start(
+        name: &str,
+        delay: Duration,
+        jitter: Duration,
+        bandwidth: Bandwidth,
+    ) -> io::Result<Lane> {
+        let wire = Wire::new(delay, jitter, bandwidth);
         let (intake_poll, outlet_poll) = (Poll::new()?, Poll::new()?);
         let outlet_bell = Arc::new(Waker::new(outlet_poll.registry(), BELL)?);
         let shared = Arc::new(Shared {

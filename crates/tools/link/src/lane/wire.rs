@@ -14,8 +14,15 @@ const PACKET_SPAN: Duration = Duration::from_micros(100);
 const SMALLEST_PACKET_BYTES: usize = 1500;
 const LARGEST_PACKET_BYTES: usize = 256 << 10;
 
+/// How long the delay keeps one value, on average, where it wanders.
+const WANDER_SPELL: Duration = Duration::from_millis(4);
+
 pub(super) struct Wire {
     delay: Duration,
+    jitter: Duration,
+    /// What is added to the delay, and until when.
+    wander: (Duration, Instant),
+    last_arrival: Instant,
     bandwidth: Bandwidth,
     queue_span: Duration,
     /// When the last queued bit leaves the near end.
@@ -23,9 +30,11 @@ pub(super) struct Wire {
 }
 
 impl Wire {
-    pub(super) fn new(delay: Duration, bandwidth: Bandwidth) -> Wire {
+    pub(super) fn new(delay: Duration, jitter: Duration, bandwidth: Bandwidth) -> Wire {
         let queue_span = bandwidth.time_for(QUEUE_BYTES).min(QUEUE_SPAN);
-        Wire { delay, bandwidth, queue_span, idle_at: Instant::now() }
+        let now = Instant::now();
+        let wander = (Duration::ZERO, now);
+        Wire { delay, jitter, wander, last_arrival: now, bandwidth, queue_span, idle_at: now }
     }
 
     pub(super) fn packet_bytes(&self) -> usize {
@@ -42,8 +51,16 @@ impl Wire {
     pub(super) fn send(&mut self, bytes: usize, now: Instant, age: Duration) -> Instant {
         let sent_at = now - age.min(self.delay);
         self.idle_at = self.idle_at.max(sent_at) + self.bandwidth.time_for(bytes);
-        self.idle_at + self.delay
+        if self.idle_at > self.wander.1 && !self.jitter.is_zero() {
+            self.wander = (exponential(self.jitter), self.idle_at + exponential(WANDER_SPELL));
+        }
+        self.last_arrival = self.last_arrival.max(self.idle_at + self.delay + self.wander.0);
+        self.last_arrival
     }
+}
+
+fn exponential(mean: Duration) -> Duration {
+    mean.mul_f64((1.0 - rand::random::<f64>()).recip().ln())
 }
 
 #[cfg(test)]
@@ -53,7 +70,7 @@ mod tests {
     const MS: Duration = Duration::from_millis(1);
 
     fn wire(bandwidth: &str) -> (Wire, Instant) {
-        (Wire::new(MS, bandwidth.parse().unwrap()), Instant::now() + 1000 * MS)
+        (Wire::new(MS, Duration::ZERO, bandwidth.parse().unwrap()), Instant::now() + 1000 * MS)
     }
 
     #[test]
@@ -69,6 +86,17 @@ mod tests {
             let (mut wire, now) = wire("10Gbit");
             assert_eq!(wire.send(0, now, age), now + left);
         }
+    }
+
+    #[test]
+    fn jitter_adds_its_mean_to_the_delay_and_keeps_the_order() {
+        let (mut wire, start) = wire("10Gbit");
+        wire.jitter = MS;
+        let mut send = |now| wire.send(0, now, Duration::ZERO);
+        let sparse = (0..10_000).map(|turn| start + turn * 100 * MS);
+        let mean = sparse.map(|now| send(now) - now).sum::<Duration>() / 10_000;
+        assert!(mean.abs_diff(2 * MS) < MS / 10, "{mean:?}");
+        assert!((0..10_000).map(|turn| send(start + 1_000_000 * MS + turn * MS / 10)).is_sorted());
     }
 
     #[test]
