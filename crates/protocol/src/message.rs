@@ -80,8 +80,10 @@ pub enum Note {
     Open(Box<Opening>),
     InView(View, ViewNote),
     Resync(Attempt, Box<ResyncNote>),
-    /// A resync chunk has arrived, whatever becomes of it.
+    /// A resync chunk or a probe has arrived, whatever becomes of it.
     Receipt,
+    /// Asks only for a receipt, to time the path.
+    Probe,
 }
 
 /// Whether a copy takes a gateway's requests.

@@ -287,6 +287,12 @@ impl Sessions {
         reading.map(|(clock, _)| clock).unwrap_or_default()
     }
 
+    /// About what the peer's clock reads now. It is late by the time that a beat takes.
+    pub(crate) fn guess_peer_clock(&self, now: Instant, peer: Peer) -> Option<Instant> {
+        let (clock, arrived) = self.session(peer)?.peer_clock?;
+        Some(clock + now.since(arrived))
+    }
+
     fn session(&self, peer: Peer) -> Option<&Session> {
         self.contacts.get(&peer)?.session.as_ref()
     }

@@ -172,12 +172,15 @@ impl Node {
             (Peer::Gateway(_), Note::Request(id, _)) if !known => {
                 self.host.sessions.send(peer, group, Note::Reply(id, Reply::Retry));
             }
+            (Peer::Node(_), Note::Probe) => self.host.sessions.send(peer, group, Note::Receipt),
             (Peer::Node(node), Note::Receipt) => self.host.resync.handle_receipt(now, node),
             (_, note) => self.touch(now, group, |replica, cx| replica.handle_note(cx, peer, note)),
         }
     }
 
     fn handle_tick(&mut self, now: Instant) {
+        let clock = |witness: &_| self.host.sessions.guess_peer_clock(now, Peer::Witness(*witness));
+        self.host.resync.keep_time(now, self.host.witnesses.iter().find_map(clock));
         while let Some(group) = self.host.alarms.pop_due(now) {
             self.wake(now, group);
         }

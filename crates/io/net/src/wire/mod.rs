@@ -28,9 +28,9 @@ pub trait Payload: Serialize + DeserializeOwned {
 }
 
 impl Payload for Message {
-    /// Resync times its chunks, and would take the rest of a frame for a queue on the link.
+    /// Resync times its chunks and probes, and would take the rest of a frame for a queue on the link.
     fn ends_frame(&self) -> bool {
-        matches!(self, Message::Note(_, Note::Resync(..)))
+        matches!(self, Message::Note(_, Note::Resync(..) | Note::Probe))
     }
 
     fn lane(&self) -> Lane {

@@ -18,6 +18,7 @@ mod farewell;
 mod freezer;
 mod joiner;
 mod losses;
+mod lull;
 mod missed;
 mod pace;
 mod path;

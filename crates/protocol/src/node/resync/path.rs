@@ -63,12 +63,22 @@ impl Path {
         self.waiting.is_empty()
     }
 
+    pub(super) fn is_on_link(&self) -> bool {
+        self.crosses_link && (!self.waiting.is_empty() || self.throttle.awaits_receipts())
+    }
+
     pub(super) fn send(&mut self, now: Instant, to: Peer, sessions: &mut Sessions) {
         let Some(urgency) = self.waiting.iter().map(|parcel| parcel.urgency).max() else { return };
         while let Some(parcel) =
             self.waiting.pop_front_if(|parcel| self.throttle.admit(now, parcel.bytes, urgency))
         {
             sessions.send(to, parcel.group, parcel.note);
+        }
+        if let Some(parcel) = self.waiting.front()
+            && urgency != Urgency::Frozen
+            && self.throttle.admit_probe(now)
+        {
+            sessions.send(to, parcel.group, Note::Probe);
         }
     }
 }

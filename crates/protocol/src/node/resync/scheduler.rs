@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::lull::Lulls;
 use super::path::Path;
 use crate::ids::{GroupId, NodeId, Peer};
 use crate::layout::ResyncLimit;
@@ -36,6 +37,9 @@ pub(in crate::node) struct Scheduler {
     allowance: (i64, Instant),
     last_held_by_cap: Option<Instant>,
     last_mirrored_write: Option<Instant>,
+    /// What hosts' writes have sent over the link since the paths were last told.
+    live_bytes: u64,
+    lulls: Lulls,
     /// Bytes read and not yet staged. It follows the disks, as each throttle follows the link.
     pub(super) window: Window,
     queue: BTreeSet<(Rank, GroupId)>,
@@ -50,6 +54,8 @@ impl Scheduler {
             allowance: (0, now),
             last_held_by_cap: None,
             last_mirrored_write: None,
+            live_bytes: 0,
+            lulls: Lulls::default(),
             window: Window::new(512 << 10..=16 << 20, Duration::from_millis(25)),
             queue: BTreeSet::new(),
             ranks: BTreeMap::new(),
@@ -116,13 +122,28 @@ impl Scheduler {
         self.last_mirrored_write = Some(now);
     }
 
+    /// A host's write is on its way over the link from this node.
+    pub(in crate::node) fn note_live(&mut self, bytes: u64) {
+        self.live_bytes += bytes;
+    }
+
+    pub(in crate::node) fn keep_time(&mut self, now: Instant, witness_time: Option<Instant>) {
+        self.lulls.follow(now, witness_time);
+    }
+
     pub(in crate::node) fn lose(&mut self, node: NodeId) {
         self.paths.remove(&node);
     }
 
     pub(in crate::node) fn send(&mut self, now: Instant, sessions: &mut Sessions) {
         let in_company = self.last_mirrored_write.is_some_and(|at| now.since(at) < COMPANY);
+        let on_link = self.paths.values().filter(|path| path.is_on_link()).count() as u64;
+        let live_bytes = std::mem::take(&mut self.live_bytes);
         for (joiner, path) in &mut self.paths {
+            if path.is_on_link() {
+                path.throttle.note_live(now, live_bytes / on_link);
+            }
+            path.throttle.lulls = self.lulls;
             path.throttle.unopposed = !(path.crosses_link && in_company);
             path.send(now, Peer::Node(*joiner), sessions);
         }

@@ -1,16 +1,21 @@
-//! How much of the link resync takes. See `journal/pacing-resync.md`.
+//! How much of the link resync takes. See `journal/pacing-resync.md` and `journal/lulls.md`.
 //!
 //! The joiner sends a receipt for each chunk as it arrives, before its disk has any part in it, so
-//! the round trip above the least ever seen is time spent in a queue. After each round of receipts
+//! the round trip above the [`Ambient`] one is time spent in a queue. After each round of receipts
 //! the window is scaled to bring that to a small target. Resync thus fills an idle link and makes
 //! way for live writes, down to a floor that lets it end.
 
+mod ambient;
+mod surge;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use self::ambient::Ambient;
+use self::surge::Surge;
+use super::lull::{Lulls, Phase};
 use crate::extent::BLOCK;
 use crate::message::PART_MAX;
 use crate::time::Instant;
@@ -26,22 +31,29 @@ const REST_MAX: Duration = Duration::from_millis(50);
 const PRESSING_RATE: f64 = 8e6;
 
 /// Below this, scheduling noise hides the queue.
-const TARGET_MIN: Duration = Duration::from_micros(150);
+const TARGET_MIN: Duration = Duration::from_micros(100);
 
-/// The target where no mirrored write is known to be in the way. Between virtual machines, whose
-/// round trips wander by more than the least target, that one let a twentieth of the link through.
-const TARGET_UNOPPOSED: Duration = Duration::from_millis(1);
+/// The target where no mirrored write is known to be in the way. It keeps the link busy while a
+/// host is slow to wake.
+const TARGET_UNOPPOSED: Duration = Duration::from_micros(1500);
+
+/// Smaller windows than this aim a little higher, and larger ones lower. Otherwise the node whose
+/// ambient round trip is a little too low would lose its whole share to the others.
+const WINDOW_MIDDLING: f64 = 65536.0;
 
 /// A round lasts two round trips. If they bring too few receipts to tell a standing queue from a
 /// burst of live writes, it waits for more.
 const ROUND_RECEIPTS: u32 = 16;
 const ROUND_PATIENCE: Duration = Duration::from_millis(100);
 
-/// After so many rounds in a row below the target there is much to spare, and the window grows faster.
+/// So many rounds in a row below the target, or above it, are no chance, and the window moves faster.
 const CALM_ROUNDS: u32 = 8;
+const LATE_ROUNDS: u32 = 4;
 
-/// A delay that stays while we send next to nothing is not ours: the route has changed.
-const REBASE_AFTER: Duration = Duration::from_secs(3);
+const PROBE_GAP: Duration = Duration::from_micros(400);
+
+/// The clock's step. No round trip is taken to be shorter, so that each can be divided by.
+const MOMENT: Duration = Duration::from_micros(1);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Urgency {
@@ -61,36 +73,36 @@ impl Urgency {
             Urgency::Frozen => pressing.clamp(256 << 10, 1 << 20),
         }
     }
-
-    /// The queueing delay to aim for. Where round trips vary anyway, as between busy hosts, a
-    /// target below that would starve resync and gain live writes little.
-    fn target(self, base: Duration, jitter: Duration) -> Duration {
-        let share = if self == Urgency::Background { base / 10 } else { base / 2 };
-        share.max(jitter * 3 / 5)
-    }
 }
 
 pub(super) struct Throttle {
     pub(super) unopposed: bool,
-    sent: VecDeque<(u64, Instant)>,
+    pub(super) lulls: Lulls,
+    /// What awaits a receipt, and when it was sent.
+    sent: VecDeque<(Sent, Instant)>,
     in_flight: u64,
     window: u64,
-    resting_until: Instant,
-    base: Duration,
+    /// When its last rest began, and how long that is.
+    rest: (Instant, Duration),
+    next_probe: Instant,
+    ambient: Ambient,
+    surge: Surge,
     /// As the last round found it.
     round_trip: Duration,
-    /// How far a round's mean is above its shortest, smoothed. A standing queue adds nothing to it.
-    jitter: Duration,
     round: Round,
     calm_rounds: u32,
-    floored_since: Option<Instant>,
+    late_rounds: u32,
+}
+
+enum Sent {
+    Chunk { bytes: u64 },
+    Probe(Phase),
 }
 
 #[derive(Default)]
 struct Round {
     began: Instant,
     receipts: u32,
-    sum_of_round_trips: Duration,
     /// The shortest round trip shows a standing queue, and not a thread that was slow to wake.
     shortest: Option<Duration>,
     /// The most urgent chunk that the window has held back, if any.
@@ -101,16 +113,18 @@ impl Default for Throttle {
     fn default() -> Throttle {
         Throttle {
             unopposed: false,
+            lulls: Lulls::default(),
             sent: VecDeque::new(),
             in_flight: 0,
             window: BLOCK,
-            resting_until: Instant::default(),
-            base: Duration::MAX,
+            rest: Default::default(),
+            next_probe: Instant::default(),
+            ambient: Ambient::default(),
+            surge: Surge::default(),
             round_trip: Duration::ZERO,
-            jitter: Duration::ZERO,
             round: Round::default(),
             calm_rounds: CALM_ROUNDS,
-            floored_since: None,
+            late_rounds: 0,
         }
     }
 }
@@ -134,56 +148,126 @@ impl Throttle {
         self.round_trip
     }
 
+    pub(super) fn awaits_receipts(&self) -> bool {
+        !self.sent.is_empty()
+    }
+
+    /// Takes note of live writes that the node has sent over the link since the last call.
+    pub(super) fn note_live(&mut self, now: Instant, bytes: u64) {
+        self.surge.note(now, bytes, self.level());
+    }
+
     /// Says whether a chunk may go now, and if so counts it as sent.
     pub(super) fn admit(&mut self, now: Instant, bytes: u64, urgency: Urgency) -> bool {
-        let resting = urgency == Urgency::Background && now < self.resting_until;
-        if resting || self.in_flight >= self.window(urgency) {
+        if self.in_flight >= self.allowance(now, urgency) {
             self.round.held_back = self.round.held_back.max(Some(urgency));
             return false;
         }
         self.in_flight += bytes;
-        self.sent.push_back((bytes, now));
+        self.sent.push_back((Sent::Chunk { bytes }, now));
         true
     }
 
+    /// Says whether a probe is to go now, and if so counts it as sent. One is always under way in a
+    /// lull, since its receipt is what wakes the node when the lull is over.
+    pub(super) fn admit_probe(&mut self, now: Instant) -> bool {
+        let phase = self.lulls.phase(now);
+        let due = phase != Phase::Working && (now >= self.next_probe || !self.awaits_receipts());
+        if due {
+            self.next_probe = now + PROBE_GAP;
+            self.sent.push_back((Sent::Probe(phase), now));
+        }
+        due
+    }
+
     pub(super) fn handle_receipt(&mut self, now: Instant) {
-        let Some((bytes, sent)) = self.sent.pop_front() else { return };
-        self.in_flight -= bytes;
-        let round_trip = now.since(sent).max(Duration::from_micros(1));
-        let shortest = round_trip.min(self.round.shortest.unwrap_or(Duration::MAX));
-        (self.base, self.round.shortest) = (self.base.min(round_trip), Some(shortest));
+        let Some((what, sent)) = self.sent.pop_front() else { return };
+        let round_trip = now.since(sent).max(MOMENT);
+        match what {
+            Sent::Chunk { bytes } => {
+                self.in_flight -= bytes;
+                self.ambient.note_chunk(round_trip);
+                self.add_to_round(now, sent, round_trip);
+                let excess = bytes.min(BLOCK).saturating_sub(self.window);
+                let rest = self.level().mul_f64(excess as f64 / self.window as f64);
+                self.rest = (now, rest.min(REST_MAX));
+            }
+            Sent::Probe(Phase::Quiet) => self.ambient.note_probe(sent, round_trip),
+            Sent::Probe(_) => {}
+        }
+    }
+
+    fn level(&self) -> Duration {
+        self.ambient.level().max(MOMENT)
+    }
+
+    /// What may be in flight at this moment.
+    fn allowance(&self, now: Instant, urgency: Urgency) -> u64 {
+        let (window, (rest_began, rest)) = (self.window(urgency), self.rest);
+        match urgency {
+            Urgency::Frozen => window,
+            _ if self.lulls.phase(now) != Phase::Working => 0,
+            Urgency::Pressing => window,
+            _ if self.lulls.worked(now, now.since(rest_began)) < rest => 0,
+            _ if self.unopposed => window,
+            Urgency::Background => {
+                let window = window as f64 - self.surge.bytes().max(-(window as f64));
+                // After a lull it opens over a round trip, so that the nodes do not all burst.
+                let open = self.lulls.worked(now, self.level()).div_duration_f64(self.level());
+                (window * open).ceil() as u64
+            }
+        }
+    }
+
+    fn add_to_round(&mut self, now: Instant, sent: Instant, round_trip: Duration) {
+        // The first chunks after a lull find an empty link, however large the window is.
+        if self.lulls.worked(sent, self.level()) < self.level() {
+            return;
+        }
+        let shortest = lower(&mut self.round.shortest, round_trip);
         self.round.receipts += 1;
-        self.round.sum_of_round_trips += round_trip;
         let Round { began, receipts, .. } = self.round;
-        if sent >= began + self.base
+        if sent >= began + self.level()
             && (receipts >= ROUND_RECEIPTS || now.since(began) >= ROUND_PATIENCE)
         {
-            self.adjust(now, shortest);
+            self.adjust(shortest);
             self.round = Round { began: now, ..Round::default() };
         }
-        let excess = bytes.min(BLOCK).saturating_sub(self.window);
-        let rest = self.base.mul_f64(excess as f64 / self.window as f64);
-        self.resting_until = now + rest.min(REST_MAX);
     }
 
-    fn adjust(&mut self, now: Instant, round_trip: Duration) {
-        let urgency = self.round.held_back.unwrap_or(Urgency::Background);
-        let spread = self.round.sum_of_round_trips / self.round.receipts - round_trip;
-        self.jitter = (self.jitter * 15 + spread) / 16;
-        let least = if self.unopposed { TARGET_UNOPPOSED } else { TARGET_MIN };
-        let wanted = self.base + urgency.target(self.base, self.jitter).max(least);
-        let fit = wanted.div_duration_f64(round_trip);
-        self.calm_rounds = if fit > 1.0 { self.calm_rounds.saturating_add(1) } else { 0 };
-        let gain = if self.calm_rounds > CALM_ROUNDS { 3 } else { 1 };
+    fn adjust(&mut self, round_trip: Duration) {
+        let fit = (self.level() + self.target()).div_duration_f64(round_trip);
+        (self.calm_rounds, self.late_rounds) = match fit > 1.0 {
+            true => (self.calm_rounds.saturating_add(1), 0),
+            false => (0, self.late_rounds.saturating_add(1)),
+        };
+        let gain = match (self.calm_rounds, self.late_rounds) {
+            (calm, _) if calm > CALM_ROUNDS => f64::from(calm) / 3.0,
+            (_, late) if late > LATE_ROUNDS => 1.0,
+            // The noisier the path, the less one round says.
+            _ => self.level().div_duration_f64(32 * self.ambient.noise()).min(0.5),
+        };
         let most = if self.round.held_back.is_some() { 1.25 } else { 1.0 };
-        let scale = fit.powi(gain).clamp(0.5, most);
+        let step = 1.0 + gain * (fit.max(fit.recip()) - 1.0);
+        let scale = if fit > 1.0 { step.min(most) } else { step.recip().max(0.5) };
         self.window = ((self.window as f64 * scale) as u64).clamp(WINDOW_MIN, WINDOW_MAX);
         self.round_trip = round_trip;
+    }
 
-        if self.window > WINDOW_MIN || scale >= 1.0 {
-            self.floored_since = None;
-        } else if now.since(*self.floored_since.get_or_insert(now)) > REBASE_AFTER {
-            (self.base, self.floored_since) = (round_trip, None);
+    /// The time in the link's queue to aim for.
+    fn target(&self) -> Duration {
+        let lean = (WINDOW_MIDDLING / self.window as f64).sqrt().sqrt().clamp(0.5, 1.3);
+        let (level, noise) = (self.level(), self.ambient.noise());
+        let least = if self.unopposed { TARGET_UNOPPOSED + 2 * noise } else { TARGET_MIN };
+        let target = least.max(level / 20).max(noise).mul_f64(lean);
+        match self.round.held_back {
+            Some(Urgency::Pressing | Urgency::Frozen) => target.max(level / 2),
+            Some(Urgency::Background) | None => target,
         }
     }
+}
+
+/// Keeps the shortest of some round trips, and returns it.
+fn lower(shortest: &mut Option<Duration>, round_trip: Duration) -> Duration {
+    *shortest.insert(shortest.map_or(round_trip, |shortest| shortest.min(round_trip)))
 }

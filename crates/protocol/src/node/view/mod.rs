@@ -110,6 +110,9 @@ impl OpenView {
 
     /// Starts a write of this lead's on its way. `expires` is on our clock.
     fn propose(&mut self, cx: &mut Cx, admitted: Admitted, write: Write, expires: Instant) {
+        if !cx.copy.at_risk.is_exposed() {
+            cx.host.resync.note_live(write.piece.payload());
+        }
         if self.sequencer == cx.host.id {
             let index = self.append(cx, Entry::Write(write), None);
             return self.service.await_commit(index, admitted);
