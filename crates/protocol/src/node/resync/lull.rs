@@ -9,11 +9,11 @@ use crate::time::Instant;
 
 /// In microseconds. The period keeps out of step with beats and with whatever happens each second.
 const PERIOD: u64 = 1_010_000;
-const LULL: u64 = 0;
+const LULL: u64 = 30_000;
 
 /// The start of a lull, in which the link's queue empties. Beside live writes at 82% of the link,
 /// it is enough for 2 ms of queue.
-const DRAIN: u64 = 0;
+const DRAIN: u64 = 12_000;
 
 /// A clock that seems this far behind is another one, and no slow beat.
 const LAG_MAX: i64 = 1_000_000;
@@ -47,9 +47,9 @@ impl Lulls {
     }
 
     pub(super) fn phase(self, now: Instant) -> Phase {
-        match self.position(now).map(|position| position.cmp(&DRAIN)) {
-            Some(std::cmp::Ordering::Less) => Phase::Draining,
-            _ if self.position(now).is_some_and(|at| (DRAIN..LULL).contains(&at)) => Phase::Quiet,
+        match self.position(now) {
+            Some(..DRAIN) => Phase::Draining,
+            Some(DRAIN..LULL) => Phase::Quiet,
             _ => Phase::Working,
         }
     }

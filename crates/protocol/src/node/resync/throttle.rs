@@ -50,8 +50,6 @@ const ROUND_PATIENCE: Duration = Duration::from_millis(100);
 const CALM_ROUNDS: u32 = 8;
 const LATE_ROUNDS: u32 = 4;
 
-const WANDERS: u32 = 2;
-
 const PROBE_GAP: Duration = Duration::from_micros(400);
 
 /// The clock's step. No round trip is taken to be shorter, so that each can be divided by.
@@ -89,8 +87,6 @@ pub(super) struct Throttle {
     next_probe: Instant,
     ambient: Ambient,
     surge: Surge,
-    /// How much one round differs from the next, smoothed.
-    wander: Duration,
     /// As the last round found it.
     round_trip: Duration,
     round: Round,
@@ -125,7 +121,6 @@ impl Default for Throttle {
             next_probe: Instant::default(),
             ambient: Ambient::default(),
             surge: Surge::default(),
-            wander: Duration::ZERO,
             round_trip: Duration::ZERO,
             round: Round::default(),
             calm_rounds: CALM_ROUNDS,
@@ -241,7 +236,6 @@ impl Throttle {
     }
 
     fn adjust(&mut self, round_trip: Duration) {
-        self.wander = (self.wander * 15 + round_trip.abs_diff(self.round_trip)) / 16;
         let fit = (self.level() + self.target()).div_duration_f64(round_trip);
         (self.calm_rounds, self.late_rounds) = match fit > 1.0 {
             true => (self.calm_rounds.saturating_add(1), 0),
@@ -251,7 +245,7 @@ impl Throttle {
             (calm, _) if calm > CALM_ROUNDS => f64::from(calm) / 3.0,
             (_, late) if late > LATE_ROUNDS => 1.0,
             // The noisier the path, the less one round says.
-            _ => self.level().div_duration_f64(16 * self.wander).min(0.5),
+            _ => self.level().div_duration_f64(32 * self.ambient.noise()).min(0.5),
         };
         let most = if self.round.held_back.is_some() { 1.25 } else { 1.0 };
         let step = 1.0 + gain * (fit.max(fit.recip()) - 1.0);
@@ -263,7 +257,7 @@ impl Throttle {
     /// The time in the link's queue to aim for.
     fn target(&self) -> Duration {
         let lean = (WINDOW_MIDDLING / self.window as f64).sqrt().sqrt().clamp(0.5, 1.3);
-        let (level, noise) = (self.level(), WANDERS * self.wander);
+        let (level, noise) = (self.level(), self.ambient.noise());
         let least = if self.unopposed { TARGET_UNOPPOSED + 2 * noise } else { TARGET_MIN };
         let target = least.max(level / 20).max(noise).mul_f64(lean);
         match self.round.held_back {

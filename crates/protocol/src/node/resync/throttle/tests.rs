@@ -227,6 +227,7 @@ fn delays_that_wander_do_not_starve_it() {
         let ratio = running.live_p99.div_duration_f64(paused.live_p99);
         let share = running.share_of_spare;
         println!("jitter {jitter:?}, live {live}: {share:.2} of spare, p99 x{ratio:.2}");
+        assert!(share >= 0.8 && ratio <= 1.25);
     }
 }
 
@@ -236,7 +237,7 @@ fn a_best_time_that_never_comes_again_does_not_starve_it() {
     link.run(0.2);
     link.base += 6 * NOISE;
     link.run(3.0);
-    println!("best time gone: {:.2} of spare", link.run(2.0).share_of_spare);
+    assert!(link.run(2.0).share_of_spare >= 0.8);
 }
 
 #[test]
