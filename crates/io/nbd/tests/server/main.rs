@@ -4,6 +4,5 @@ mod client;
 mod flow;
 mod handshake;
 mod hangups;
-mod real_clients;
 mod requests;
 mod streams;

@@ -1,4 +1,7 @@
 //! QEMU, libnbd and fio, over a real socket.
+//!
+//! These have a process to themselves. Until a child has started its program it holds every socket
+//! of its parent, and so would keep alive one that a test of hang-ups has just closed.
 
 use std::net::SocketAddr;
 use std::process::Command;
