@@ -53,3 +53,13 @@ queue, and they arrive after the heal, as retransmissions would. A new connectio
 direction is cut, and is forgotten if its caller leaves. Two differences from a real network remain: `connect` itself
 succeeds during a cut, and in a one-way cut the other direction of an open connection keeps flowing although its
 acknowledgements would be lost.
+
+## Several outlets
+With four nodes a site and 150,000 writes a second, a lane's one outlet thread was fully busy. The floor gave it away: with
+its journal in memory it should take 1.7 ms, and its p50 was 2.41, 2.38 and 2.17. So the link was adding 0.5 to 0.7 ms of its own.
+
+A lane now has up to five outlets, by the machine's cores, and each flow belongs to one. There is still one queue,
+since the intake alone decides when a packet arrives. The floor's p50 became 1.70, 1.74 and 1.70.
+
+We had guessed that the mirror would gain as much. It did not: its p50 went from 4.7, 5.2 and 3.8 ms to 4.1, 4.8 and 4.3,
+and nothing changed at 80,000 a second or at depth 1. So its ratio to the floor is now worse at that rate, and truer.

@@ -107,7 +107,7 @@ impl Intake {
         if let Some((count, age)) = source.and_then(|source| source.read(&mut self.scratch)) {
             let arrival = self.wire.send(count, Instant::now(), age);
             let payload = (count > 0).then(|| self.shared.spares.pack(&mut self.scratch, count));
-            self.shared.in_flight.post(Packet { flow, arrival, payload });
+            self.shared.outlet_of(flow).in_flight.post(Packet { flow, arrival, payload });
         }
     }
 }

@@ -1,8 +1,9 @@
 //! One direction of one link.
 //!
 //! The `intake` thread reads the flows' sources, gives each packet its time of arrival by the rules
-//! of the `wire`, and posts it to the `outlet` thread, which writes it to the flow's sink at that
-//! time. One thread for both could not carry 10 Gb/s.
+//! of the `wire`, and posts it to the flow's `outlet` thread, which writes it to the flow's sink at
+//! that time. One thread for both could not carry 10 Gb/s, and one outlet for the flows of many
+//! nodes makes them all late.
 
 mod alarm;
 mod intake;
@@ -53,11 +54,34 @@ pub(crate) struct Lane {
 
 struct Shared {
     intake: Mailbox<intake::Order>,
-    outlet: Mailbox<outlet::Order>,
-    /// In order of arrival. The wire's queue and delay bound it.
-    in_flight: Mailbox<Packet>,
+    outlets: Vec<Post>,
     spares: Spares,
     delivered_bytes: AtomicU64,
+}
+
+/// What is on its way to one outlet.
+struct Post {
+    orders: Mailbox<outlet::Order>,
+    /// In order of arrival. The wire's queue and delay bound it.
+    in_flight: Mailbox<Packet>,
+}
+
+impl Post {
+    fn new(outlet: &Poll) -> io::Result<Post> {
+        let bell = Arc::new(Waker::new(outlet.registry(), BELL)?);
+        Ok(Post { orders: Mailbox::new(bell.clone()), in_flight: Mailbox::new(bell) })
+    }
+}
+
+impl Shared {
+    fn outlet_of(&self, flow: Token) -> &Post {
+        &self.outlets[flow.0 % self.outlets.len()]
+    }
+}
+
+/// An odd number, because flows come in pairs of a quiet one and a busy one.
+fn outlet_count() -> usize {
+    (std::thread::available_parallelism().map_or(1, usize::from) / 8).min(4) | 1
 }
 
 impl Lane {
@@ -68,31 +92,31 @@ impl Lane {
         bandwidth: Bandwidth,
     ) -> io::Result<Lane> {
         let wire = Wire::new(delay, jitter, bandwidth);
-        let (intake_poll, outlet_poll) = (Poll::new()?, Poll::new()?);
-        let outlet_bell = Arc::new(Waker::new(outlet_poll.registry(), BELL)?);
+        let intake_poll = Poll::new()?;
+        let outlet_polls: Vec<_> =
+            (0..outlet_count()).map(|_| Poll::new()).collect::<Result<_, _>>()?;
         let shared = Arc::new(Shared {
             intake: Mailbox::new(Arc::new(Waker::new(intake_poll.registry(), BELL)?)),
-            outlet: Mailbox::new(outlet_bell.clone()),
-            in_flight: Mailbox::new(outlet_bell),
+            outlets: outlet_polls.iter().map(Post::new).collect::<Result<_, _>>()?,
             spares: Spares::new(wire.packet_bytes()),
             delivered_bytes: AtomicU64::new(0),
         });
         let intake = Intake::new(intake_poll, wire, shared.clone())?;
-        let outlet = Outlet::new(outlet_poll, shared.clone())?;
-        let threads = vec![
-            spawn(format!("{name} in"), || intake.run())?,
-            spawn(format!("{name} out"), || outlet.run())?,
-        ];
+        let mut threads = vec![spawn(format!("{name} in"), || intake.run())?];
+        for (number, poll) in outlet_polls.into_iter().enumerate() {
+            let outlet = Outlet::new(number, poll, shared.clone())?;
+            threads.push(spawn(format!("{name} out"), || outlet.run())?);
+        }
         Ok(Lane { shared, next_token: AtomicUsize::new(FIRST_FLOW.0), threads })
     }
 
     pub(crate) fn carry(&self, flow: Flow) {
         let token = Token(self.next_token.fetch_add(1, Ordering::Relaxed));
-        self.shared.outlet.post(outlet::Order::Carry(token, flow));
+        self.shared.outlet_of(token).orders.post(outlet::Order::Carry(token, flow));
     }
 
     pub(crate) fn review_gates(&self) {
-        self.shared.outlet.post(outlet::Order::ReviewGates);
+        self.shared.outlets.iter().for_each(|it| it.orders.post(outlet::Order::ReviewGates));
     }
 
     pub(crate) fn delivered_bytes(&self) -> u64 {
@@ -103,7 +127,7 @@ impl Lane {
 impl Drop for Lane {
     fn drop(&mut self) {
         self.shared.intake.post(intake::Order::Stop);
-        self.shared.outlet.post(outlet::Order::Stop);
+        self.shared.outlets.iter().for_each(|it| it.orders.post(outlet::Order::Stop));
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }

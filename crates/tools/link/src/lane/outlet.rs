@@ -14,7 +14,7 @@ use mio::{Events, Interest, Poll, Token};
 
 use super::alarm::{Alarm, EarlyRiser};
 use super::packet::{Payload, Spares};
-use super::{Flow, Shared, intake};
+use super::{Flow, Post, Shared, intake};
 use crate::gate::Gate;
 
 /// Delivery begins this early, which is about what the relay's extra hop through the kernel takes.
@@ -29,6 +29,8 @@ pub(super) enum Order {
 }
 
 pub(super) struct Outlet {
+    /// Among those of its lane.
+    number: usize,
     poll: Poll,
     alarm: EarlyRiser,
     shared: Arc<Shared>,
@@ -38,15 +40,15 @@ pub(super) struct Outlet {
 }
 
 impl Outlet {
-    pub(super) fn new(poll: Poll, shared: Arc<Shared>) -> io::Result<Outlet> {
+    pub(super) fn new(number: usize, poll: Poll, shared: Arc<Shared>) -> io::Result<Outlet> {
         let alarm = EarlyRiser::new(Alarm::new(poll.registry())?);
-        Ok(Outlet { poll, alarm, shared, sinks: HashMap::new(), stirred: Vec::new() })
+        Ok(Outlet { number, poll, alarm, shared, sinks: HashMap::new(), stirred: Vec::new() })
     }
 
     pub(super) fn run(mut self) -> io::Result<()> {
         let mut events = Events::with_capacity(1024);
         loop {
-            let next_delivery = self.shared.in_flight.peek(|packet| packet.arrival - HEAD_START);
+            let next_delivery = self.post().in_flight.peek(|packet| packet.arrival - HEAD_START);
             self.alarm.sleep(&mut self.poll, &mut events, next_delivery)?;
             self.stirred.extend(events.iter().map(|event| event.token()));
             if self.obey()?.is_break() {
@@ -57,8 +59,12 @@ impl Outlet {
         }
     }
 
+    fn post(&self) -> &Post {
+        &self.shared.outlets[self.number]
+    }
+
     fn obey(&mut self) -> io::Result<ControlFlow<()>> {
-        while let Some(order) = self.shared.outlet.take() {
+        while let Some(order) = self.post().orders.take() {
             match order {
                 Order::Carry(token, Flow { source, sink, gate }) => {
                     let fd = &mut SourceFd(&sink.as_raw_fd());
@@ -75,7 +81,7 @@ impl Outlet {
 
     fn sort_arrivals(&mut self) {
         let by = Instant::now() + HEAD_START;
-        while let Some(packet) = self.shared.in_flight.take_if(|packet| packet.arrival <= by) {
+        while let Some(packet) = self.post().in_flight.take_if(|packet| packet.arrival <= by) {
             if let Some(sink) = self.sinks.get_mut(&packet.flow) {
                 sink.end_arrived |= packet.payload.is_none();
                 sink.arrived.extend(packet.payload);
