@@ -37,6 +37,7 @@ written when the decision was made, so its figures are of that day. The present 
 - [mirroring-late](mirroring-late.md): when live writes begin to cross again.
 - [freeze-and-seal](freeze-and-seal.md): how a resync ends while writes go on.
 - [pacing-resync](pacing-resync.md): yielding to live writes, by delay.
+- [lulls](lulls.md): telling a queue from delays that wander.
 - [sharing-the-resync-cap](sharing-the-resync-cap.md): one cap among many nodes.
 - [rot-and-resync](rot-and-resync.md): not passing a rotten block on.
 - [given-up-extents](given-up-extents.md): where an ex-survivor's writes go after a promotion.

@@ -32,5 +32,7 @@ Figures marked *model* come from the real `Throttle` on a model of the link, wit
   a queue of their own, and filling the gaps lengthens it. In the model 1 Gb/s gives 1.21 and 1.29 times where 10 Gb/s gives 1.10.
   So to keep the proportions, a link that is slowed down needs a longer round trip too.
 
-**Still open.** At a round trip of 1.5 ms the target is 0.15 ms, about what a virtual core takes to wake. On such machines resync
-leaves 10 to 27% of an idle link unused. The throttle before this tuning took 53 and 59% beside this one's 73 and 79%, on a loaded machine.
+**What that left.** At a round trip of 1.5 ms the target was 0.15 ms, about what a virtual core takes to wake. On such machines resync
+left 10 to 27% of an idle link unused. The throttle before this tuning took 53 and 59% beside this one's 73 and 79%, on a loaded machine.
+
+**Since then** [lulls](lulls.md) have replaced the least round trip and the jitter as the measure, so the figures above are of the earlier throttle.

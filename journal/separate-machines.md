@@ -88,4 +88,4 @@ when the benchmark saw no error.
 
 **Since then** the larger target applies within a site, and across the link while no mirrored write has passed through the
 node for 5 s. A node with about 680 MB, emptied on an idle deployment of two nodes a site, was in sync again 3.6 s after it
-started. Across the link and under load, the small target and its starvation remain.
+started. Across the link and under load the starvation remained until [lulls](lulls.md), which have been measured only in the lab.
