@@ -29,6 +29,7 @@ written when the decision was made, so its figures are of that day. The present 
 - [holds-and-handovers](holds-and-handovers.md): why a clean stop keeps no hosts out.
 - [older-images](older-images.md): promoting what is older than the split, and saying so first.
 - [stampede](stampede.md): deciding 12,000 groups at once.
+- [a-thousand-nodes](a-thousand-nodes.md): what the witness and the manager need for a large fleet.
 - [idle-wake-ups](idle-wake-ups.md): what an idle node wakes for.
 
 ## Resync

@@ -1,0 +1,37 @@
+# A thousand nodes
+
+## The problem
+One witness and one manager serve every node. At 100 machines each [took 0.035% of a core](separate-machines.md#scale) for an
+idle node, which promised a third of a core at 1,000. We wanted to know what would break first, before paying for that many machines.
+
+## Where to try it
+- **On one machine.** 240 nodes on 24 cores that other work was using took 22 and 24 s to import. We guessed that the manager was
+  swamped. But in the second run it used about 5% of a core meanwhile, and a node needed 4 s merely to start. Under load that run
+  collapsed, at a load average of 347, and the audit saw errors come after up to 16 s. It showed only that starved nodes fail.
+- **Eleven nodes on each of 94 small machines (chosen).** The witness and the manager have machines of their own and over 1,000 real
+  peers, for a tenth of the cost. The same import took 3.4 s. The nodes share a core, so their latencies say little.
+- **1,000 machines.** They could not be had, and nor could 256.
+
+The figures are in [docs/scale.md](../docs/scale.md).
+
+## What was changed
+| | Before, with 1,023 nodes | After, with 1,034 |
+|---|---|---|
+| The manager's connections, under the usual soft limit of 1,024 files | Stuck at 1,012 | 1,040 |
+| The import, `wait` and `status` | Each gave up after 5 s | 3.4 s, 1.3 s and under 30 ms |
+| Calls that found the manager's backlog full, in the first 5 s | 143 | 0 |
+
+- **Every command raises its limit on open files** (17fb646). Three crates did so for themselves, and the manager did not. A line
+  in its systemd unit would have helped only those who use the package.
+- **Listeners have a long backlog** (e808099). Tokio's is 128, and all nodes call at once when a witness or a manager starts.
+- **The manager hurries a large fleet less** (dd4237b). While a command waited, it held each node's call for 10 ms, which
+  invites up to 100,000 calls a second from 1,000 nodes. The hold now grows with the fleet, to make about 5,000. The price is that
+  `volume create` took 0.28 s with 1,034 nodes, against 0.08 s with 94. Hurrying only the nodes that a command waits for would
+  avoid that, but every command would have to name them. It was not built.
+
+The old build failed on its files first, so the other two changes rest on reasoning, and were not measured alone.
+
+## Wrong guesses, and what is left
+- The third of a core was too gloomy for an idle fleet, on these machines: the witness took 14% and the manager 15%.
+- We had not thought of the witness's memory. It took 749 MiB, against 129 with 94 nodes. What holds it was not looked into.
+- With `status` asked twice a second, the manager reached 91% of a core in its busiest second under load.
