@@ -133,7 +133,14 @@ impl Nemesis {
         let newest = |group| evidence.membership(group).newest();
         let stranded: Vec<_> =
             evidence.groups().filter(|group| newest(*group).has_site(site)).collect();
+        let is_heir = |node| site_of(Peer::Node(node)) != Some(site);
         match off_since {
+            // An admission that was under way has let it recover, and the next harm has struck the
+            // other site. Switching it off for good would now leave nothing to promote.
+            None if evidence.harmed.iter().any(|(node, _)| is_heir(*node)) => {
+                self.siege = None;
+                return;
+            }
             None => self.switch_off(world, site),
             Some(_) if stranded.is_empty() && could_inform_standbys(world, evidence) => {
                 self.siege = None;
