@@ -79,8 +79,8 @@ Seeds 0 to 999,999 are 16.5 billion events and 6,900 simulated hours, and take a
 The second run (`0a5af76`) failed 3, and 50,000 seeds with `--decay` failed none:
 - A source that took over again resumed a layer in which another had staged a lost block. Fixed.
 - A write was taken 1.01 s into an isolation, where the checker allows 1 s. A cut had just healed and delivered heartbeats
-  from a witness that had died meanwhile, so the lease was good. The checker overlooks that, and is unchanged.
-- A read stalled 0.8 s during a clean stop, where 0.5 s is allowed. Not diagnosed.
+  from a witness that had died meanwhile, so the lease was good. The checker overlooked that, and was mended (`55669a0`).
+- A read stalled 0.8 s during a clean stop, where 0.5 s is allowed. A chunk read just before its shard froze waited behind another group's. Fixed (`7200655`).
 
 The rarest of the 157 states that are counted, by the seeds in a million that reached them:
 
@@ -94,3 +94,13 @@ The rarest of the 157 states that are counted, by the seeds in a million that re
 | 14,423 | A resync waits for room |
 | 15,158 | A new term inherits a grant that all had adopted |
 | 16,246 | A resync finds a block lost at every member |
+
+## Later runs
+**A wrong guess.** At seed 18132 a large write took 576 ms after a clean stop. The sluice was blamed and changed (`036d757`), and the seed
+passed. Then seed 125414 failed in the same way. The cause was the simulator's tiny journal, which takes 32 KiB in each sync. Of 300 seeds of
+just that scenario, 15 failed before the change and 10 after it, and with batches of the real size none did either way. The change was
+undone (`65ca242`), and the scenario has the real batches (`9cc36b9`). Any change reshuffles a seed, so its passing proves nothing.
+
+**At `5e90b83`,** seeds 5,000,000 to 5,289,999, and 29,000 with `--decay`, were 5.4 billion events and 2,170 simulated hours, in 20 minutes on 11 cores.
+None lost a write or gave a wrong answer. One did not converge, 5102635, because the simulator broke its own budget: it emptied one
+site's disk, and then switched the other site off for good. It now leaves that site on, and the group recovers.
