@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use serde_json::json;
 
-use crate::harness::{CRAWL, Expect, Lab, MIB, TWINSITE, eventually};
+use crate::harness::{CRAWL, Expect, Lab, MIB, TWINSITE, eventually, noise};
 
 /// Several managers would stand in for each other.
 fn lab_with_one_manager() -> Lab {
@@ -92,21 +92,25 @@ fn the_advice_follows_the_failure() {
 fn status_warns_of_lost_blocks_as_soon_as_verify_has_found_them() {
     let lab = Lab::with_volume("64MiB");
     let data = lab.fill("a", "v", 0, 64 * MIB);
-    let rot = |node: &str| {
-        let path = lab.path(&format!("lab/{node}/data.0"));
-        let stored = fs::read(&path).unwrap_or_default();
-        if let Some(block) = stored.chunks(4096).position(|block| *block == data[..4096]) {
-            let file = fs::File::options().write(true).open(path).unwrap();
-            file.write_all_at(b"rot", block as u64 * 4096).unwrap();
-            return true;
-        }
-        false
+    let stores = ["a-node-0", "b-node-0"].map(|node| lab.path(&format!("lab/{node}/data.0")));
+    let offsets_of = |wanted: &[u8]| {
+        let find = |store| fs::read(store).ok()?.chunks(4096).position(|block| block == wanted);
+        eventually("the block has reached both stores", || {
+            stores.iter().all(|it| find(it).is_some())
+        });
+        stores.each_ref().map(|store| find(store).unwrap() as u64 * 4096)
     };
-    for node in ["a-node-0", "b-node-0"] {
-        eventually("the block has reached the store", || rot(node));
+    let offsets = offsets_of(&data[..4096]);
+    // A node has a good copy in memory until its checkpoint ends, as it has once the next begins.
+    let later = noise(u64::MAX, 4096);
+    lab.connect("a", "v").write(MIB, &later).unwrap();
+    offsets_of(&later);
+    for (store, offset) in stores.iter().zip(offsets) {
+        fs::File::options().write(true).open(store).unwrap().write_all_at(b"rot", offset).unwrap();
     }
+
     let verifies = || lab.admin("group verify g").output().unwrap().status.success();
-    eventually("the block is found to be lost", || !verifies());
+    assert!(!verifies());
     assert!(lab.group("g")["warnings"][0].as_str().unwrap().contains("1 block(s) with no good"));
     assert_eq!(lab.report("status")["summary"]["health"], "warning");
 
