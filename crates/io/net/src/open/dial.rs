@@ -35,10 +35,13 @@ pub(crate) async fn dial_forever(
     let Destination { mut address, compress } = destination;
     let mut looked_up = Instant::now();
     let mut last_failure = LastFailure::default();
+    let mut lost: Option<Instant> = None;
     loop {
         endpoint.mutes.lifted(peer).await;
         let retry_at = Instant::now() + RETRY_PAUSE;
-        let attempt = timeout(HANDSHAKE_PATIENCE, dial(&endpoint, peer, &address, compress));
+        let patience = lost.map_or(CONNECT_PATIENCE, |at| patience_after(at.elapsed()));
+        let attempt =
+            timeout(HANDSHAKE_PATIENCE, dial(&endpoint, peer, &address, compress, patience));
         match attempt.await.unwrap_or(Err(Error::TimedOut)) {
             Ok((proven, beat, data)) => {
                 last_failure = LastFailure::default();
@@ -46,6 +49,7 @@ pub(crate) async fn dial_forever(
                 let opened = Opened { proven, beat, data, compress, in_use: Some(in_use) };
                 let _ = endpoint.opened.send(opened).await;
                 let _ = dropped.await;
+                lost = Some(Instant::now());
             }
             Err(error) if !last_failure.is_news(&error) => {}
             Err(error) if error.is_routine() => {
@@ -62,15 +66,22 @@ pub(crate) async fn dial_forever(
     }
 }
 
+/// Most outages are brief, and the kernel would not ask again for a second. So a dialler that has
+/// just lost its connection asks often, and less so as the outage goes on.
+fn patience_after(outage: Duration) -> Duration {
+    (outage / 4).clamp(RETRY_PAUSE, CONNECT_PATIENCE)
+}
+
 async fn dial(
     endpoint: &Endpoint,
     peer: Peer,
     address: &str,
     compress: bool,
+    patience: Duration,
 ) -> Result<(Proven, Socket, Socket), Error> {
     let (from, connection) = (endpoint.me, ConnectionId(rand::random()));
-    let lane =
-        |lane| greet(endpoint, address, Hello { from, to: peer, lane, connection, compress });
+    let hello = |lane| Hello { from, to: peer, lane, connection, compress };
+    let lane = |lane| greet(endpoint, address, hello(lane), patience);
     let ((mut beat, proven), (mut data, _)) = tokio::try_join!(lane(Lane::Beat), lane(Lane::Data))?;
     endpoint.mutes.lifted(peer).await;
     send(&mut beat, &[CONFIRMATION]).await?;
@@ -82,8 +93,9 @@ async fn greet(
     endpoint: &Endpoint,
     address: &str,
     hello: Hello,
+    patience: Duration,
 ) -> Result<(Socket, Proven), Error> {
-    let stream = timeout(CONNECT_PATIENCE, TcpStream::connect(address)).await;
+    let stream = timeout(patience, TcpStream::connect(address)).await;
     let (mut socket, proven) = endpoint.tls.connect(stream.map_err(|_| Error::TimedOut)??).await?;
     if proven.peer != hello.to {
         return Err(Error::Misdirected { expected: hello.to, found: proven.peer });
