@@ -49,6 +49,7 @@ written when the decision was made, so its figures are of that day. The present 
 - [three-way-handshake](three-way-handshake.md): why an old hello cannot replace a live connection.
 - [patience-for-handshakes](patience-for-handshakes.md): the livelock that a short timeout caused.
 - [spare-beats](spare-beats.md): why two lost packets no longer split a group.
+- [blips](blips.md): a second's silence, and why it used to give errors.
 - [hanging-up](hanging-up.md): closing connections that no shard needs.
 - [compressing-the-link](compressing-the-link.md): LZ4, only while it pays.
 

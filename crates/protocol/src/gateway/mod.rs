@@ -11,6 +11,8 @@
 mod job;
 mod rounds;
 mod shard;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

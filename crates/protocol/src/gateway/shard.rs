@@ -25,8 +25,13 @@ const URGENT_AFTER: Duration = Duration::from_secs(3);
 /// How long requests wait for a shard in which no copy is open.
 const NO_ROUTE: Duration = Duration::from_secs(6);
 
-/// How long a copy may be silent before the others' refusals are taken as final.
-const SILENCE: Duration = Duration::from_secs(1);
+/// How long a copy may be silent before the others' refusals are taken as final. A write that was
+/// in flight could not fail any sooner.
+const SILENCE: Duration = REQUEST_LIFE;
+
+/// How long refusals are sat out if every copy is in touch, once none is open any more. A moment's
+/// silence between two nodes is enough to put one out, and then it is back at once.
+const REPRIEVE: Duration = Duration::from_secs(2);
 
 /// What a gateway's shards share.
 pub(super) struct Links {
@@ -105,6 +110,7 @@ pub(super) struct Shard {
     /// What each copy last said on its present connection. Those of our own site come first.
     routes: Vec<(NodeId, Option<Route>)>,
     routed_until: Instant,
+    reprieved_until: Instant,
     last_id: RequestId,
     pending: BTreeMap<RequestId, Pending>,
     unsent: [BTreeSet<RequestId>; 2],
@@ -116,6 +122,7 @@ impl Shard {
             group,
             routes: Vec::new(),
             routed_until: now,
+            reprieved_until: now,
             last_id: RequestId(0),
             pending: BTreeMap::new(),
             unsent: Default::default(),
@@ -160,7 +167,7 @@ impl Shard {
 
     pub(super) fn reroute(&mut self, now: Instant, node: NodeId, route: Option<Route>) {
         if self.target().is_some() {
-            self.routed_until = now;
+            (self.routed_until, self.reprieved_until) = (now, now + REPRIEVE);
         }
         self.routes.iter_mut().filter(|(copy, _)| *copy == node).for_each(|entry| entry.1 = route);
     }
@@ -193,7 +200,10 @@ impl Shard {
         let gone = |peer| !sessions.is_up(peer) && now.since(sessions.silent_since(peer)) > SILENCE;
         let refused = self.routes.iter().any(|(_, route)| closed(route))
             && self.routes.iter().all(|(node, route)| closed(route) || gone(Peer::Node(*node)));
-        refused || now.since(self.routed_until.max(sessions.awake_since())) > NO_ROUTE
+        let reprieved =
+            now < self.reprieved_until && self.routes.iter().all(|(_, route)| closed(route));
+        (refused && !reprieved)
+            || now.since(self.routed_until.max(sessions.awake_since())) > NO_ROUTE
     }
 
     /// The classes that have something to send.

@@ -1,0 +1,136 @@
+//! When a read fails, at a gateway whose two nodes are played by hand.
+
+use super::*;
+use crate::message::{Reply, Route};
+use crate::time::TICK;
+
+const GROUP: GroupId = GroupId(0);
+const GATEWAY: Peer = Peer::Gateway(GatewayId(0));
+
+/// What the nodes at the gateway's own site and at the other say, or `None` for a silent one.
+type Routes = [Option<Route>; 2];
+
+const IN_SYNC: Routes = [Some(Route::Open), Some(Route::Closed)];
+const REFUSED: Routes = [Some(Route::Closed), Some(Route::Closed)];
+const OWN_NODE_SILENT: Routes = [None, Some(Route::Closed)];
+const CUT_OFF: Routes = [Some(Route::Closed), None];
+
+struct Scene {
+    now: Instant,
+    gateway: Gateway,
+    nodes: [Sessions; 2],
+    connected: [bool; 2],
+    routes: Routes,
+    answer: Option<Result<Outcome, Failure>>,
+}
+
+impl Scene {
+    /// With one read answered.
+    fn new(routes: Routes) -> Scene {
+        let now = Instant(0);
+        let mut gateway = Gateway::new(GatewayId(0), Site::A, 0, now);
+        let seat = |site, node| Seat { shard: ShardIndex(0), site, node: NodeId(node) };
+        let seats = vec![seat(Site::A, 0), seat(Site::B, 1)];
+        gateway.handle(now, Event::Local(GatewayInput::Seats(GROUP, seats)));
+        let nodes = [(); 2].map(|()| Sessions::new(now));
+        let mut scene = Scene { now, gateway, nodes, connected: [false; 2], routes, answer: None };
+        scene.read();
+        scene.run(routes, 500);
+        scene
+    }
+
+    fn read(&mut self) {
+        let address = VolumeAddress { group: GROUP, shard: ShardIndex(0), volume: VolumeId(0) };
+        let command = Command::Read(Extent { offset: 0, len: 512 });
+        self.answer = None;
+        self.gateway
+            .handle(self.now, Event::Local(GatewayInput::Request(Tag(0), address, command)));
+    }
+
+    /// Returns whether the read has succeeded, once it is answered.
+    fn run(&mut self, routes: Routes, millis: u64) -> Option<bool> {
+        self.routes = routes;
+        let end = self.now + Duration::from_millis(millis);
+        while self.now < end {
+            self.now = self.now + TICK;
+            (0..2).for_each(|node| self.tick_node(node));
+            self.tick_gateway();
+        }
+        self.answer.as_ref().map(Result::is_ok)
+    }
+
+    fn tick_node(&mut self, node: usize) {
+        let Some(route) = self.routes[node] else { return };
+        let (sessions, peer) = (&mut self.nodes[node], Peer::Node(NodeId(node as u32)));
+        sessions.handle::<()>(self.now, Event::Tick);
+        if !std::mem::replace(&mut self.connected[node], true) {
+            sessions.handle::<()>(self.now, Event::Connected(GATEWAY));
+            self.gateway.handle(self.now, Event::Connected(peer));
+        }
+        sessions.send(GATEWAY, GROUP, Note::Route(route));
+        let mut effects = Vec::<Effect<()>>::new();
+        sessions.flush(&mut effects);
+        for effect in effects {
+            if let Effect::Send(_, message) = effect {
+                self.gateway.handle(self.now, Event::Message(peer, message));
+            }
+        }
+    }
+
+    fn tick_gateway(&mut self) {
+        let mut effects = Vec::new();
+        self.gateway.handle(self.now, Event::Tick);
+        self.gateway.poll(self.now, &mut effects);
+        for effect in effects {
+            match effect {
+                Effect::Local(GatewayOutput::Done(_, answer)) => self.answer = Some(answer),
+                Effect::Send(Peer::Node(NodeId(node)), message) => {
+                    self.deliver(node as usize, Event::Message(GATEWAY, message));
+                }
+                Effect::Close(Peer::Node(NodeId(node))) => self.connected[node as usize] = false,
+                _ => {}
+            }
+        }
+    }
+
+    fn deliver(&mut self, node: usize, event: Event<()>) {
+        if self.routes[node].is_some()
+            && let Some(Heard::Note(.., Note::Request(id, _))) =
+                self.nodes[node].handle(self.now, event)
+        {
+            let reply = Reply::Done(Outcome::Read(Vec::new()));
+            self.nodes[node].send(GATEWAY, GROUP, Note::Reply(id, reply));
+        }
+    }
+}
+
+/// The scene 1.2 s into some trouble, with a read waiting.
+fn troubled_by(trouble: Routes) -> Scene {
+    let mut scene = Scene::new(IN_SYNC);
+    assert_eq!(scene.run(trouble, 100), Some(true));
+    scene.read();
+    assert_eq!(scene.run(trouble, 1100), None);
+    scene
+}
+
+#[test]
+fn a_copy_that_is_out_or_silent_for_a_moment_costs_no_error() {
+    for trouble in [REFUSED, OWN_NODE_SILENT, CUT_OFF] {
+        assert_eq!(troubled_by(trouble).run(IN_SYNC, 500), Some(true));
+    }
+}
+
+#[test]
+fn trouble_that_lasts_gives_an_error_and_then_gives_them_at_once() {
+    for (trouble, millis) in [(REFUSED, 900), (OWN_NODE_SILENT, 400), (CUT_OFF, 400)] {
+        let mut scene = troubled_by(trouble);
+        assert_eq!(scene.run(trouble, millis), Some(false));
+        scene.read();
+        assert_eq!(scene.run(trouble, 25), Some(false));
+    }
+}
+
+#[test]
+fn a_shard_that_was_never_open_has_no_reprieve() {
+    assert_eq!(Scene::new(REFUSED).run(REFUSED, 0), Some(false));
+}
