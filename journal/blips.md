@@ -14,8 +14,9 @@ shown the trouble, since a dialler learns at once when one of those is healed. T
 - *Longer leases, or a longer suspicion.* Every failover pays, the stampede has no time to give, and a longer blip does the same. Not built.
 - *Longer suspicion only when the node still hears others at that site.* A node that has lost its power looks the same. And a
   split is not the harm: it stalls hosts no longer than waiting would. Not built.
-- *Keep several attempts to connect open at once.* Ten descriptors a lane for each lost peer, in a fleet of a thousand. Not built.
-- **Dial again every 0.1 s at first, and then after a quarter of the outage so far (chosen).**
+- *Give up on a try after 0.1 s at first, and then after a quarter of the outage so far.* Built, in "Dial again quickly when a connection has just been lost".
+  It gave the same figures, but a path that is slow rather than cut would have been reconnected late.
+- **Keep the first try open, and beside it make a fresh one every 0.1 s, for the first 3 s of an outage (chosen).**
 - **Let the gateway wait (chosen).** A silent copy is given 1.5 s instead of 1, which a write in flight had to wait anyway, for its
   expiry. If every copy is in touch, and yet all refuse, a shard that was open has a **reprieve** of 2 s.
 
@@ -25,16 +26,15 @@ so at most twelve splits:
 | What is silent | For | Splits, before and after | Errors before, forwarding and refusing | Errors after |
 |---|---|---|---|---|
 | The two nodes | 0.7 s | 10, 0 | 0 and 4,106 | 0 |
-| | 0.85 s | 12, 10 | 0 and 5,038 | 0 |
+| | 0.85 s | 12, 8 | 0 and 5,038 | 0 |
 | | 1.1 s | 12, 12 | 0 and 5,144 | 0 |
 | | 1.4 s | 12, 12 | 0 and 5,096 | 0 |
 | The whole link | 0.7 s | 6, 0 | 2,369 and 2,366 | 0 |
-| | 0.85 s | 12, 8 | 4,954 and 5,027 | 0 |
+| | 0.85 s | 12, 6 | 4,954 and 5,027 | 0 |
 | | 1.1 s | 12, 12 | 4,967 and 5,136 | 0 |
-| | 1.4 s | 12, 12 | 4,987 and 5,084 | 2,498 and 2,471 |
+| | 1.4 s | 12, 12 | 4,987 and 5,084 | 3,642 and 4,378 |
 
 ## What it costs
-In a real cut the losing site's reads fail half a second later. A path whose round trip is over 0.1 s reconnects later, by four
-round trips. A group with `--resume manual` still holds the site that lost, however brief the split.
+In a real cut the losing site's reads fail half a second later. A group with `--resume manual` still holds the site that lost, however brief the split.
 
 **A wrong guess.** We had taken the lease to be all the tolerance there is, and spent our effort on [getting beats through](spare-beats.md).

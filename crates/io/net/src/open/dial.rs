@@ -1,10 +1,11 @@
 //! The end of a connection that asks for it.
 
+use std::io;
 use std::time::Duration;
 
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use twinsite_protocol::ids::Peer;
 use twinsite_protocol::message::Lane;
 
@@ -21,6 +22,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// For the peer's kernel to answer. A cut link says nothing, so this is how soon a heal is noticed.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Most outages are brief, so for this long a dialler that has lost its connection is **eager**.
+const EAGER_FOR: Duration = Duration::from_secs(3);
 
 /// The least time between two looks at whether a silent witness has a new address.
 const LOOK_UP_PAUSE: Duration = Duration::from_secs(1);
@@ -39,9 +43,8 @@ pub(crate) async fn dial_forever(
     loop {
         endpoint.mutes.lifted(peer).await;
         let retry_at = Instant::now() + RETRY_PAUSE;
-        let patience = lost.map_or(CONNECT_PATIENCE, |at| patience_after(at.elapsed()));
-        let attempt =
-            timeout(HANDSHAKE_PATIENCE, dial(&endpoint, peer, &address, compress, patience));
+        let eager = lost.is_some_and(|at| at.elapsed() < EAGER_FOR);
+        let attempt = timeout(HANDSHAKE_PATIENCE, dial(&endpoint, peer, &address, compress, eager));
         match attempt.await.unwrap_or(Err(Error::TimedOut)) {
             Ok((proven, beat, data)) => {
                 last_failure = LastFailure::default();
@@ -66,22 +69,16 @@ pub(crate) async fn dial_forever(
     }
 }
 
-/// Most outages are brief, and the kernel would not ask again for a second. So a dialler that has
-/// just lost its connection asks often, and less so as the outage goes on.
-fn patience_after(outage: Duration) -> Duration {
-    (outage / 4).clamp(RETRY_PAUSE, CONNECT_PATIENCE)
-}
-
 async fn dial(
     endpoint: &Endpoint,
     peer: Peer,
     address: &str,
     compress: bool,
-    patience: Duration,
+    eager: bool,
 ) -> Result<(Proven, Socket, Socket), Error> {
     let (from, connection) = (endpoint.me, ConnectionId(rand::random()));
     let hello = |lane| Hello { from, to: peer, lane, connection, compress };
-    let lane = |lane| greet(endpoint, address, hello(lane), patience);
+    let lane = |lane| greet(endpoint, address, hello(lane), eager);
     let ((mut beat, proven), (mut data, _)) = tokio::try_join!(lane(Lane::Beat), lane(Lane::Data))?;
     endpoint.mutes.lifted(peer).await;
     send(&mut beat, &[CONFIRMATION]).await?;
@@ -93,9 +90,9 @@ async fn greet(
     endpoint: &Endpoint,
     address: &str,
     hello: Hello,
-    patience: Duration,
+    eager: bool,
 ) -> Result<(Socket, Proven), Error> {
-    let stream = timeout(patience, TcpStream::connect(address)).await;
+    let stream = timeout(CONNECT_PATIENCE, connect(address, eager)).await;
     let (mut socket, proven) = endpoint.tls.connect(stream.map_err(|_| Error::TimedOut)??).await?;
     if proven.peer != hello.to {
         return Err(Error::Misdirected { expected: hello.to, found: proven.peer });
@@ -105,4 +102,22 @@ async fn greet(
         return Err(Error::Handshake);
     }
     Ok((socket, proven))
+}
+
+/// The kernel would not repeat a lost first packet for a second, so an eager dialler asks afresh.
+/// The first try stays open meanwhile, in case the path is only slow.
+async fn connect(address: &str, eager: bool) -> io::Result<TcpStream> {
+    let afresh = async {
+        sleep(RETRY_PAUSE).await;
+        loop {
+            if let Ok(answer) = timeout(RETRY_PAUSE, TcpStream::connect(address)).await {
+                return answer;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        answer = TcpStream::connect(address) => answer,
+        answer = afresh, if eager => answer,
+    }
 }
