@@ -11,6 +11,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use twinsite_cli::Target;
 
+use self::logging::Log;
+
 /// A block store that runs in two data centers at once.
 #[derive(Parser)]
 #[command(name = "twinsite", version)]
@@ -64,12 +66,23 @@ struct NodeArgs {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    let logs = cli.log_format;
-    logs.start();
+    // The log has a thread, so the allocator comes first.
+    let log = match cli.command {
+        Command::Node(NodeArgs { manage: None, .. }) => {
+            memory::tune_for_node();
+            Log::queued(cli.log_format)
+        }
+        Command::Gateway(_) => {
+            memory::tune_for_gateway();
+            Log::queued(cli.log_format)
+        }
+        Command::Witness(_) | Command::Manager(_) => Log::queued(cli.log_format),
+        _ => Log::direct(cli.log_format),
+    };
     match run(cli) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            logs.last_words(&error);
+            log.last_words(&error);
             ExitCode::FAILURE
         }
     }
@@ -79,15 +92,12 @@ fn run(cli: Cli) -> anyhow::Result<()> {
     allow_many_files();
     match cli.command {
         Command::Node(NodeArgs { run, manage }) => match (run, manage) {
-            (Some(args), None) => {
-                memory::tune_for_node();
-                twinsite_daemon::node::run(&args)
-            }
+            (Some(args), None) => twinsite_daemon::node::run(&args),
             (None, Some(command)) => twinsite_cli::node::run(&cli.target, command),
             _ => anyhow::bail!("give either --config FILE, to run a node, or a command"),
         },
         Command::Gateway(args) => {
-            memory::tune_for_gateway()?;
+            memory::tend_gateway()?;
             twinsite_daemon::gateway::run(&args)
         }
         Command::Witness(args) => twinsite_daemon::witness::run(&args),

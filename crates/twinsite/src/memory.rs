@@ -29,8 +29,12 @@ pub(crate) fn tune_for_node() {
 /// A gateway does the same, but for the surplus that hosts which stall can make it take.
 ///
 /// Call it before any thread is started.
-pub(crate) fn tune_for_gateway() -> io::Result<()> {
+pub(crate) fn tune_for_gateway() {
     set_purge_delay(A_YEAR_MS);
+}
+
+/// Keeps a gateway off huge pages, and gives its surplus back.
+pub(crate) fn tend_gateway() -> io::Result<()> {
     // A fresh one stops a thread for several round trips. A node touches its own ahead of need.
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::warn!(%error, "cannot turn huge pages off");

@@ -1,9 +1,12 @@
 //! The node, the gateway and the witness as processes, each alone with nothing in reach.
 
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -69,12 +72,15 @@ manager = '127.0.0.1:1'
         self.root.path().join("config.toml")
     }
 
-    /// Waits until it listens, or else returns all that it said before it failed.
-    fn start(&self) -> Result<Running, String> {
+    fn spawn(&self, log: impl Into<Stdio>) -> Running {
         let mut command = Command::new(env!("CARGO_BIN_EXE_twinsite"));
         command.args([self.role, "--config"]).arg(self.config()).env_remove("TWINSITE_LOG");
-        let child = command.stderr(Stdio::piped()).spawn().unwrap();
-        let mut running = Running { child, address: String::new() };
+        Running { child: command.stderr(log).spawn().unwrap(), address: String::new() }
+    }
+
+    /// Waits until it listens, or else returns all that it said before it failed.
+    fn start(&self) -> Result<Running, String> {
+        let mut running = self.spawn(Stdio::piped());
         let mut said = Vec::new();
         for line in BufReader::new(running.child.stderr.as_mut().unwrap()).lines() {
             let line = line.unwrap();
@@ -109,6 +115,26 @@ fn each_stops_cleanly_and_starts_again_even_after_a_kill() {
         assert!(running.child.wait().unwrap().success());
         drop(setup.start().unwrap());
         setup.start().unwrap();
+    }
+}
+
+/// The thread that says "stopping" is the one that sends the heartbeats.
+#[test]
+fn none_waits_for_a_log_that_is_stuck() {
+    for setup in ROLES.map(Setup::new) {
+        let (mut log, reader) = UnixStream::pair().unwrap();
+        let mut running = setup.spawn(OwnedFd::from(log.try_clone().unwrap()));
+        BufReader::new(&reader).lines().find(|line| line.as_ref().unwrap().contains("listening"));
+        log.set_nonblocking(true).unwrap();
+        while log.write(b"\n").is_ok() {}
+        log.set_nonblocking(false).unwrap();
+
+        kill_process(Pid::from_child(&running.child), Signal::TERM).unwrap();
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while running.child.try_wait().unwrap().is_none() {
+            assert!(Instant::now() < deadline, "the {} is stuck too", setup.role);
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 }
 
