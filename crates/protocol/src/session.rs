@@ -120,6 +120,8 @@ struct Contact {
     session: Option<Session>,
     dialling: Dialling,
     heard: Instant,
+    /// Whether its last connection fell silent before it ended, unlike that of a process that dies.
+    faded: bool,
     granted_until: Instant,
 }
 
@@ -258,6 +260,10 @@ impl Sessions {
         self.session(peer).is_some_and(|session| session.up)
     }
 
+    pub(crate) fn has_faded(&self, peer: Peer) -> bool {
+        self.contacts.get(&peer).is_some_and(|contact| contact.faded)
+    }
+
     pub(crate) fn round_trip(&self, peer: Peer) -> Option<Duration> {
         self.session(peer)?.round_trip
     }
@@ -315,8 +321,9 @@ impl Sessions {
         // What was meant for this connection must not reach the next.
         self.outgoing
             .retain(|it| !matches!(it, Outgoing::Send(to, _) | Outgoing::Close(to) if *to == peer));
-        let session = self.contacts.get_mut(&peer).and_then(|contact| contact.session.take());
-        if session.is_some_and(|session| session.up) {
+        let Some(contact) = self.contacts.get_mut(&peer) else { return };
+        if contact.session.take().is_some_and(|session| session.up) {
+            contact.faded = self.last_tick.since(contact.heard) > ECHO_LATE;
             self.changes.push(Change::Down(peer));
         }
     }

@@ -17,6 +17,11 @@ const SUSPICION: Duration = Duration::from_secs(1);
 /// The same for a member that cannot reach a third. It is longer, so that those two speak first.
 const SUSPICION_OF_BLOCKED: Duration = Duration::from_secs(3);
 
+/// How much longer a member is given if only the path to it seems to be at fault. Networks hold a
+/// flow up for a second now and then, and this covers the beats before that and the dialling after.
+/// A lost link, which may bring a stampede, is given no longer.
+const BLIP: Duration = Duration::from_millis(400);
+
 pub(super) struct Mate {
     pub(super) seat: Seat,
     /// What it has said on the present connection.
@@ -95,7 +100,14 @@ impl Mate {
             false => sessions.silent_since(self.peer()),
         };
         let since = *self.troubled_since.get_or_insert(onset.max(self.fellow_since));
-        cx.has_passed(since.max(sessions.awake_since()) + grace)
+        let due = since.max(sessions.awake_since()) + grace;
+        cx.has_passed(due) && (!self.may_be_a_blip(cx) || cx.has_passed(due + BLIP))
+    }
+
+    fn may_be_a_blip(&self, cx: &Cx) -> bool {
+        let site = self.seat.site;
+        cx.host.sessions.has_faded(self.peer())
+            && (site == cx.copy.seat.site || cx.host.hears_a_node_at(site))
     }
 }
 
@@ -118,6 +130,7 @@ impl Mates {
         for seat in seats {
             if self.get(seat.node).is_none() {
                 self.all.push(Mate::new(cx.now, seat));
+                cx.host.partners.insert(seat.node, seat.site);
                 if seat.node > me.node {
                     cx.host.sessions.dial(cx.now, Peer::Node(seat.node));
                 }

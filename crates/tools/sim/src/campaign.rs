@@ -13,6 +13,7 @@ use twinsite_protocol::sabotage::Bug;
 
 use crate::check::Violation;
 use crate::coverage::{Coverage, Reach};
+use crate::scenario::Scenario;
 use crate::simulation::Simulation;
 use crate::trace::{Trace, trace};
 
@@ -26,6 +27,8 @@ pub struct Options {
     pub beats: bool,
     /// Draws every scenario from one narrow family: data rots while copies move and resync.
     pub decay: bool,
+    /// Two nodes lose touch for up to a second, which must split nothing.
+    pub blips: bool,
     /// It has an effect only in a build with debug assertions.
     pub bug: Option<Bug>,
 }
@@ -60,7 +63,12 @@ thread_local! {
 pub fn run(seed: u64, options: Options) -> Run {
     catch_panics();
     plant(options.bug);
-    let mut simulation = Simulation::new(seed, options.decay, Trace::new(options.trace));
+    let scenario = match options {
+        Options { decay: true, .. } => Scenario::decay,
+        Options { blips: true, .. } => Scenario::blip,
+        _ => Scenario::draw,
+    };
+    let mut simulation = Simulation::new(seed, scenario, Trace::new(options.trace));
     simulation.world.trace_beats = options.beats;
     SEED.set(Some(seed));
     let verdict = panic::catch_unwind(AssertUnwindSafe(|| simulation.run()));

@@ -44,6 +44,9 @@ struct Arguments {
     /// Run only scenarios in which data rots while copies move and resync.
     #[arg(long)]
     decay: bool,
+    /// Have two nodes lose touch for up to a second, which must split nothing.
+    #[arg(long, conflicts_with = "decay")]
+    blips: bool,
     /// Plant a deliberate bug, such as AckBeforeSync.
     #[arg(long, value_parser = parse_bug)]
     bug: Option<Bug>,
@@ -59,8 +62,8 @@ fn parse_bug(name: &str) -> Result<Bug, String> {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let Arguments { trace, beats, decay, bug, .. } = arguments;
-    let options = Options { trace, beats, decay, bug };
+    let Arguments { trace, beats, decay, blips, bug, .. } = arguments;
+    let options = Options { trace, beats, decay, blips, bug };
     let (text, passed) = match arguments.seed {
         Some(seed) if arguments.trace => {
             let run = twinsite_sim::run(seed, options);

@@ -59,6 +59,8 @@ pub(crate) enum Fault {
     LinkCut,
     OneWayCut,
     PairCut,
+    /// Two nodes lose touch for up to a second, once.
+    Blip,
     WitnessCut,
     Isolation,
     Flapping,
@@ -183,6 +185,22 @@ impl Scenario {
             weather: Weather::Stormy { faults, gap, ambush },
             storm: ms(3000)..dice.within(ms(8000)..=ms(20_000)),
             load: dice.one_of(&[Load::Small, Load::Large]),
+            medium: Medium::Values,
+        }
+    }
+
+    /// With two nodes a site, each can tell that the other site is still there.
+    pub(crate) fn blip(dice: &mut Dice) -> Scenario {
+        let topology = Topology { nodes: 4, gateways: 2, witnesses: 1 };
+        let layout = draw_layout(dice, 0, topology, 1);
+        Scenario {
+            topology,
+            seats: vec![layout.seats.clone()],
+            layouts: vec![layout],
+            moves: false,
+            weather: Weather::Benign(Fault::Blip),
+            storm: ms(3000)..ms(7000),
+            load: Load::Small,
             medium: Medium::Values,
         }
     }

@@ -43,9 +43,9 @@ pub(crate) struct Simulation {
 }
 
 impl Simulation {
-    pub(crate) fn new(seed: u64, decay: bool, trace: Trace) -> Simulation {
+    pub(crate) fn new(seed: u64, draw: fn(&mut Dice) -> Scenario, trace: Trace) -> Simulation {
         let mut dice = Dice::new(seed);
-        let scenario = if decay { Scenario::decay(&mut dice) } else { Scenario::draw(&mut dice) };
+        let scenario = draw(&mut dice);
         let mut world = World::new(&scenario, dice, trace);
         trace!(world, "seed", "{seed} {scenario:?}");
         Simulation {

@@ -51,6 +51,13 @@ fn resync_spreads_no_rot_and_ends_despite_it() {
     }
 }
 
+#[test]
+fn a_blip_between_two_nodes_splits_nothing() {
+    let summary = sweep(0..SEEDS / 3, Options { blips: true, ..Options::default() }, cores(), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    assert!(summary.reach.seeds("fault Blip") > 0, "{}", summary.reach);
+}
+
 #[cfg(debug_assertions)]
 #[test]
 fn every_deliberate_bug_is_caught() {

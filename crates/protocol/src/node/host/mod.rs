@@ -32,6 +32,8 @@ pub(super) struct Host {
     pub(super) witnesses: Vec<WitnessId>,
     pub(super) dice: Dice,
     pub(super) sessions: Sessions,
+    /// The nodes that this run has shared a shard with.
+    pub(super) partners: BTreeMap<NodeId, Site>,
     pub(super) journal: Journal,
     pub(super) clients: Clients,
     pub(super) alarms: Alarms,
@@ -72,6 +74,7 @@ impl Host {
             witnesses,
             dice,
             sessions,
+            partners: BTreeMap::new(),
             journal: Journal::new(last),
             clients: Clients::default(),
             alarms: Alarms::default(),
@@ -104,6 +107,10 @@ impl Host {
         while let Some((_, group)) = self.after_sync.pop_front_if(|(due, _)| *due <= lsn) {
             self.touched.push(group);
         }
+    }
+
+    pub(super) fn hears_a_node_at(&self, site: Site) -> bool {
+        self.partners.iter().any(|(node, at)| *at == site && self.sessions.is_up(Peer::Node(*node)))
     }
 
     pub(super) fn has_room_for_bulk(&self, now: Instant) -> bool {

@@ -169,6 +169,7 @@ impl Nemesis {
         let dice = &mut world.dice;
         let (fault, next) = match &self.scenario.weather {
             Weather::Clean(fault) => (*fault, None),
+            Weather::Benign(Fault::Blip) => (Fault::Blip, None),
             Weather::Benign(fault) => (*fault, Some(dice.within(ms(1000)..=ms(5000)))),
             Weather::Stormy { faults, gap, .. } => {
                 // Faults come in clusters, so that a second strikes while the first is dealt with.
@@ -189,7 +190,7 @@ impl Nemesis {
         fault: Fault,
         aim: Option<Peer>,
     ) {
-        let until = self.within_storm(world.now + self.draw_length(world));
+        let until = self.within_storm(world.now + self.draw_length(world, fault));
         let site = aim.and_then(site_of).unwrap_or_else(|| world.dice.one_of(&Site::BOTH));
         let blow = Blow { fault, aim, site, until };
         trace!(world, "fault", "{fault:?} until {:.3}", until.as_secs_f64());
@@ -296,9 +297,10 @@ impl Nemesis {
     }
 
     /// Too short to notice, about as long as a lease or an arbitration, or long.
-    fn draw_length(&self, world: &mut World) -> Duration {
+    fn draw_length(&self, world: &mut World, fault: Fault) -> Duration {
         let dice = &mut world.dice;
         match dice.within(0..=9) {
+            _ if fault == Fault::Blip => dice.within(ms(600)..=ms(1000)),
             _ if !self.scenario.is_stormy() => dice.within(ms(3000)..=ms(9000)),
             0..2 => dice.spread(ms(5)..=ms(700)),
             2..6 => dice.within(ms(700)..=ms(2200)),

@@ -20,6 +20,12 @@ impl Nemesis {
             Fault::LinkCut => (both_ways(link), Obstacle::Cut),
             Fault::OneWayCut => (link, Obstacle::Cut),
             Fault::PairCut => (some_ways(pair(world, blow), world), Obstacle::Cut),
+            Fault::Blip => {
+                let from = Peer::Node(blow.node(world));
+                let others = topology.peers().filter(|to| *to != from && is_node(*to));
+                let route = world.dice.pick(others).map(|to| Route { from, to });
+                (some_ways(route.into_iter().collect(), world), Obstacle::Cut)
+            }
             Fault::WitnessCut => (some_ways(to_witness, world), Obstacle::Cut),
             Fault::Isolation => (some_ways([link, to_witness].concat(), world), Obstacle::Cut),
             Fault::StuckDataLane => (some_ways(pair(world, blow), world), Obstacle::StuckDataLane),
