@@ -18,12 +18,17 @@ const BACKLOG_MAX: usize = 256 << 20;
 /// How many times its budget a read may swell to by decompression. The rest waits for the next.
 const SWELLING_MAX: usize = 4;
 
+/// The room that a stream first keeps for a read. Most never carry more than beats and notes.
+const FIRST_APPETITE: usize = 1 << 10;
+
 /// No call blocks, and each does a bounded amount of work. The waker is woken whenever another
 /// call could do more.
 pub(crate) struct Stream {
     socket: Socket,
     waker: Waker,
     inbox: Inbox,
+    /// The most that one read asks for. It doubles whenever a read gets that much.
+    appetite: usize,
     outbox: Outbox,
     /// Reported by the next [`Stream::receive`].
     send_failure: Option<Error>,
@@ -35,7 +40,15 @@ impl Stream {
     pub(crate) fn new(socket: Socket, lane: Lane, compress: bool, waker: Waker) -> Stream {
         waker.wake_by_ref();
         let outbox = if compress { Outbox::compressing() } else { Outbox::default() };
-        Stream { socket, waker, inbox: Inbox::new(lane), outbox, send_failure: None, sent_bytes: 0 }
+        Stream {
+            socket,
+            waker,
+            inbox: Inbox::new(lane),
+            appetite: FIRST_APPETITE,
+            outbox,
+            send_failure: None,
+            sent_bytes: 0,
+        }
     }
 
     /// Reads up to `budget` bytes, and delivers the messages that they complete. `site`
@@ -58,10 +71,15 @@ impl Stream {
             if budget == 0 {
                 break;
             }
-            let Poll::Ready(read) = self.poll_read(budget) else { return Ok(()) };
+            let Poll::Ready(read) = self.poll_read(budget.min(self.appetite)) else {
+                return Ok(());
+            };
             match read? {
                 0 => return Err(Error::Closed),
-                len => budget -= len,
+                len => {
+                    budget -= len;
+                    self.appetite *= if len == self.appetite { 2 } else { 1 };
+                }
             }
         }
         self.waker.wake_by_ref();

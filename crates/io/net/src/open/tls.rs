@@ -8,7 +8,7 @@ use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
-use twinsite_identity::{Anonymous, Credential, Identity, server_name};
+use twinsite_identity::{Anonymous, Credential, Identity, Role, server_name};
 use twinsite_protocol::ids::{Peer, Site};
 
 use crate::Error;
@@ -18,6 +18,9 @@ pub(crate) type Socket = TlsStream<BufReader<TcpStream>>;
 
 /// Left to itself, rustls would read 4 KiB with each system call.
 const READ_AHEAD: usize = 64 << 10;
+
+/// A witness gets no data, and has two sockets for every node.
+const WITNESS_READ_AHEAD: usize = 8 << 10;
 
 /// How much is sealed ahead of the socket, and so how much one system call may write.
 const WRITE_BATCH: usize = 256 << 10;
@@ -40,26 +43,31 @@ pub(crate) struct Proven {
 pub(crate) struct Tls {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
+    read_ahead: usize,
 }
 
 impl Tls {
     pub(crate) fn new(credential: &Credential) -> Tls {
         let acceptor = credential.server(Anonymous::Refused).into();
-        Tls { connector: credential.client().into(), acceptor }
+        let read_ahead = match credential.identity().role() {
+            Role::Witness(_) => WITNESS_READ_AHEAD,
+            _ => READ_AHEAD,
+        };
+        Tls { connector: credential.client().into(), acceptor, read_ahead }
     }
 
     pub(super) async fn connect(&self, stream: TcpStream) -> Result<(Socket, Proven), Error> {
-        shake_hands(self.connector.connect(server_name(), prepare(stream)?)).await
+        shake_hands(self.connector.connect(server_name(), self.prepare(stream)?)).await
     }
 
     pub(super) async fn accept(&self, stream: TcpStream) -> Result<(Socket, Proven), Error> {
-        shake_hands(self.acceptor.accept(prepare(stream)?)).await
+        shake_hands(self.acceptor.accept(self.prepare(stream)?)).await
     }
-}
 
-fn prepare(stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
-    stream.set_nodelay(true)?;
-    Ok(BufReader::with_capacity(READ_AHEAD, stream))
+    fn prepare(&self, stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
+        stream.set_nodelay(true)?;
+        Ok(BufReader::with_capacity(self.read_ahead, stream))
+    }
 }
 
 async fn shake_hands<S: Into<Socket> + Send + 'static>(
