@@ -35,6 +35,10 @@ use crate::tables::{Map, Set};
 use crate::time::Instant;
 use crate::{Effect, Event, Machine};
 
+/// After a cut every group's alarm rings at once. Woken a wave at a time, the first groups are
+/// serving while the witness decides the last, and what is under way stays in the caches.
+const ALARMS_PER_TICK: usize = 2048;
+
 pub struct Node {
     ledger: Ledger,
     replicas: Map<GroupId, Box<Replica>>,
@@ -181,7 +185,8 @@ impl Node {
     fn handle_tick(&mut self, now: Instant) {
         let clock = |witness: &_| self.host.sessions.guess_peer_clock(now, Peer::Witness(*witness));
         self.host.resync.keep_time(now, self.host.witnesses.iter().find_map(clock));
-        while let Some(group) = self.host.alarms.pop_due(now) {
+        for _ in 0..ALARMS_PER_TICK {
+            let Some(group) = self.host.alarms.pop_due(now) else { break };
             self.wake(now, group);
         }
         for group in self.host.freezer.call() {
