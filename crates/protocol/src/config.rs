@@ -1,5 +1,8 @@
 //! A group's configuration: which of its copies are in sync.
 
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::dice::Dice;
@@ -66,8 +69,14 @@ pub struct Leaver {
     pub passed_over: bool,
 }
 
+/// Nearly every note and record about a group names one, so clones share their [`Roster`] until
+/// one of them is changed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Config {
+pub struct Config(Arc<Roster>);
+
+/// What a [`Config`] says.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Roster {
     pub id: ConfigId,
     pub prefer: Site,
     /// Decides which of a site's members leads. It differs from group to group, and never changes.
@@ -92,12 +101,32 @@ pub struct Config {
     pub exposed_since: Option<WallTime>,
 }
 
+impl From<Roster> for Config {
+    fn from(roster: Roster) -> Config {
+        Config(Arc::new(roster))
+    }
+}
+
+impl Deref for Config {
+    type Target = Roster;
+
+    fn deref(&self) -> &Roster {
+        &self.0
+    }
+}
+
+impl DerefMut for Config {
+    fn deref_mut(&mut self) -> &mut Roster {
+        Arc::make_mut(&mut self.0)
+    }
+}
+
 impl Config {
     /// The configuration that a group is founded with.
     pub fn first(layout: &Layout) -> Config {
         let mut members = Few::from_slice(&layout.seats);
         members.sort();
-        Config {
+        Config::from(Roster {
             id: ConfigId::default(),
             prefer: layout.prefer,
             lot: Dice::new(layout.group.0).narrow(),
@@ -109,6 +138,13 @@ impl Config {
             losses: [0; 2],
             last_defeat: [0; 2],
             exposed_since: None,
+        })
+    }
+
+    /// Shares memory with `known` if the two are equal. It makes no other difference.
+    pub(crate) fn share_with(&mut self, known: Option<&Config>) {
+        if let Some(known) = known.filter(|known| *known == self) {
+            *self = known.clone();
         }
     }
 
@@ -195,7 +231,8 @@ impl Config {
         let mut absent: Few<_, 4> =
             self.seats().filter(|seat| members.iter().all(|it| it.node != seat.node)).collect();
         absent.sort();
-        let mut next = Config { members: Few::from_slice(&members), absent, ..self.clone() };
+        let members = Few::from_slice(&members);
+        let mut next = Config::from(Roster { members, absent, ..Roster::clone(self) });
         match next.sole_site().map(Site::other) {
             Some(lost) if self.has_site(lost) => {
                 next.losses[lost.index()] += 1;
@@ -238,21 +275,23 @@ mod tests {
     #[test]
     fn siblings_lead_about_as_many_groups_as_each_other() {
         let (shard, site) = (ShardIndex(0), Site::A);
-        let config = |lot| Config {
-            id: ConfigId::default(),
-            prefer: site,
-            lot,
-            members: [0, 1]
-                .map(|node| Seat { shard, site, node: NodeId(node) })
-                .into_iter()
-                .collect(),
-            absent: Few::new(),
-            leavers: Few::new(),
-            fallback: Few::new(),
-            admissions: Few::new(),
-            losses: [0; 2],
-            last_defeat: Default::default(),
-            exposed_since: None,
+        let config = |lot| {
+            Config::from(Roster {
+                id: ConfigId::default(),
+                prefer: site,
+                lot,
+                members: [0, 1]
+                    .map(|node| Seat { shard, site, node: NodeId(node) })
+                    .into_iter()
+                    .collect(),
+                absent: Few::new(),
+                leavers: Few::new(),
+                fallback: Few::new(),
+                admissions: Few::new(),
+                losses: [0; 2],
+                last_defeat: Default::default(),
+                exposed_since: None,
+            })
         };
         let led = (0..1000).filter(|lot| config(*lot).lead(shard, site) == Some(NodeId(0))).count();
         assert!((450..550).contains(&led), "{led}");

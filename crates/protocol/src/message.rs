@@ -65,7 +65,7 @@ pub enum Note {
     Report(Box<Report>),
     /// For every witness, so that a standby is never far behind.
     InForce {
-        config: Box<Config>,
+        config: Config,
         sworn: Option<Term>,
     },
     Progress(Progress),

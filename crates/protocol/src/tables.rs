@@ -4,6 +4,7 @@
 
 use indexmap::{IndexMap, IndexSet};
 use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub(crate) type Map<K, V> = IndexMap<K, V, FxBuildHasher>;
@@ -11,3 +12,92 @@ pub(crate) type Set<T> = IndexSet<T, FxBuildHasher>;
 
 /// A list that lies inside its owner unless it has more than `N` items.
 pub type Few<T, const N: usize = 2> = SmallVec<[T; N]>;
+
+/// A map that lies inside its owner unless it has more than `N` entries. It iterates, and is
+/// encoded, as a `BTreeMap` would be.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct FewMap<K, V, const N: usize = 2>(Few<(K, V), N>);
+
+impl<K, V, const N: usize> Default for FewMap<K, V, N> {
+    fn default() -> Self {
+        FewMap(Few::new())
+    }
+}
+
+impl<K: Copy + Ord, V, const N: usize> FewMap<K, V, N> {
+    pub(crate) fn get(&self, key: K) -> Option<&V> {
+        self.iter().find(|(it, _)| *it == key).map(|(_, value)| value)
+    }
+
+    pub(crate) fn get_mut(&mut self, key: K) -> Option<&mut V> {
+        self.iter_mut().find(|(it, _)| *it == key).map(|(_, value)| value)
+    }
+
+    pub(crate) fn insert(&mut self, key: K, value: V) {
+        match self.find(key) {
+            Ok(at) => self.0[at].1 = value,
+            Err(at) => self.0.insert(at, (key, value)),
+        }
+    }
+
+    pub(crate) fn get_or_default(&mut self, key: K) -> &mut V
+    where
+        V: Default,
+    {
+        let at = self.find(key).inspect_err(|at| self.0.insert(*at, (key, V::default())));
+        &mut self.0[at.unwrap_or_else(|at| at)].1
+    }
+
+    pub(crate) fn remove(&mut self, key: K) {
+        self.0.retain(|(it, _)| *it != key);
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (K, &V)> {
+        self.0.iter().map(|(key, value)| (*key, value))
+    }
+
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (K, &mut V)> {
+        self.0.iter_mut().map(|(key, value)| (*key, value))
+    }
+
+    pub(crate) fn keys(&self) -> impl Iterator<Item = K> {
+        self.iter().map(|(key, _)| key)
+    }
+
+    pub(crate) fn values(&self) -> impl Iterator<Item = &V> {
+        self.iter().map(|(_, value)| value)
+    }
+
+    pub(crate) fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
+        self.iter_mut().map(|(_, value)| value)
+    }
+
+    fn find(&self, key: K) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&key, |(it, _)| *it)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::dice::Dice;
+
+    /// Dockets that were saved with a `BTreeMap` must stay readable.
+    #[test]
+    fn a_few_map_is_encoded_as_a_tree_with_the_same_history() {
+        let (mut few, mut tree) = (FewMap::<u32, u32>::default(), BTreeMap::new());
+        let mut dice = Dice::new(1);
+        for value in 0..1000 {
+            let key = dice.narrow() % 5;
+            match dice.narrow() % 3 {
+                0 => _ = (few.insert(key, value), tree.insert(key, value)),
+                1 => _ = (few.remove(key), tree.remove(&key)),
+                _ => assert_eq!(few.get_or_default(key), tree.entry(key).or_default()),
+            }
+            assert_eq!(few.get(key), tree.get(&key));
+            assert_eq!(postcard::to_stdvec(&few), postcard::to_stdvec(&tree));
+        }
+    }
+}

@@ -48,7 +48,8 @@ fn survivor(steps: Vec<Step>) -> Ledger {
     };
     let mut alone = Config::first(&layout);
     alone.id.epoch += 1;
-    alone.absent.extend(alone.members.pop());
+    let leaver = alone.members.pop();
+    alone.absent.extend(leaver);
     (alone.losses, alone.exposed_since) = ([0, 1], Some(WallTime::default()));
     let beginning = [
         Step::Pledge(Box::new(Pledge::Adopt(alone.clone()))),

@@ -34,7 +34,8 @@ impl Wish {
         let kept: Vec<_> =
             base.members.iter().copied().filter(|it| !self.spares(base, *it)).collect();
         if kept.len() < base.members.len() || self.prefer != base.prefer {
-            let mut next = Config { prefer: self.prefer, ..base.keeping(kept) };
+            let mut next = base.keeping(kept);
+            next.prefer = self.prefer;
             next.absent
                 .retain(|seat| self.seats.contains(seat) || base.fallback.contains(&seat.node));
             return Some((next, Rule::Rearranged));

@@ -1,6 +1,5 @@
 //! A replica's dealings with the witnesses.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::host::Cx;
@@ -11,6 +10,7 @@ use crate::log::Index;
 use crate::membership::{Pledge, Poll, Report, Ruling};
 use crate::message::{Note, Progress};
 use crate::status::Exposure;
+use crate::tables::FewMap;
 use crate::time::Instant;
 
 /// How long our witness may be silent before we also turn to the others.
@@ -39,7 +39,7 @@ pub(super) struct Petition {
     committed: Reach,
     /// A report speaks only of what is durable, so none goes out before this is.
     pledged: Lsn,
-    reported: BTreeMap<WitnessId, Box<Report>>,
+    reported: FewMap<WitnessId, Report, 1>,
     progress: Option<Progress>,
     next_progress: Instant,
 }
@@ -55,7 +55,7 @@ impl Petition {
             answered: Poll(0),
             committed: Reach::default(),
             pledged: Lsn(0),
-            reported: BTreeMap::new(),
+            reported: FewMap::default(),
             progress: None,
             next_progress: Instant(0),
         }
@@ -106,7 +106,16 @@ impl Petition {
     }
 
     /// Takes in a ruling, and returns what it says is in force if we are bound to listen.
-    pub(super) fn hear(&mut self, cx: &mut Cx, from: WitnessId, ruling: Ruling) -> Option<Config> {
+    pub(super) fn hear(
+        &mut self,
+        cx: &mut Cx,
+        from: WitnessId,
+        mut ruling: Ruling,
+    ) -> Option<Config> {
+        if let Some(config) = &mut ruling.in_force {
+            config.share_with(cx.copy.allegiance.in_force.as_ref());
+            config.share_with(cx.copy.allegiance.adopted.as_ref());
+        }
         self.highest_term = self.highest_term.max(Some(ruling.term));
         if let Some(oath) = cx.copy.allegiance.swear(&ruling) {
             self.pledge(cx, oath);
@@ -127,7 +136,7 @@ impl Petition {
     }
 
     pub(super) fn lose(&mut self, witness: WitnessId) {
-        self.reported.remove(&witness);
+        self.reported.remove(witness);
         self.ruling.take_if(|ruling| ruling.term.witness == witness);
     }
 
@@ -141,9 +150,9 @@ impl Petition {
             let peer = Peer::Witness(*witness);
             let wanted = turning || [own, successor].contains(&Some(*witness));
             let addressed = wanted && cx.host.sessions.is_up(peer);
-            if addressed && self.reported.get(witness).map(Box::as_ref) != Some(report) {
+            if addressed && self.reported.get(*witness) != Some(report) {
                 cx.host.sessions.send(peer, cx.group, Note::Report(Box::new(report.clone())));
-                self.reported.insert(*witness, Box::new(report.clone()));
+                self.reported.insert(*witness, report.clone());
             }
         }
     }
@@ -185,10 +194,8 @@ impl Petition {
         let urgent = self
             .progress
             .is_none_or(|last| last.config != config.id || last.committed.is_some() != trusted);
-        let news = urgent.then(|| Note::InForce {
-            config: Box::new(config.clone()),
-            sworn: cx.copy.allegiance.sworn,
-        });
+        let news = urgent
+            .then(|| Note::InForce { config: config.clone(), sworn: cx.copy.allegiance.sworn });
         if self.progress != Some(progress) && (urgent || cx.has_passed(self.next_progress)) {
             // The first write after a change is worth telling of at once.
             self.next_progress = if urgent { cx.now } else { cx.now + period };

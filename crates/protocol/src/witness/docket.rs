@@ -1,7 +1,5 @@
 //! What a witness keeps on disk about one group. All of it is a lower bound.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
 use crate::config::{Config, Reach};
@@ -10,13 +8,14 @@ use crate::log::Index;
 use crate::membership::Case;
 use crate::message::Progress;
 use crate::status::Exposure;
+use crate::tables::FewMap;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Docket {
     in_force: Config,
     /// Whether this witness has decided for the group, or has only been told about it.
     familiar: bool,
-    shards: BTreeMap<ShardIndex, ShardProgress>,
+    shards: FewMap<ShardIndex, ShardProgress, 1>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -40,7 +39,7 @@ impl Docket {
         if old.is_some_and(|old| (old.in_force.id, old.familiar) == (in_force.id, familiar)) {
             return None;
         }
-        let mut docket = Docket { in_force: in_force.clone(), familiar, shards: BTreeMap::new() };
+        let mut docket = Docket { in_force: in_force.clone(), familiar, shards: FewMap::default() };
         old.into_iter().for_each(|old| docket.inherit(old));
         Some(docket)
     }
@@ -61,7 +60,7 @@ impl Docket {
             older.shards.iter().filter(|_| older.in_force.id.era == self.in_force.id.era)
         {
             let at_risk = if exposed { old.at_risk } else { Exposure::default() };
-            self.shards.entry(*shard).or_default().raise(old.committed, at_risk);
+            self.shards.get_or_default(shard).raise(old.committed, at_risk);
         }
     }
 
@@ -69,13 +68,13 @@ impl Docket {
     pub(super) fn note(&mut self, node: NodeId, progress: Progress) -> bool {
         let current = progress.config == self.in_force.id && self.in_force.has(node);
         let Some(shard) = self.shard_of(node).filter(|_| current) else { return false };
-        self.shards.entry(shard).or_default().raise(progress.committed, progress.at_risk);
+        self.shards.get_or_default(shard).raise(progress.committed, progress.at_risk);
         true
     }
 
     /// How far the log of `node` must reach if its disk has not been rolled back.
     pub fn voucher(&self, node: NodeId) -> Option<Index> {
-        let progress = self.shard_of(node).and_then(|shard| self.shards.get(&shard));
+        let progress = self.shard_of(node).and_then(|shard| self.shards.get(shard));
         progress?.committed
     }
 

@@ -1,6 +1,5 @@
 //! What a witness holds for one group: the case, its docket, its timer, and what each copy was told.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Docket, SaveId};
@@ -9,6 +8,7 @@ use crate::ids::{GroupId, NodeId, Peer};
 use crate::membership::{Case, Patience, Poll, Ruling};
 use crate::message::{Note, Progress};
 use crate::session::Sessions;
+use crate::tables::FewMap;
 use crate::time::Instant;
 
 /// How long the preferred site has to answer a poll once the other has complained of it.
@@ -29,7 +29,7 @@ pub(super) struct File {
     /// The poll or grant that is being timed, and when it began.
     timed: Option<((Term, Poll, u32), Instant)>,
     /// The last ruling sent on each open connection.
-    pub(super) told: BTreeMap<NodeId, Box<Ruling>>,
+    pub(super) told: FewMap<NodeId, Ruling>,
 }
 
 impl File {
@@ -74,7 +74,7 @@ impl File {
     pub(super) fn step_aside(&mut self, group: GroupId, sessions: &mut Sessions) {
         for (node, told) in self.told.iter_mut().filter(|(_, told)| told.decides) {
             told.decides = false;
-            sessions.revoke(Peer::Node(*node), group, Note::Ruling(told.clone()));
+            sessions.revoke(Peer::Node(node), group, Note::Ruling(Box::new(told.clone())));
         }
     }
 
@@ -82,15 +82,13 @@ impl File {
         for node in self.case.audience() {
             let connected = &|node| sessions.is_up(Peer::Node(node));
             let ruling = self.case.ruling(node, connected).filter(|_| connected(node));
-            let Some(ruling) =
-                ruling.filter(|ruling| self.told.get(&node).map(Box::as_ref) != Some(ruling))
-            else {
+            let Some(ruling) = ruling.filter(|ruling| self.told.get(node) != Some(ruling)) else {
                 continue;
             };
             let voucher = self.docket.as_ref().and_then(|docket| docket.voucher(node));
             let vouched = Ruling { voucher, ..ruling.clone() };
             sessions.revoke(Peer::Node(node), group, Note::Ruling(Box::new(vouched)));
-            self.told.insert(node, Box::new(ruling));
+            self.told.insert(node, ruling);
         }
     }
 }

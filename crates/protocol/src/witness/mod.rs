@@ -130,7 +130,7 @@ impl Witness {
         for (group, file) in &mut self.files {
             if file.case.concerns(node) {
                 file.case.lose(node);
-                file.told.remove(&node);
+                file.told.remove(node);
                 self.stirred.push(*group);
             }
         }
@@ -143,7 +143,7 @@ impl Witness {
                 // It may not have known the group yet when it was last told, or have dropped its
                 // copy since. A new copy can have its oath from a mate before it first reports.
                 if report.sworn.is_none() || report.fitness == Fitness::Blank {
-                    file.told.remove(&node);
+                    file.told.remove(node);
                 }
                 file.case.hear(node, *report);
                 self.stirred.push(group);

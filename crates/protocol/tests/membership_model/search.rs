@@ -4,7 +4,7 @@ use std::fmt::Write as _;
 
 use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashSet};
-use twinsite_protocol::config::Config;
+use twinsite_protocol::config::{Config, Roster};
 use twinsite_protocol::ids::{NodeId, WitnessId};
 
 use crate::action::{self, Action, Pace, Sequel};
@@ -140,7 +140,8 @@ fn trace(visited: &Visited, actions: &[Action], end: usize) -> String {
 /// A configuration is shown as term.epoch[members], and a term as its counter and witness.
 fn describe(world: &World) -> String {
     let name = |config: Option<&Config>| {
-        config.map_or("-".to_owned(), |Config { id, members, .. }| {
+        config.map_or("-".to_owned(), |config| {
+            let Roster { id, members, .. } = &**config;
             let members: Vec<_> = members.iter().map(|seat| seat.node.0).collect();
             format!("{}w{}.{}{members:?}", id.term.counter, id.term.witness.0, id.epoch)
         })

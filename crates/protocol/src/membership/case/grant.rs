@@ -14,14 +14,14 @@ impl Case {
         config.exposed_since =
             config.sole_site().map(|_| config.exposed_since.unwrap_or(circumstances.wall));
         self.note_leavers(&mut config, circumstances);
-        self.phase = Phase::Granted(Box::new(config), rule);
+        self.phase = Phase::Granted(config, rule);
     }
 
     pub(super) fn follow_grant(&mut self, circumstances: &Circumstances) -> Option<Rule> {
         let Phase::Granted(grant, rule) = &self.phase else { return None };
         let rule = *rule;
         if self.is_adopted_by_all(grant) {
-            self.in_force = Some(Config::clone(grant));
+            self.in_force = Some(grant.clone());
             (self.phase, self.familiar) = (Phase::Calm, true);
             return Some(rule);
         }

@@ -109,6 +109,6 @@ impl Case {
 
     /// The report of a copy that is connected now, whomever it is sworn to.
     pub(super) fn live(&self, node: NodeId) -> Option<&Report> {
-        self.testimonies.get(&node).filter(|it| it.live).map(|testimony| &testimony.report)
+        self.testimonies.get(node).filter(|it| it.live).map(|testimony| &testimony.report)
     }
 }

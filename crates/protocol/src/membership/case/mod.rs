@@ -24,14 +24,12 @@ mod poll;
 mod promotion;
 mod term;
 
-use std::collections::BTreeMap;
-
 pub use self::promotion::{Promotion, PromotionRefused};
 use super::{Poll, Report, Ruling};
 use crate::config::{Config, Reach, Term};
 use crate::ids::{Boot, NodeId, WitnessId};
 use crate::status::Rule;
-use crate::tables::Few;
+use crate::tables::{Few, FewMap};
 use crate::time::WallTime;
 
 /// How many of a node's runs a term remembers the oaths of.
@@ -67,7 +65,7 @@ enum Phase {
     Swearing,
     Calm,
     Polling,
-    Granted(Box<Config>, Rule),
+    Granted(Config, Rule),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -92,7 +90,7 @@ pub struct Case {
     poll: Poll,
     /// The last epoch granted in this term.
     epoch: u32,
-    testimonies: BTreeMap<NodeId, Box<Testimony>>,
+    testimonies: FewMap<NodeId, Testimony>,
 }
 
 impl Case {
@@ -153,22 +151,27 @@ impl Case {
         news
     }
 
-    pub fn hear(&mut self, node: NodeId, report: Report) {
-        if let Some(config) = &report.in_force {
+    pub fn hear(&mut self, node: NodeId, mut report: Report) {
+        if let Some(config) = &mut report.in_force {
             self.learn(config);
+            config.share_with(self.in_force.as_ref());
+        }
+        if let (Some(adopted), Phase::Granted(grant, _)) = (&mut report.adopted, &self.phase) {
+            adopted.share_with(Some(grant));
         }
         self.deposed &= !self.in_force.as_ref().is_some_and(|config| config.has(node));
-        let mut oaths = self.testimonies.remove(&node).map(|old| old.oaths).unwrap_or_default();
+        let old = self.testimonies.get_mut(node);
+        let mut oaths = old.map(|old| std::mem::take(&mut old.oaths)).unwrap_or_default();
         if report.sworn.is_some() && report.sworn == self.term && !oaths.contains(&report.boot) {
             oaths.insert(0, report.boot);
             oaths.truncate(OATHS_KEPT);
         }
-        self.testimonies.insert(node, Box::new(Testimony { report, live: true, oaths }));
+        self.testimonies.insert(node, Testimony { report, live: true, oaths });
     }
 
     /// The connection to `node` has closed. Its oath stands.
     pub fn lose(&mut self, node: NodeId) {
-        if let Some(testimony) = self.testimonies.get_mut(&node) {
+        if let Some(testimony) = self.testimonies.get_mut(node) {
             testimony.live = false;
         }
     }
@@ -199,7 +202,7 @@ impl Case {
     /// The ruling for `node`. The caller adds the voucher.
     pub fn ruling(&self, node: NodeId, connected: &dyn Fn(NodeId) -> bool) -> Option<Ruling> {
         let grant = match &self.phase {
-            Phase::Granted(grant, _) if !self.deposed => Some(Config::clone(grant)),
+            Phase::Granted(grant, _) if !self.deposed => Some(grant.clone()),
             _ => None,
         };
         Some(Ruling {
@@ -217,14 +220,14 @@ impl Case {
     /// The copies that should be told of rulings.
     pub fn audience(&self) -> Few<NodeId, 8> {
         let seats = self.in_force.iter().flat_map(Config::seats).map(|seat| seat.node);
-        let mut nodes: Few<_, 8> = seats.chain(self.testimonies.keys().copied()).collect();
+        let mut nodes: Few<_, 8> = seats.chain(self.testimonies.keys()).collect();
         nodes.sort();
         nodes.dedup();
         nodes
     }
 
     pub fn concerns(&self, node: NodeId) -> bool {
-        self.testimonies.contains_key(&node)
+        self.testimonies.get(node).is_some()
             || self.in_force.iter().flat_map(Config::seats).any(|seat| seat.node == node)
     }
 

@@ -71,7 +71,7 @@ impl Case {
     /// A member's empty disk may have forgotten a configuration that only it knew, so its oath is taken
     /// only by a witness with a memory of its own.
     pub(super) fn oath(&self, node: NodeId) -> Option<&Report> {
-        let report = &self.testimonies.get(&node)?.report;
+        let report = &self.testimonies.get(node)?.report;
         let member = self.in_force.as_ref().is_some_and(|config| config.has(node));
         let counts = self.familiar || report.fitness != Fitness::Blank || !member;
         (report.sworn.is_some() && report.sworn == self.term && counts).then_some(report)
@@ -100,7 +100,7 @@ impl Case {
             || reports.flat_map(|report| &report.met).all(|(node, boot)| {
                 kept(*node)
                     || self.present(*node).is_some_and(&answered)
-                    || self.testimonies.get(node).is_some_and(|t| t.oaths.contains(boot))
+                    || self.testimonies.get(*node).is_some_and(|t| t.oaths.contains(boot))
             })
     }
 }

@@ -34,11 +34,12 @@ impl Replica {
         &mut self,
         cx: &mut Cx,
         from: NodeId,
-        standing: Standing,
+        mut standing: Standing,
         asks: bool,
     ) {
-        if let Some(config) = &standing.in_force {
+        if let Some(config) = &mut standing.in_force {
             self.learn(cx, config);
+            config.share_with(cx.copy.allegiance.in_force.as_ref());
         }
         // An old or empty disk may have forgotten an oath that its mates still keep.
         let unvouched = cx.membership().is_none() || self.trust != Fitness::Trusted;

@@ -51,7 +51,6 @@ pub(crate) enum Key {
 }
 
 #[derive(Clone, Debug)]
-#[expect(clippy::large_enum_variant, reason = "nearly every edit is a put")]
 pub(crate) enum Edit {
     Put(Record),
     Remove(Key),

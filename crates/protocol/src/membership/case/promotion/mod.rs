@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::heirs::Heir;
 use super::{Case, Circumstances};
-use crate::config::Era;
+use crate::config::{Era, Roster};
 use crate::ids::{NodeId, Site};
 use crate::layout::Seat;
 use crate::membership::Fitness;
@@ -64,7 +64,8 @@ impl Case {
 
         let mut promoted = base.keeping(heirs.iter().map(|heir| heir.seat).collect());
         self.note_leavers(&mut promoted, circumstances);
-        for (seat, leaver) in promoted.absent.iter().zip(&mut promoted.leavers) {
+        let Roster { absent, leavers, .. } = &mut *promoted;
+        for (seat, leaver) in absent.iter().zip(leavers) {
             let mut older = heirs.iter().filter(|heir| heir.as_older().is_some());
             leaver.passed_over |=
                 older.any(|heir| heir.seat.shard == seat.shard && heir.reach < leaver.reach);

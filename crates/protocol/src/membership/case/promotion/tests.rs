@@ -1,5 +1,5 @@
 use super::*;
-use crate::config::{Config, ConfigId, Leaver, Reach, Term};
+use crate::config::{Config, ConfigId, Leaver, Reach, Roster, Term};
 use crate::ids::{Boot, ShardIndex, WitnessId};
 use crate::log::Index;
 use crate::membership::{Allegiance, Image, Patience, Pledge, Poll, Report};
@@ -22,7 +22,7 @@ fn leaver(node: u32, index: u64) -> Leaver {
 
 /// Node 0 is the survivor, and has gone.
 fn base() -> Config {
-    Config {
+    Config::from(Roster {
         id: ConfigId { term: Term { counter: 1, ..Term::default() }, ..ConfigId::default() },
         prefer: Site::B,
         members: Few::from_slice(&[seat(0)]),
@@ -34,7 +34,7 @@ fn base() -> Config {
         losses: [1, 0],
         last_defeat: [0; 2],
         exposed_since: None,
-    }
+    })
 }
 
 fn left_behind(node: u32) -> Allegiance {

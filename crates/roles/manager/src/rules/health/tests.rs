@@ -223,10 +223,10 @@ fn counts_last_as_long_as_their_exposure() {
         ("the survivor's own promotion", |config| config.id.era.promotions += 1, 7),
         (
             "the other site's promotion",
-            |config| config.members = pair("b0").memory.config.members,
+            |config| config.members = pair("b0").memory.config.members.clone(),
             0,
         ),
-        ("an admission", |config| config.members = pair("a0 b0").memory.config.members, 0),
+        ("an admission", |config| config.members = pair("a0 b0").memory.config.members.clone(), 0),
     ];
     for (what, change, writes) in changes {
         let mut memory = pair("a0").memory;
