@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, BytesMut};
+use postcard::ser_flavors::Flavor;
 use twinsite_protocol::message::{Lane, Message};
 
 use super::compress::{Compressor, decompress};
@@ -64,7 +65,8 @@ impl Outbox {
         if self.open == 0 {
             self.bytes.put_bytes(0, HEADER_LEN);
         }
-        postcard::to_io(message, (&mut self.bytes).writer()).expect("every message can be encoded");
+        postcard::serialize_with_flavor(message, Appender(&mut self.bytes))
+            .expect("every message can be encoded");
         self.open = self.bytes.len() - start;
         if self.open >= FRAME_FULL || message.ends_frame() {
             self.seal();
@@ -120,6 +122,32 @@ impl Outbox {
         header.put_u32_le(!len);
         header.put_u32_le(crc32c(body));
         self.sealed.push_back(self.bytes.len() - start);
+    }
+}
+
+/// Most of a note's fields take one byte, and an `io::Write` would make several calls for each.
+struct Appender<'a>(&'a mut BytesMut);
+
+impl Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.extend_from_slice(&[byte]);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [byte] => self.0.extend_from_slice(&[*byte]),
+            bytes => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
     }
 }
 
