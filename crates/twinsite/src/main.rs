@@ -100,9 +100,15 @@ fn run(cli: Cli) -> anyhow::Result<()> {
             memory::tend_gateway()?;
             twinsite_daemon::gateway::run(&args)
         }
-        Command::Witness(args) => twinsite_daemon::witness::run(&args),
+        Command::Witness(args) => {
+            memory::tune_for_bursts();
+            twinsite_daemon::witness::run(&args)
+        }
         Command::Bench(args) => twinsite_bench::run(&args, cli.target.lab.as_deref()),
-        Command::Manager(args) => twinsite_manager::run(&args),
+        Command::Manager(args) => {
+            memory::tune_for_bursts();
+            twinsite_manager::run(&args)
+        }
         Command::Admin(command) => twinsite_cli::run(&cli.target, command),
         Command::Console(args) => twinsite_manager::relay::run(cli.target.client()?, &args),
         Command::Certificates(args) => twinsite_identity::command::run(&args),

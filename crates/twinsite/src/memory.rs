@@ -13,6 +13,7 @@ const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 /// In effect never. Told so outright, the allocator would not even purge when it is asked to.
 const A_YEAR_MS: c_long = 365 * 24 * 3600 * 1000;
 const NEVER: c_long = -1;
+const BETWEEN_BURSTS_MS: c_long = 30_000;
 
 /// More than a gateway needs for a steady stream of the largest requests.
 const GATEWAY_KEEPS: u64 = 256 << 20;
@@ -40,6 +41,13 @@ pub(crate) fn tend_gateway() -> io::Result<()> {
         tracing::warn!(%error, "cannot turn huge pages off");
     }
     thread::Builder::new().name("surplus".into()).spawn(give_back_surplus).map(drop)
+}
+
+/// A manager or a witness works in bursts, and should not fault the same memory in for each.
+///
+/// Call it before any thread is started.
+pub(crate) fn tune_for_bursts() {
+    set_purge_delay(BETWEEN_BURSTS_MS);
 }
 
 #[allow(unsafe_code)]
