@@ -1,14 +1,15 @@
 //! Collections that cost few cache misses, which is what a stampede is made of.
 //!
 //! The tables have a fixed hasher and iterate in the order of insertion, so a simulation replays.
+//! Their entries lie in that order too, so a pass over the groups reads memory from end to end.
 
 use indexmap::{IndexMap, IndexSet};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub(crate) type Map<K, V> = IndexMap<K, V, FxBuildHasher>;
-pub(crate) type Set<T> = IndexSet<T, FxBuildHasher>;
+pub type Map<K, V> = IndexMap<K, V, FxBuildHasher>;
+pub type Set<T> = IndexSet<T, FxBuildHasher>;
 
 /// A list that lies inside its owner unless it has more than `N` items.
 pub type Few<T, const N: usize = 2> = SmallVec<[T; N]>;

@@ -1,8 +1,7 @@
 //! Works out which statuses the manager may not have.
 
-use std::collections::{HashMap, HashSet};
-
 use twinsite_protocol::ids::GroupId;
+use twinsite_protocol::tables::{Map, Set};
 
 use super::wire::Changes;
 
@@ -22,15 +21,15 @@ impl<Status> From<Vec<Status>> for Update<Status> {
 
 pub(super) struct Tracker<Status> {
     group_of: fn(&Status) -> GroupId,
-    latest: HashMap<GroupId, Status>,
+    latest: Map<GroupId, Status>,
     /// Changed since the last report that was surely taken. One whose reply was lost may have been
     /// taken too, so a status that has changed back is still sent.
-    unconfirmed: HashSet<GroupId>,
+    unconfirmed: Set<GroupId>,
 }
 
 impl<Status: Clone + PartialEq> Tracker<Status> {
     pub(super) fn new(group_of: fn(&Status) -> GroupId) -> Self {
-        Tracker { group_of, latest: HashMap::new(), unconfirmed: HashSet::new() }
+        Tracker { group_of, latest: Map::default(), unconfirmed: Set::default() }
     }
 
     pub(super) fn changes(
@@ -41,7 +40,7 @@ impl<Status: Clone + PartialEq> Tracker<Status> {
         let Changes { changed, gone } = match update.into() {
             Update::Since(changes) => changes,
             Update::All(changed) => {
-                let present: HashSet<_> = changed.iter().map(self.group_of).collect();
+                let present: Set<_> = changed.iter().map(self.group_of).collect();
                 let gone = self.latest.keys().copied().filter(|group| !present.contains(group));
                 Changes { gone: gone.collect(), changed }
             }
@@ -54,7 +53,7 @@ impl<Status: Clone + PartialEq> Tracker<Status> {
             }
         }
         self.unconfirmed
-            .extend(gone.into_iter().filter(|group| self.latest.remove(group).is_some()));
+            .extend(gone.into_iter().filter(|group| self.latest.swap_remove(group).is_some()));
         if whole {
             self.unconfirmed.extend(self.latest.keys());
         }
@@ -67,7 +66,7 @@ impl<Status: Clone + PartialEq> Tracker<Status> {
     }
 
     pub(super) fn confirm(&mut self) {
-        self.unconfirmed = HashSet::new();
+        self.unconfirmed = Set::default();
     }
 }
 

@@ -78,7 +78,7 @@ fn clear_up(state: &State, group: &Group) -> Option<Edit> {
 
 fn memories(state: &State) -> impl Iterator<Item = Edit> {
     let (current, saved) = (&state.memories, &state.saved_memories);
-    let changed = current.iter().filter(|(group, memory)| saved.get(group) != Some(memory));
+    let changed = current.iter().filter(|(group, memory)| saved.get(*group) != Some(memory));
     let gone = saved.keys().filter(|group| state.wanted.get(**group).is_none());
     changed
         .map(|(group, memory)| Edit::Put(Record::Memory(*group, memory.clone())))

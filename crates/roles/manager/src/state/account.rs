@@ -1,11 +1,11 @@
 //! What one node or witness has said, and when that stops counting.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use twinsite_api::sync::wire::{Changes, Report, Run};
 use twinsite_protocol::ids::GroupId;
 use twinsite_protocol::status::CopyStatus;
+use twinsite_protocol::tables::Map;
 
 /// The time since the manager started.
 pub(crate) type Moment = Duration;
@@ -18,7 +18,7 @@ pub(super) struct Account<Status> {
     /// None until a whole report has come.
     run: Option<Run>,
     gathered_after: Moment,
-    pub(super) groups: HashMap<GroupId, Status>,
+    pub(super) groups: Map<GroupId, Status>,
 }
 
 /// What somebody said of a group, which was true at some time after `gathered_after`.
@@ -39,7 +39,7 @@ impl<Status> Dated<'_, Status> {
 
 impl<Status> Default for Account<Status> {
     fn default() -> Self {
-        Account { run: None, gathered_after: Moment::ZERO, groups: HashMap::new() }
+        Account { run: None, gathered_after: Moment::ZERO, groups: Map::default() }
     }
 }
 
@@ -72,7 +72,7 @@ impl<Status> Account<Status> {
         group_of: fn(&Status) -> GroupId,
     ) -> Vec<GroupId> {
         for group in &changes.gone {
-            self.groups.remove(group);
+            self.groups.swap_remove(group);
         }
         let changed = changes.changed.iter().map(group_of).collect();
         self.groups.extend(changes.changed.into_iter().map(|status| (group_of(&status), status)));
@@ -92,7 +92,10 @@ impl Account<CopyStatus> {
     /// Such news never stops, even when all is idle.
     pub(super) fn differs_only_in_scrub(&self, new: &CopyStatus) -> bool {
         let old = self.groups.get(&new.group);
-        old.is_some_and(|old| CopyStatus { scrub: new.scrub, ..old.clone() } == *new)
+        let is_rescrubbed =
+            |old: &CopyStatus| CopyStatus { scrub: new.scrub, ..old.clone() } == *new;
+        // The state is looked at first, to save a clone for most news.
+        old.is_some_and(|old| old.state == new.state && is_rescrubbed(old))
     }
 }
 

@@ -2,10 +2,10 @@
 //!
 //! An admission takes milliseconds, but a report that was gathered in it stands until the next.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use twinsite_protocol::ids::{GroupId, Site};
+use twinsite_protocol::tables::Map;
 
 use super::Moment;
 
@@ -14,7 +14,7 @@ const GRACE: Duration = Duration::from_secs(2);
 
 /// Knows only the groups that lacked a copy when they last served.
 #[derive(Default)]
-pub(crate) struct Interludes(HashMap<GroupId, LastService>);
+pub(crate) struct Interludes(Map<GroupId, LastService>);
 
 struct LastService {
     sites: Vec<Site>,
@@ -32,7 +32,7 @@ impl Interludes {
     }
 
     pub(super) fn forget(&mut self, group: GroupId) {
-        self.0.remove(&group);
+        self.0.swap_remove(&group);
     }
 
     /// The sites at which the group served until a moment ago.

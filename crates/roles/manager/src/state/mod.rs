@@ -17,7 +17,6 @@ mod timeline;
 mod vitals;
 mod wanted;
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 pub(crate) use account::{Moment, SILENCE};
@@ -32,6 +31,7 @@ use twinsite_api::admin::{CatalogState, Event, EventKind, ResyncControl};
 use twinsite_api::sync::wire::Run;
 use twinsite_protocol::ids::{GroupId, Peer, Site};
 use twinsite_protocol::status::Exposure;
+use twinsite_protocol::tables::Map;
 use twinsite_settings::NodeEntry;
 pub(crate) use vitals::Measured;
 
@@ -50,10 +50,10 @@ pub(crate) struct State {
     pub orders: orders::Orders,
     pub history: history::History,
     /// Follows the reports at once, and the catalog follows it.
-    pub memories: HashMap<GroupId, Memory>,
-    pub saved_memories: HashMap<GroupId, Memory>,
+    pub memories: Map<GroupId, Memory>,
+    pub saved_memories: Map<GroupId, Memory>,
     pub resync_control: ResyncControl,
-    pub meters: HashMap<GroupId, Meter>,
+    pub meters: Map<GroupId, Meter>,
     pub absences: absences::Absences,
     pub interludes: interludes::Interludes,
     pub vitals: vitals::Measurements,
@@ -72,10 +72,10 @@ impl State {
             reports: Default::default(),
             orders: Default::default(),
             history: Default::default(),
-            memories: HashMap::new(),
-            saved_memories: HashMap::new(),
+            memories: Map::default(),
+            saved_memories: Map::default(),
             resync_control: ResyncControl::default(),
-            meters: HashMap::new(),
+            meters: Map::default(),
             absences: Default::default(),
             interludes: Default::default(),
             vitals: Default::default(),
@@ -103,8 +103,8 @@ impl State {
             Edit::Put(Record::Tombstone(tombstone)) => {
                 self.orders.bury(&tombstone, self.reports.forget(tombstone.id));
                 self.wanted.remove(tombstone.id);
-                self.memories.remove(&tombstone.id);
-                self.meters.remove(&tombstone.id);
+                self.memories.swap_remove(&tombstone.id);
+                self.meters.swap_remove(&tombstone.id);
                 self.interludes.forget(tombstone.id);
             }
             Edit::Put(Record::Memory(group, memory)) => {
@@ -121,8 +121,8 @@ impl State {
             Edit::Remove(Key::ResyncControl) => self.set_resync_control(ResyncControl::default()),
             Edit::Remove(Key::Group(group)) => self.wanted.remove(group),
             Edit::Remove(Key::Memory(group)) => {
-                self.saved_memories.remove(&group);
-                self.memories.remove(&group);
+                self.saved_memories.swap_remove(&group);
+                self.memories.swap_remove(&group);
             }
             Edit::Remove(Key::Event(number)) => self.history.mark_removed(number),
         }

@@ -1,6 +1,6 @@
 //! The latest word from each role.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use twinsite_api::sync::wire::{Changes, Run};
@@ -8,26 +8,27 @@ use twinsite_api::sync::{DiskUse, GivenUpStatus};
 use twinsite_identity::Identity;
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::status::{CopyStatus, GroupStatus};
+use twinsite_protocol::tables::{Few, Map};
 
 use super::account::{Account, Dated, Moment, is_recent};
 use crate::catalog::Group;
 
 #[derive(Default)]
 pub(crate) struct Reports {
-    pub(super) nodes: HashMap<NodeId, Account<CopyStatus>>,
+    pub(super) nodes: Map<NodeId, Account<CopyStatus>>,
     /// What each node keeps of each group from before a promotion.
-    given_up: HashMap<NodeId, HashMap<GroupId, GivenUpStatus>>,
+    given_up: Map<NodeId, Map<GroupId, GivenUpStatus>>,
     /// The nodes that have said anything of each group, in order of id.
-    reporters: HashMap<GroupId, Vec<NodeId>>,
-    pub(super) disks: HashMap<NodeId, DiskUse>,
+    reporters: Map<GroupId, Few<NodeId, 4>>,
+    pub(super) disks: Map<NodeId, DiskUse>,
     /// The version of the orders that each node had obeyed before its latest report.
-    pub(super) obeyed: HashMap<NodeId, u64>,
+    pub(super) obeyed: Map<NodeId, u64>,
     pub(super) witnesses: BTreeMap<WitnessId, Account<GroupStatus>>,
     pub(super) gateways: BTreeMap<GatewayId, Visit>,
     /// As of each one's latest call.
     pub certificates: BTreeMap<Peer, Certificate>,
     /// For each witness, its run and the last notice taken from it.
-    pub(super) notices_taken: HashMap<WitnessId, (Run, u64)>,
+    pub(super) notices_taken: Map<WitnessId, (Run, u64)>,
 }
 
 pub(crate) struct Certificate {
@@ -63,7 +64,7 @@ impl Reports {
 
     /// Returns the nodes that have said anything of a group that is now deleted.
     pub(super) fn forget(&mut self, group: GroupId) -> Vec<NodeId> {
-        self.reporters.remove(&group).unwrap_or_default()
+        self.reporters.swap_remove(&group).unwrap_or_default().into_vec()
     }
 
     fn reporters(&self, group: GroupId) -> impl Iterator<Item = NodeId> {

@@ -38,7 +38,7 @@ impl State {
         if resyncs.iter().any(|resync| is_moving(resync)) {
             self.meters.entry(id).or_default().note(self.now, reading(resyncs.into_iter()));
         } else {
-            self.meters.remove(&id);
+            self.meters.swap_remove(&id);
         }
     }
 

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, HashMap};
 
 use twinsite_api::Name;
 use twinsite_protocol::ids::GroupId;
+use twinsite_protocol::tables::Map;
 
 use crate::catalog::{Group, Volume};
 use crate::error::Error;
 
 #[derive(Default)]
 pub(crate) struct Wanted {
-    groups: HashMap<GroupId, Group>,
+    groups: Map<GroupId, Group>,
     group_names: BTreeMap<Name, GroupId>,
     volume_names: HashMap<Name, GroupId>,
     /// Groups that an earlier run of the manager had not founded. They have no name and are
@@ -53,7 +54,8 @@ impl Wanted {
     }
 
     pub(super) fn put(&mut self, group: Group) {
-        self.remove(group.id);
+        self.abandoned.remove(&group.id);
+        self.forget_names(group.id);
         self.group_names.insert(group.name.clone(), group.id);
         self.volume_names
             .extend(group.volumes.iter().map(|volume| (volume.name.clone(), group.id)));
@@ -66,7 +68,12 @@ impl Wanted {
 
     pub(super) fn remove(&mut self, id: GroupId) {
         self.abandoned.remove(&id);
-        let Some(group) = self.groups.remove(&id) else { return };
+        self.forget_names(id);
+        self.groups.swap_remove(&id);
+    }
+
+    fn forget_names(&mut self, id: GroupId) {
+        let Some(group) = self.groups.get(&id) else { return };
         self.group_names.remove(&group.name);
         for volume in &group.volumes {
             self.volume_names.remove(&volume.name);
