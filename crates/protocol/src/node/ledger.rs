@@ -172,8 +172,8 @@ pub(super) struct Copy {
     pub(super) at_risk: AtRisk,
     /// Whether it was a member until a promotion left it out.
     pub(super) deposed: bool,
-    /// What each absent copy has missed.
-    pub(super) missed: BTreeMap<NodeId, Missed>,
+    /// What each absent copy has missed. Boxed, since a tree makes room for eleven at once.
+    pub(super) missed: BTreeMap<NodeId, Box<Missed>>,
     pub(super) staging: Option<Staging>,
     pub(super) verified: u64,
 }
@@ -302,7 +302,7 @@ impl Copy {
         let former = before.iter().flat_map(|before| before.members_of(self.seat.shard));
         for removed in former.filter(|seat| !config.has(seat.node) && self.layout.wants(seat.node))
         {
-            self.missed.insert(removed.node, Missed::since(basis));
+            self.missed.insert(removed.node, Box::new(Missed::since(basis)));
         }
     }
 }

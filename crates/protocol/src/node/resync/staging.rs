@@ -42,7 +42,7 @@ pub struct Handover {
     log: Log,
     at_risk: AtRisk,
     /// So that the joiner can go on catching up the copies that are still absent.
-    missed: BTreeMap<NodeId, Missed>,
+    missed: BTreeMap<NodeId, Box<Missed>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,11 +119,12 @@ impl Copy {
     }
 
     pub(super) fn handover(&self, joiner: NodeId) -> Handover {
-        let portable = |(node, missed): &(&NodeId, &Missed)| {
-            **node != joiner
+        let portable = |node: NodeId, missed: &Missed| {
+            node != joiner
                 && missed.dirty.encoded_len() + missed.losses.encoded_len() <= HANDOVER_MAP_MAX
         };
-        let missed = self.missed.iter().filter(portable).map(|(node, it)| (*node, it.clone()));
+        let missed = self.missed.iter().filter(|(node, it)| portable(**node, it));
+        let missed = missed.map(|(node, it)| (*node, it.clone()));
         Handover {
             era: self.era,
             log: self.log.clone(),
