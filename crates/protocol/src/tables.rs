@@ -41,11 +41,8 @@ impl<K: Copy + Ord, V, const N: usize> FewMap<K, V, N> {
         }
     }
 
-    pub(crate) fn get_or_default(&mut self, key: K) -> &mut V
-    where
-        V: Default,
-    {
-        let at = self.find(key).inspect_err(|at| self.0.insert(*at, (key, V::default())));
+    pub(crate) fn get_or_insert_with(&mut self, key: K, new: impl FnOnce() -> V) -> &mut V {
+        let at = self.find(key).inspect_err(|at| self.0.insert(*at, (key, new())));
         &mut self.0[at.unwrap_or_else(|at| at)].1
     }
 
@@ -95,7 +92,7 @@ mod tests {
             match dice.narrow() % 3 {
                 0 => _ = (few.insert(key, value), tree.insert(key, value)),
                 1 => _ = (few.remove(key), tree.remove(&key)),
-                _ => assert_eq!(few.get_or_default(key), tree.entry(key).or_default()),
+                _ => assert_eq!(few.get_or_insert_with(key, || 0), tree.entry(key).or_default()),
             }
             assert_eq!(few.get(key), tree.get(&key));
             assert_eq!(postcard::to_stdvec(&few), postcard::to_stdvec(&tree));

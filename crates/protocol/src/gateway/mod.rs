@@ -11,11 +11,11 @@
 mod job;
 mod rounds;
 mod shard;
+mod shards;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use self::job::Jobs;
 use self::rounds::Rounds;
 use self::shard::{Links, Shard, Shortage, Turn};
+use self::shards::Shards;
 use crate::class::Class;
 use crate::dice::Dice;
 use crate::extent::{Extent, Piece, Run};
@@ -106,10 +107,6 @@ fn senders_of(id: ShardId, shard: &Shard) -> impl Iterator<Item = Sender> {
     shard.waiting_classes().map(move |class| (id, class))
 }
 
-fn shards_of(group: GroupId) -> RangeInclusive<ShardId> {
-    (group, ShardIndex(0))..=(group, ShardIndex(u16::MAX))
-}
-
 fn seats_in(seats: &[Seat], shard: ShardIndex) -> Vec<Seat> {
     seats.iter().copied().filter(|seat| seat.shard == shard).collect()
 }
@@ -120,8 +117,7 @@ pub struct Gateway {
     waking_until: Instant,
     jobs: Jobs,
     seats: BTreeMap<GroupId, Vec<Seat>>,
-    /// The shards that have been used. The rest cost no connection.
-    shards: BTreeMap<ShardId, Shard>,
+    shards: Shards,
     /// Those with requests outstanding, and those that may have something to send.
     busy: Rounds<ShardId>,
     senders: Turns<Sender>,
@@ -147,7 +143,7 @@ impl Gateway {
             waking_until: now,
             jobs: Jobs::default(),
             seats: BTreeMap::new(),
-            shards: BTreeMap::new(),
+            shards: Shards::default(),
             busy: Rounds::default(),
             senders: Turns::default(),
             crowded_out: BTreeMap::new(),
@@ -164,18 +160,18 @@ impl Gateway {
     }
 
     fn handle_change(&mut self, now: Instant, change: Change) {
-        for (id, shard) in &mut self.shards {
+        for (id, shard) in self.shards.all() {
             match change {
                 Change::Up(Peer::Node(node)) => shard.watch(&mut self.links, node),
                 Change::Down(Peer::Node(node)) => shard.lose(now, &mut self.links, node),
                 Change::Up(_) | Change::Down(_) => return,
             }
-            self.senders.extend(senders_of(*id, shard));
+            self.senders.extend(senders_of(id, shard));
         }
     }
 
     fn handle_note(&mut self, now: Instant, node: NodeId, group: GroupId, note: Note) {
-        let mut shards = self.shards.range_mut(shards_of(group));
+        let mut shards = self.shards.of(group);
         let Some((id, shard)) = shards.find(|(_, shard)| shard.has_copy_on(node)) else { return };
         match note {
             Note::Route(route) => shard.reroute(now, node, Some(route)),
@@ -184,20 +180,20 @@ impl Gateway {
             }
             _ => return,
         }
-        self.senders.extend(senders_of(*id, shard));
+        self.senders.extend(senders_of(id, shard));
     }
 
     fn handle_input(&mut self, now: Instant, input: GatewayInput) {
         match input {
             GatewayInput::Seats(group, seats) => {
-                for (id, shard) in self.shards.range_mut(shards_of(group)) {
+                for (id, shard) in self.shards.of(group) {
                     shard.reseat(now, &mut self.links, seats_in(&seats, id.1));
                 }
                 self.seats.insert(group, seats);
             }
             GatewayInput::Request(tag, address, command) => {
                 let id = (address.group, address.shard);
-                let shard = self.shards.entry(id).or_insert_with(|| {
+                let shard = self.shards.get_or_insert_with(id, || {
                     let seats = self.seats.get(&address.group).map_or(&[][..], Vec::as_slice);
                     let mut shard = Shard::new(now, address.group);
                     shard.reseat(now, &mut self.links, seats_in(seats, address.shard));
@@ -215,7 +211,7 @@ impl Gateway {
 
     fn handle_tick(&mut self, now: Instant) {
         self.busy.visit(|id| {
-            let shard = self.shards.get_mut(&id).expect("a busy shard is in use");
+            let shard = self.shards.get_mut(id).expect("a busy shard is in use");
             shard.give_up_overdue(now, &mut self.links, &mut self.jobs);
             self.senders.extend(senders_of(id, shard));
             shard.is_busy()
@@ -260,7 +256,7 @@ impl Machine for Gateway {
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<GatewayOutput>>) {
         while let Some(sender @ (id, class)) = self.next_sender() {
-            let shard = self.shards.get_mut(&id).expect("a sender is in use");
+            let shard = self.shards.get_mut(id).expect("a sender is in use");
             match shard.take_turn(now, class, &mut self.links, &mut self.jobs) {
                 Turn::Done => {}
                 Turn::More => self.senders.push(sender),

@@ -60,7 +60,7 @@ impl Docket {
             older.shards.iter().filter(|_| older.in_force.id.era == self.in_force.id.era)
         {
             let at_risk = if exposed { old.at_risk } else { Exposure::default() };
-            self.shards.get_or_default(shard).raise(old.committed, at_risk);
+            self.shards.get_or_insert_with(shard, Default::default).raise(old.committed, at_risk);
         }
     }
 
@@ -68,7 +68,9 @@ impl Docket {
     pub(super) fn note(&mut self, node: NodeId, progress: Progress) -> bool {
         let current = progress.config == self.in_force.id && self.in_force.has(node);
         let Some(shard) = self.shard_of(node).filter(|_| current) else { return false };
-        self.shards.get_or_default(shard).raise(progress.committed, progress.at_risk);
+        self.shards
+            .get_or_insert_with(shard, Default::default)
+            .raise(progress.committed, progress.at_risk);
         true
     }
 
