@@ -98,7 +98,7 @@ pub struct ResyncStatus {
 pub enum ResyncState {
     /// The joiner is out of reach.
     Away,
-    /// Other groups go first.
+    /// Other groups go first, or it rests until the group's other shards have caught up.
     Queued,
     /// The copies have no dirty map in common, so they are compared by checksum.
     Comparing,

@@ -14,12 +14,14 @@
 
 mod allegiance;
 mod case;
+mod convoy;
 mod rearrange;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::allegiance::{Allegiance, Image, Pledge};
 pub use self::case::{Case, Circumstances, Patience, Promotion, PromotionRefused, Vouchers};
+pub use self::convoy::{Backlog, Convoy};
 pub use self::rearrange::Wish;
 use crate::config::{Config, ConfigId, Reach, Seal, Term};
 use crate::ids::{Boot, NodeId, newtype};
@@ -55,6 +57,8 @@ pub struct Report {
     pub met: Few<(NodeId, Boot)>,
     /// Copies that it has all but caught up, or has sealed.
     pub joiners: Vec<(NodeId, Option<Seal>)>,
+    /// Of a copy that it feeds at the absent site, if the group has several shards.
+    pub backlog: Option<Backlog>,
     /// Whether its node is shutting down, and would like the others to go on without it.
     pub departing: bool,
     /// Whether it is departing, and would leave no stale caches even if it took its site out.
@@ -88,6 +92,8 @@ pub struct Ruling {
     pub poll: Poll,
     /// Joiners whose sources should stand still and seal them.
     pub sealing: Vec<NodeId>,
+    /// For a member, while any shard reports a backlog.
+    pub convoy: Option<Convoy>,
     /// How far the shard's log is known to have reached, if the witness has been told.
     pub voucher: Option<Index>,
 }

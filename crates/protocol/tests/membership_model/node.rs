@@ -206,6 +206,7 @@ impl Node {
             suspects: mates.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),
             met: mates.filter_map(|node| Some((node, *self.run.met.get(&node)?))).collect(),
             joiners: self.joiners().map(|it| (it, self.run.seals.get(&it).copied())).collect(),
+            backlog: None,
             departing: self.run.departing,
             harmless: false,
             wish: None,

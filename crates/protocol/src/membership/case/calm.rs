@@ -1,10 +1,12 @@
 //! What may begin when nothing is under way: a poll, or else an admission, or else a rearrangement.
 
+use std::collections::BTreeSet;
+
 use super::{Case, Circumstances, Phase, choice};
 use crate::config::{Config, Seal};
 use crate::ids::NodeId;
 use crate::layout::Seat;
-use crate::membership::{Fitness, Report};
+use crate::membership::{Convoy, Fitness, Report};
 use crate::status::Rule;
 
 impl Case {
@@ -50,6 +52,16 @@ impl Case {
             })
         });
         choice::admissible(in_force, offers.collect())
+    }
+
+    /// A shard needs only one copy at the absent site, so its best counts.
+    pub(super) fn convoy(&self, member: NodeId) -> Option<Convoy> {
+        let in_force = self.in_force.as_ref().filter(|config| config.has(member))?;
+        let backlog = |seat: Seat| self.present(seat.node)?.backlog;
+        in_force.members.iter().copied().find_map(backlog)?;
+        let shards: BTreeSet<_> = in_force.members.iter().map(|seat| seat.shard).collect();
+        let best = |shard| in_force.members_of(shard).filter_map(backlog).min();
+        Some(Convoy::of(shards.into_iter().map(best)))
     }
 
     /// A step towards the layout, if every member is well and has the same one.

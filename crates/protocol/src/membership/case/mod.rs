@@ -212,6 +212,7 @@ impl Case {
             decides: self.decides() && self.present(node).is_some(),
             poll: self.poll,
             sealing: self.sealing().into_iter().map(|(joiner, _)| joiner.node).collect(),
+            convoy: self.convoy(node),
             voucher: None,
             grant,
         })

@@ -187,6 +187,7 @@ impl Replica {
             suspects,
             met,
             joiners: self.sources.offers(),
+            backlog: self.sources.backlog(),
             departing: self.departing,
             harmless: self.departing && may_leave_harmlessly(cx.copy),
             wish: wish.filter(|_| !self.mending),

@@ -7,6 +7,8 @@
 //! with a copy of its log. The witness then grants the admission, and its coming into force is the
 //! one commit point for the whole group. If that takes too long, the source thaws and tries later.
 //!
+//! The shards of a group keep together on the way: see [`place`].
+//!
 //! What the source cannot read it sends as lost, and it seals nothing until it has asked the other
 //! members for that: see [`losses`].
 //!
@@ -22,6 +24,7 @@ mod lull;
 mod missed;
 mod pace;
 mod path;
+mod place;
 mod room;
 mod scheduler;
 mod source;

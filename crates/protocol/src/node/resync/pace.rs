@@ -65,7 +65,12 @@ impl Pace {
         self.ceiling.is_some_and(|ceiling| ceiling.saturating_sub(remaining) < self.little)
     }
 
-    /// The operator has slowed the resync, which live writes must not pay for.
+    /// Whether it has been over everything once, or has been outrun on the way.
+    pub(super) fn has_had_a_pass(&self) -> bool {
+        self.passes > 0 || self.ceiling.is_some()
+    }
+
+    /// The operator has slowed the resync, or it rests, which live writes must not pay for.
     pub(super) fn relent(&mut self) {
         (self.ceiling, self.best) = (None, None);
     }

@@ -27,8 +27,9 @@ const COMPANY: Duration = Duration::from_secs(5);
 pub(super) enum Rank {
     /// Hosts are waiting.
     Frozen,
-    /// By the operator's priority, and then by what is left to copy per million bytes protected.
-    Live(Reverse<i32>, u64),
+    /// By the operator's priority, and then by what is left to copy per million bytes protected:
+    /// in the whole group, and then for this joiner.
+    Live(Reverse<i32>, u64, u64),
 }
 
 pub(in crate::node) struct Scheduler {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::dirty::Address;
 use super::pace::Pace;
 use super::path::Parcel;
+use super::place::Place;
 use super::scheduler::Rank;
 use super::survey::{self, Survey};
 use super::throttle::Urgency;
@@ -14,6 +15,7 @@ use super::{Missed, MissedStep, beyond};
 use crate::config::Seal;
 use crate::extent::{BLOCK, Extent, Piece};
 use crate::ids::{NodeId, VolumeId};
+use crate::membership::{Backlog, Convoy};
 use crate::message::{Attempt, ChunkId, Note, PART_MAX, ResyncNote, StagingId, Ticket};
 use crate::node::Step;
 use crate::node::host::Cx;
@@ -78,6 +80,8 @@ pub(super) struct Source {
     in_doubt: bool,
     ask_room_at: Instant,
     last_turn: Option<Instant>,
+    /// Set if the joiner can be admitted only together with copies of other shards.
+    pub(super) place: Option<Place>,
     last_chunk: ChunkId,
     cursor: Address,
     /// How many blocks the next chunk may try, because the last was all zeros.
@@ -102,6 +106,7 @@ impl Source {
             in_doubt: false,
             ask_room_at: cx.now,
             last_turn: None,
+            place: None,
             last_chunk: ChunkId(0),
             cursor: Address::default(),
             zero_stride: 0,
@@ -146,13 +151,41 @@ impl Source {
     }
 
     pub(super) fn state(&self, now: Instant, missed: &Missed) -> ResyncState {
-        let idle = self.reading.is_empty() && self.sent.is_empty() && self.survey.is_none();
         let neglected = self.last_turn.is_none_or(|turn| now.since(turn) > QUEUED_AFTER);
+        let only_freeze_is_left = self.pace.is_near() && !self.is_resting();
         self.obstacle.unwrap_or(match missed.next_to_compare() {
-            _ if idle && neglected && !self.pace.is_near() => ResyncState::Queued,
+            _ if self.is_idle() && neglected && !only_freeze_is_left => ResyncState::Queued,
             Some(_) => ResyncState::Comparing,
             None => ResyncState::Copying,
         })
+    }
+
+    fn is_idle(&self) -> bool {
+        self.reading.is_empty() && self.sent.is_empty() && self.survey.is_none()
+    }
+
+    fn is_resting(&self) -> bool {
+        self.place.as_ref().is_some_and(|place| place.resting)
+    }
+
+    fn convoy(&self) -> Option<Convoy> {
+        self.place.as_ref()?.convoy
+    }
+
+    /// What the other shards need to know, if there is a convoy.
+    pub(super) fn backlog(&self, cx: &mut Cx) -> Option<Backlog> {
+        let place = self.place.as_ref()?;
+        let wants_turn = self.is_idle() && !self.pace.is_near() && !place.resting;
+        let since = self.last_turn.max(place.last_rest);
+        let queued = wants_turn && since.is_none_or(|since| cx.has_passed(since + QUEUED_AFTER));
+        let pressing = place.presses_until.is_some_and(|until| !cx.has_passed(until));
+        Some(Backlog { waiting: queued || self.obstacle.is_some(), pressing, ..self.work(cx) })
+    }
+
+    fn work(&self, cx: &Cx) -> Backlog {
+        let missed = self.missed(cx);
+        let (left, comparing) = (missed.data_bytes(), missed.next_to_compare().is_some());
+        Backlog { comparing, left, protects: self.protects, ..Backlog::default() }
     }
 
     pub(super) fn missed<'a>(&self, cx: &'a Cx) -> &'a Missed {
@@ -198,11 +231,13 @@ impl Source {
         }
         self.pace.update(remaining, little, comparing);
         self.obstacle = self.find_obstacle(cx);
-        if self.obstacle.is_some() || cx.host.resync.is_held_by_cap(cx.now) {
+        self.keep_place(cx, frozen);
+        if self.obstacle.is_some() || self.is_resting() || cx.host.resync.is_held_by_cap(cx.now) {
             self.pace.relent();
         }
         let was_frozen = self.urgency == Urgency::Frozen;
-        self.urgency = match self.pace.is_pressing(self.missed(cx).data_bytes()) {
+        let pressing = self.pace.is_pressing(self.missed(cx).data_bytes());
+        self.urgency = match pressing || self.convoy().is_some_and(|convoy| convoy.pressing) {
             _ if frozen && self.is_near() => Urgency::Frozen,
             true => Urgency::Pressing,
             false => Urgency::Background,
@@ -217,6 +252,15 @@ impl Source {
             self.send(cx, ResyncNote::Seal(seal, Box::new(cx.copy.handover(self.joiner))));
         }
         self.rank(cx)
+    }
+
+    fn keep_place(&mut self, cx: &mut Cx, frozen: bool) {
+        let Some(backlog) = self.backlog(cx) else { return };
+        let sealing = frozen && self.is_near();
+        if let Some(place) = &mut self.place {
+            place.keep(cx.now, !sealing && (place.resting || self.pace.has_had_a_pass()), backlog);
+            place.note_pressure(cx.now, self.pace.is_pressing(backlog.left));
+        }
     }
 
     fn room_needed(&self, cx: &Cx) -> u64 {
@@ -245,13 +289,14 @@ impl Source {
         let missed = self.missed(cx);
         let comparing = missed.next_to_compare().is_some();
         let has_work = missed.dirty.bytes() > 0 || (comparing && self.survey.is_none());
-        let left = if comparing { self.protects } else { missed.data_bytes() };
-        let share = u128::from(left) * 1_000_000 / u128::from(self.protects.max(1));
+        let own = Convoy::of([Some(self.work(cx))]);
+        let group = self.convoy().unwrap_or(own);
         let rank = match self.urgency {
             Urgency::Frozen => Rank::Frozen,
-            _ => Rank::Live(Reverse(cx.copy.layout.resync.priority), share as u64),
+            _ => Rank::Live(Reverse(cx.copy.layout.resync.priority), group.share, own.share),
         };
-        (self.phase == Phase::Copying && self.obstacle.is_none() && has_work).then_some(rank)
+        let free = self.obstacle.is_none() && !self.is_resting();
+        (self.phase == Phase::Copying && free && has_work).then_some(rank)
     }
 
     /// Starts on one step of the comparison or one chunk.

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::place;
 use super::source::{Source, SourceQuery};
 use crate::config::Seal;
 use crate::extent::Extent;
 use crate::ids::{NodeId, VolumeId};
+use crate::membership::Backlog;
 use crate::message::{Attempt, ResyncNote, Stance};
 use crate::node::host::Cx;
 use crate::node::ledger::Copy;
@@ -28,6 +30,7 @@ pub(in crate::node) struct Sources {
     resting_until: Option<Instant>,
     failures: u32,
     offers: Vec<(NodeId, Option<Seal>)>,
+    backlog: Option<Backlog>,
 }
 
 impl Sources {
@@ -45,6 +48,10 @@ impl Sources {
         let near = self.running.iter().filter(|(_, source)| source.is_near());
         let offered = near.filter(|_| self.resting_until.is_none());
         offered.map(|(joiner, source)| (*joiner, source.seal())).collect()
+    }
+
+    pub(in crate::node) fn backlog(&self) -> Option<Backlog> {
+        self.backlog
     }
 
     pub(in crate::node) fn stop(&mut self, cx: &mut Cx) {
@@ -95,8 +102,9 @@ impl Sources {
         else {
             return self.stop(cx);
         };
-        let sealing = petition.ruling_on(&config).map_or(&[][..], |ruling| &ruling.sealing);
-        self.freeze_or_thaw(cx, sealing);
+        let ruling = petition.ruling_on(&config);
+        self.freeze_or_thaw(cx, ruling.map_or(&[][..], |ruling| &ruling.sealing));
+        let sharded = config.members.iter().any(|seat| seat.shard != cx.copy.seat.shard);
 
         for mate in mates.iter().filter(|mate| !config.has(mate.seat.node)) {
             let ours = config.source_of(mate.seat) == Some(cx.host.id);
@@ -106,6 +114,11 @@ impl Sources {
             if self.running.get(&joiner).map(|source| source.ticket) != ticket {
                 self.lose(cx, joiner);
                 self.running.extend(ticket.map(|it| (joiner, Source::start(cx, joiner, it))));
+            }
+            if let Some(source) = self.running.get_mut(&joiner) {
+                let mut place = source.place.take().unwrap_or_default();
+                place.convoy = ruling.and_then(|ruling| ruling.convoy);
+                source.place = (sharded && !config.has_site(mate.seat.site)).then_some(place);
             }
         }
     }
@@ -138,7 +151,11 @@ impl Sources {
             cx.host.resync.ask_turn(cx.group, rank);
         }
         let offers = self.offers();
-        std::mem::replace(&mut self.offers, offers) != self.offers
+        let backlog = self.running.values().filter_map(|source| source.backlog(cx)).min();
+        let backlog = backlog.map(|backlog| place::blur(backlog, self.backlog));
+        let news = (&offers, backlog) != (&self.offers, self.backlog);
+        (self.offers, self.backlog) = (offers, backlog);
+        news
     }
 
     /// Reads for as long as the node's window and cap allow.

@@ -67,6 +67,7 @@ fn report(copy: &Allegiance, index: u64) -> Report {
         suspects: Few::new(),
         met: Few::new(),
         joiners: Vec::new(),
+        backlog: None,
         departing: false,
         harmless: false,
         wish: None,
