@@ -10,6 +10,7 @@
 //! - `evidence` is what can be known from outside; `check` holds it against each promise, when the
 //!   `referee` asks.
 //! - `simulation` runs one seed, and `campaign` many.
+//! - `race` sets resyncs against hosts that never stop writing, and counts what is copied.
 
 mod actors;
 mod agenda;
@@ -19,6 +20,8 @@ mod coverage;
 mod dice;
 mod evidence;
 mod faults;
+#[cfg(test)]
+mod race;
 mod referee;
 mod scenario;
 mod simulation;

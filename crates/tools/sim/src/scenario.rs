@@ -237,12 +237,23 @@ fn draw_layout(dice: &mut Dice, group: u32, topology: Topology, shards: u32) -> 
     };
     let manual = Resume::Manual { acknowledged: [0; 2] };
     Layout {
-        group: GroupId(group.into()),
-        revision: 1,
         prefer: dice.one_of(&Site::BOTH),
         when_stale: if dice.chance(0.25) { WhenStale::Refuse } else { WhenStale::Forward },
         resume: if dice.chance(0.12) { manual } else { Resume::Auto },
         seats: topology.nodes().map(seat).collect(),
+        ..plain_layout(GroupId(group.into()))
+    }
+}
+
+/// It has no seats yet.
+pub(crate) fn plain_layout(group: GroupId) -> Layout {
+    Layout {
+        group,
+        revision: 1,
+        prefer: Site::A,
+        when_stale: WhenStale::Forward,
+        resume: Resume::Auto,
+        seats: Vec::new(),
         founded: false,
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),

@@ -46,7 +46,8 @@ impl Simulation {
     pub(crate) fn new(seed: u64, draw: fn(&mut Dice) -> Scenario, trace: Trace) -> Simulation {
         let mut dice = Dice::new(seed);
         let scenario = draw(&mut dice);
-        let mut world = World::new(&scenario, dice, trace);
+        let mut world =
+            World::new(scenario.topology, scenario.medium, scenario.times_bulk(), dice, trace);
         trace!(world, "seed", "{seed} {scenario:?}");
         Simulation {
             referee: Referee::default(),

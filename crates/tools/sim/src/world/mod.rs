@@ -31,7 +31,6 @@ pub(crate) use self::wire::Medium;
 use crate::agenda::{Agenda, Time, ms, us};
 use crate::coverage::{Coverage, Mark};
 use crate::dice::Dice;
-use crate::scenario::Scenario;
 use crate::topology::Topology;
 use crate::trace::Trace;
 
@@ -104,8 +103,14 @@ enum Happening {
 }
 
 impl World {
-    pub(crate) fn new(scenario: &Scenario, mut dice: Dice, trace: Trace) -> World {
-        let (topology, medium, roomy) = (scenario.topology, scenario.medium, scenario.times_bulk());
+    /// Only `roomy` journals can take a steady load of long writes.
+    pub(crate) fn new(
+        topology: Topology,
+        medium: Medium,
+        roomy: bool,
+        mut dice: Dice,
+        trace: Trace,
+    ) -> World {
         World {
             now: Time::ZERO,
             topology,

@@ -1,0 +1,186 @@
+//! Resyncs against hosts that write as fast as they are answered, on a narrow link.
+//!
+//! Site a goes on alone through a cut, and then the race is on. It measures only what resync costs.
+//! Whether the copies are right is for the seeds with a referee.
+
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use twinsite_protocol::extent::{BLOCK, Extent};
+use twinsite_protocol::gateway::{Command, GatewayInput, Tag, VolumeAddress};
+use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId};
+use twinsite_protocol::layout::{Layout, Seat, VolumeSpec};
+use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::status::{CopyStatus, ResyncStatus};
+
+use crate::agenda::ms;
+use crate::dice::Dice;
+use crate::evidence::sector;
+use crate::scenario::plain_layout;
+use crate::topology::Topology;
+use crate::trace::Trace;
+use crate::world::{Input, Medium, Notice, Obstacle, Route, World};
+
+const MIB: u64 = 1 << 20;
+const LINK: u64 = 16 * MIB;
+const WRITE: u64 = 8 * BLOCK;
+const TOPOLOGY: Topology = Topology { nodes: 6, gateways: 1, witnesses: 1 };
+const GATEWAY: Peer = Peer::Gateway(GatewayId(0));
+
+/// Each has one volume, to which one host writes at random, two at a time.
+#[derive(Clone, Copy)]
+struct Shard {
+    group: u64,
+    /// Which node of each site has it.
+    pair: u32,
+    mib: u64,
+}
+
+impl Shard {
+    fn seat(self, index: ShardIndex, site: Site) -> Seat {
+        Seat { shard: index, site, node: NodeId(2 * self.pair + site.index() as u32) }
+    }
+}
+
+struct Race {
+    world: World,
+    layouts: BTreeMap<GroupId, Layout>,
+    /// The volume of each write that has not been answered, and its size.
+    open: BTreeMap<Tag, (VolumeAddress, u64)>,
+    writes: u64,
+    /// What each shard's source last said while it had a resync.
+    resyncs: BTreeMap<(GroupId, NodeId), ResyncStatus>,
+}
+
+impl Race {
+    /// Returns just as the link has been healed.
+    fn begin(seed: u64, shards: &[Shard]) -> Race {
+        let world =
+            World::new(TOPOLOGY, Medium::Narrow(LINK), true, Dice::new(seed), Trace::new(false));
+        let (layouts, open, resyncs) = Default::default();
+        let mut race = Race { world, layouts, open, writes: 0, resyncs };
+        let volumes: Vec<_> =
+            (0..).zip(shards).map(|(id, it)| race.add(VolumeId(id), *it)).collect();
+        TOPOLOGY.peers().for_each(|peer| race.world.start(peer));
+        for node in TOPOLOGY.nodes() {
+            race.tell(node, NodeInput::FreeSpace(u64::MAX));
+        }
+        race.publish();
+        race.run_for(ms(2000));
+        for (address, size) in &volumes {
+            let layout = race.layouts.get_mut(&address.group).unwrap();
+            layout.founded = true;
+            layout.volumes.push(VolumeSpec {
+                id: address.volume,
+                shard: address.shard,
+                size: *size,
+            });
+        }
+        race.publish();
+        race.run_for(ms(2000));
+
+        routes_between_sites().for_each(|route| race.world.obstruct(route, Obstacle::Cut));
+        race.run_for(ms(3000));
+        for (address, size) in volumes.into_iter().flat_map(|volume| [volume; 2]) {
+            race.write(address, size);
+        }
+        race.run_for(ms(2000));
+        routes_between_sites().for_each(|route| race.world.clear(route, Obstacle::Cut));
+        race
+    }
+
+    fn add(&mut self, volume: VolumeId, shard: Shard) -> (VolumeAddress, u64) {
+        let group = GroupId(shard.group);
+        let layout = self.layouts.entry(group).or_insert_with(|| plain_layout(group));
+        let index = ShardIndex(layout.seats.len() as u16 / 2);
+        layout.seats.extend(Site::BOTH.map(|site| shard.seat(index, site)));
+        (VolumeAddress { group, shard: index, volume }, shard.mib * MIB)
+    }
+
+    fn set_priority(&mut self, group: u64, priority: i32) {
+        self.layouts.get_mut(&GroupId(group)).unwrap().resync.priority = priority;
+        self.publish();
+    }
+
+    fn publish(&mut self) {
+        for layout in self.layouts.values_mut() {
+            layout.revision += 1;
+            for seat in &layout.seats {
+                let input = Input::Node(NodeInput::Layout(layout.clone()));
+                self.world.tell(Peer::Node(seat.node), input);
+            }
+            let seats = GatewayInput::Seats(layout.group, layout.seats.clone());
+            self.world.tell(GATEWAY, Input::Gateway(seats));
+        }
+    }
+
+    fn tell(&mut self, node: NodeId, input: NodeInput) {
+        self.world.tell(Peer::Node(node), Input::Node(input));
+    }
+
+    fn write(&mut self, address: VolumeAddress, size: u64) {
+        self.writes += 1;
+        let (tag, offset) = (Tag(self.writes), self.world.dice.below(size / WRITE) * WRITE);
+        let command = Command::Write(sector::fill(tag, Extent { offset, len: WRITE }));
+        self.open.insert(tag, (address, size));
+        self.world.tell(GATEWAY, Input::Gateway(GatewayInput::Request(tag, address, command)));
+    }
+
+    fn run_for(&mut self, span: Duration) {
+        let end = self.world.now + span;
+        while self.world.now < end {
+            self.world.advance(self.world.next_at());
+            self.world.step();
+            while let Some(notice) = self.world.notices.pop_front() {
+                self.take(notice);
+            }
+        }
+    }
+
+    fn take(&mut self, notice: Notice) {
+        match notice {
+            Notice::Answer { tag, result, .. } => {
+                assert!(result.is_ok(), "a write failed: {result:?}");
+                let (address, size) = self.open.remove(&tag).unwrap();
+                self.write(address, size);
+            }
+            Notice::Copies(node, copies) => {
+                for CopyStatus { group, resyncs, .. } in copies {
+                    self.resyncs.extend(resyncs.into_iter().map(|it| ((group, node), it)));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn resyncs(&self, group: u64) -> impl Iterator<Item = &ResyncStatus> {
+        self.resyncs.iter().filter(move |((of, _), _)| of.0 == group).map(|(_, resync)| resync)
+    }
+
+    fn copied(&self, group: u64) -> u64 {
+        self.resyncs(group).map(|resync| resync.copied_bytes).sum()
+    }
+
+    fn is_in_sync(&self, group: u64) -> bool {
+        let layout = &self.layouts[&GroupId(group)];
+        let copies = self.world.copies(layout.seats[0].node);
+        let config = copies.into_iter().find(|copy| copy.group == layout.group).unwrap().config;
+        config.is_some_and(|config| config.sole_site().is_none())
+    }
+
+    fn finish(&mut self, group: u64) {
+        let deadline = self.world.now + ms(120_000);
+        while !self.is_in_sync(group) {
+            assert!(self.world.now < deadline, "group {group} never ended: {:?}", self.resyncs);
+            self.run_for(ms(20));
+        }
+    }
+}
+
+fn routes_between_sites() -> impl Iterator<Item = Route> {
+    let at = |site| TOPOLOGY.peers_at(Some(site));
+    let routes = at(Site::A).flat_map(move |from| at(Site::B).map(move |to| Route { from, to }));
+    routes.flat_map(|route| [route, route.back()])
+}

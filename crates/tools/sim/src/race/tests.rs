@@ -1,0 +1,67 @@
+//! The volumes are so small that the hosts keep nearly all of each dirty, so what is left of one
+//! that is not being copied is its size.
+
+use twinsite_protocol::status::ResyncState;
+
+use super::{MIB, Race, Shard};
+use crate::agenda::ms;
+
+const SEEDS: std::ops::Range<u64> = 0..2;
+
+/// A shard takes a pass to find that it is outrun, and then copies four times what is left. One that
+/// gets more of the link than the others keeps up with its hosts until they have done so too.
+const TIMES_MAX: u64 = 8;
+
+fn shard(group: u64, pair: u32, mib: u64) -> Shard {
+    Shard { group, pair, mib }
+}
+
+/// Runs until all are in sync, with no group having copied more than `times` its size.
+fn finish(race: &mut Race, shards: &[Shard], times: u64) {
+    for group in shards.iter().map(|shard| shard.group) {
+        race.finish(group);
+        let size: u64 = shards.iter().filter(|it| it.group == group).map(|it| it.mib).sum();
+        let copied = race.copied(group) / MIB;
+        assert!(copied <= times * size, "group {group} copied {copied} MiB for {size}");
+    }
+}
+
+#[test]
+fn a_shard_makes_only_one_pass_while_its_sibling_is_queued() {
+    let shards = [shard(0, 0, 16), shard(1, 0, 8), shard(1, 1, 8)];
+    for seed in SEEDS {
+        let mut race = Race::begin(seed, &shards);
+        race.set_priority(0, 1);
+        race.run_for(ms(3000));
+        assert!(!race.is_in_sync(0));
+        assert!(race.copied(1) <= 9 * MIB, "{:?}", race.resyncs);
+        assert!(race.resyncs(1).all(|it| it.state == ResyncState::Queued), "{:?}", race.resyncs);
+        finish(&mut race, &shards, TIMES_MAX);
+    }
+}
+
+#[test]
+fn a_small_shard_rests_until_a_large_one_has_caught_up() {
+    let shards = [shard(0, 0, 16), shard(0, 1, 2)];
+    for seed in SEEDS {
+        finish(&mut Race::begin(seed, &shards), &shards, 6);
+    }
+}
+
+#[test]
+fn two_groups_that_are_each_ahead_on_one_node_both_end() {
+    let shards = [shard(0, 0, 4), shard(0, 1, 32), shard(1, 0, 32), shard(1, 1, 4)];
+    for seed in SEEDS {
+        finish(&mut Race::begin(seed, &shards), &shards, 6);
+    }
+}
+
+/// The last of them has to get through a link that the first two have filled.
+#[test]
+fn three_groups_in_a_ring_of_nodes_all_end() {
+    let ring = |pair: u32| [shard(pair.into(), pair, 4), shard(pair.into(), (pair + 1) % 3, 16)];
+    let shards: Vec<_> = (0..3).flat_map(ring).collect();
+    for seed in SEEDS {
+        finish(&mut Race::begin(seed, &shards), &shards, TIMES_MAX);
+    }
+}
