@@ -1,5 +1,7 @@
 //! A copy that is dropped and made again, on the same connection, knows nothing of its rulings.
 
+mod common;
+
 use std::time::Duration;
 
 use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer, ShardIndex, Site, WitnessId};
@@ -9,6 +11,8 @@ use twinsite_protocol::node::{Ledger, Node, NodeInput, NodeOptions, NodeOutput};
 use twinsite_protocol::time::{Instant, TICK};
 use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
+
+use self::common::poll;
 
 const NODE: NodeId = NodeId(0);
 const WITNESS: WitnessId = WitnessId(0);
@@ -91,13 +95,6 @@ impl Pair {
         }
         rulings
     }
-}
-
-fn poll<M: Machine>(machine: &mut M, now: Instant) -> Vec<Effect<M::Output>> {
-    let mut effects = Vec::new();
-    machine.handle(now, Event::Tick);
-    machine.poll(now, &mut effects);
-    effects
 }
 
 /// It can take its oath from a mate before it first reports. Without a ruling it is never dropped.

@@ -1,5 +1,7 @@
 //! P2 when a survivor has restarted, and the witness has lost its count and cannot confirm it.
 
+mod common;
+
 use std::time::Duration;
 
 use twinsite_protocol::config::Config;
@@ -16,6 +18,8 @@ use twinsite_protocol::status::Exposure;
 use twinsite_protocol::time::{Instant, TICK, WallTime};
 use twinsite_protocol::witness::{SaveId, Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
+
+use self::common::poll;
 
 const GROUP: GroupId = GroupId(0);
 const VOLUME: VolumeId = VolumeId(0);
@@ -63,13 +67,6 @@ fn survivor(steps: Vec<Step>) -> Ledger {
         ledger.apply(&Record::Step(GROUP, step), &mut Vec::new());
     }
     ledger
-}
-
-fn poll<M: Machine>(machine: &mut M, now: Instant) -> Vec<Effect<M::Output>> {
-    let mut effects = Vec::new();
-    machine.handle(now, Event::Tick);
-    machine.poll(now, &mut effects);
-    effects
 }
 
 /// What the survivor and an empty witness show, when the witness's disk hangs after one save.
