@@ -155,12 +155,18 @@ fn what_is_given_up_stays_listed_after_the_copy_has_moved() {
     lab.expect_mirrored("g", "v", &scene.promoted);
 }
 
-#[test]
-fn an_ex_survivor_keeps_its_writes_though_its_sibling_was_admitted_first() {
+/// Also returns what volume `v` has been filled with.
+fn two_copies_a_site() -> (Lab, Vec<u8>) {
     let lab = Lab::up("--nodes-per-site 2");
     lab.admin("group create g --prefer a --copies-per-site 2").succeeds();
     lab.admin("volume create v --group g --size 1MiB").succeeds();
-    let promoted = lab.fill("a", "v", 0, MIB);
+    let data = lab.fill("a", "v", 0, MIB);
+    (lab, data)
+}
+
+#[test]
+fn an_ex_survivor_keeps_its_writes_though_its_sibling_was_admitted_first() {
+    let (lab, promoted) = two_copies_a_site();
     lab.split(&[("g", "a")]);
     let diverged = lab.fill("a", "v", 0, MIB);
     for step in ["kill a-node-0", "kill a-node-1", "wipe a-node-1", "heal"] {
@@ -192,10 +198,7 @@ fn promote_older_image(lab: &Lab, complaint: &str) {
 
 #[test]
 fn a_copy_that_left_early_can_be_promoted_and_its_sibling_keeps_the_rest() {
-    let lab = Lab::up("--nodes-per-site 2");
-    lab.admin("group create g --prefer a --copies-per-site 2").succeeds();
-    lab.admin("volume create v --group g --size 1MiB").succeeds();
-    let promoted = lab.fill("a", "v", 0, MIB);
+    let (lab, promoted) = two_copies_a_site();
     lab.wait_in_sync();
     lab.control("kill b-node-1").succeeds();
     let diverged = lab.fill("a", "v", 0, MIB);
