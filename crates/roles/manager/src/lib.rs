@@ -7,8 +7,8 @@
 //! - `rules` are pure functions of that state: health, placement, and what to record next.
 //! - `manager` shares the state, and is the only way to edit the catalog.
 //! - `ops` are the operator's commands. Each makes an edit and waits for reports to bear it out.
-//! - `office` says whether this process is the active manager, of several that share an etcd.
 //! - `watch` sums everything up, for Prometheus and the console.
+//! - `office` says whether this process is the active manager, of several that share an etcd.
 //! - `http` puts those, and the roles' exchange, on the network.
 //! - [`relay`] is the console again, for an operator's own machine.
 

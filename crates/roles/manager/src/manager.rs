@@ -12,7 +12,6 @@ use crate::catalog::{Catalog, CatalogError, Edit, Record};
 use crate::error::Error;
 use crate::rules::reconcile;
 use crate::state::{Moment, State};
-use crate::watch::{Census, CensusCache};
 
 /// How often a command looks at the state while it waits.
 const POLL: Duration = Duration::from_millis(5);
@@ -39,8 +38,6 @@ struct Shared {
     /// touched when there may be new orders.
     hurries: watch::Sender<usize>,
     unreconciled: Notify,
-    /// Taken before `state`.
-    census: CensusCache,
 }
 
 /// While one exists, roles are asked to report as often as they can afford.
@@ -62,7 +59,6 @@ impl Manager {
             state: Mutex::new(state),
             hurries: watch::Sender::new(0),
             unreconciled: Notify::new(),
-            census: CensusCache::default(),
         });
         Ok(Manager { shared, operator: None })
     }
@@ -93,11 +89,6 @@ impl Manager {
         let mut state = self.shared.state.lock().expect("nothing panics while it holds the state");
         state.now = self.now();
         state
-    }
-
-    /// Less than a second old.
-    pub(crate) fn census(&self) -> Arc<Census> {
-        self.shared.census.get(self)
     }
 
     /// Changes what is only in memory, and tells those who may care.

@@ -22,6 +22,7 @@ use crate::manager::Manager;
 use crate::office::election::{self, Candidacy};
 use crate::office::{Incumbent, Office};
 use crate::ops::upkeep;
+use crate::watch::Watcher;
 
 /// Long enough for a machine to reboot, after which it copies only what it missed.
 const REPAIR_AFTER: Duration = Duration::from_secs(600);
@@ -97,9 +98,11 @@ fn appoint(
     tasks.spawn_on(manager.clone().keep_reconciling(), runtime);
     let repair_after = settings.repair_after_seconds.map_or(REPAIR_AFTER, Duration::from_secs);
     tasks.spawn_on(upkeep::keep_up(manager.clone(), repair_after), runtime);
-    let (routes, local_routes) =
-        (http::router(manager.clone()), http::local_router(manager.clone()));
-    Ok(Incumbent { manager, routes, local_routes, tenure: watch::Sender::new(()), _tasks: tasks })
+    let watcher = Watcher::new(manager.clone());
+    let routes = http::router(manager.clone(), watcher.clone());
+    let local_routes = http::local_router(manager.clone(), watcher.clone());
+    let tenure = watch::Sender::new(());
+    Ok(Incumbent { manager, watcher, routes, local_routes, tenure, _tasks: tasks })
 }
 
 async fn listen(address: &str) -> anyhow::Result<TcpListener> {

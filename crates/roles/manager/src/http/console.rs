@@ -1,5 +1,7 @@
 //! The web console: its files, which are in the binary, and the one route that it polls.
 
+use std::sync::Arc;
+
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, RawQuery, State};
 use axum::http::StatusCode;
@@ -14,7 +16,7 @@ use twinsite_api::admin::{Client, ErrorBody, OVERVIEW_PATH};
 use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::inspect;
-use crate::watch::{Overview, Wish};
+use crate::watch::{Overview, Watcher, Wish};
 
 /// The browser itself then refuses any outside request, inline script or framing.
 const POLICY: &str =
@@ -53,8 +55,8 @@ pub(super) fn files() -> Router {
     })
 }
 
-pub(super) fn routes() -> Router<Manager> {
-    Router::new().route(OVERVIEW_PATH, get(overview))
+pub(super) fn routes(watcher: Arc<Watcher>) -> Router<Manager> {
+    Router::new().route(OVERVIEW_PATH, get(overview)).with_state(watcher)
 }
 
 /// Passes on that one route, and so lends the operator's credential to nothing else.
@@ -73,15 +75,15 @@ pub(super) fn relayed_routes(manager: Client) -> Router {
 }
 
 async fn overview(
-    State(manager): State<Manager>,
+    State(watcher): State<Arc<Watcher>>,
     wish: Result<Query<Wish>, QueryRejection>,
 ) -> Result<Response, Error> {
     let Query(wish) = wish?;
-    inspect::await_introductions(&manager).await;
+    inspect::await_introductions(&watcher.manager).await;
     // A census takes a while, and the roles' reports must not wait for a thread.
     let look = move || {
-        let points = manager.state().vitals.timeline.after(wish.after);
-        Json(Overview::new(&manager.census(), points, &wish)).into_response()
+        let points = watcher.manager.state().vitals.timeline.after(wish.after);
+        Json(Overview::new(&watcher.census(), points, &wish)).into_response()
     };
     Ok(joined(tokio::task::spawn_blocking(look)).await)
 }

@@ -8,6 +8,8 @@ mod openapi;
 mod operator;
 mod sync;
 
+use std::sync::Arc;
+
 use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
 use axum::middleware::{map_request, map_request_with_state};
@@ -19,6 +21,7 @@ use twinsite_api::admin::{Client, ErrorBody};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::office::Office;
+use crate::watch::Watcher;
 
 /// For a [`TlsListener`], which says who the [`Caller`] is.
 pub(crate) fn entrance(office: Office) -> Router {
@@ -32,8 +35,8 @@ pub(crate) fn local_entrance(office: Office, tokens: Tokens) -> Router {
         .merge(console::files())
 }
 
-pub(crate) fn router(manager: Manager) -> Router {
-    console::routes()
+pub(crate) fn router(manager: Manager, watcher: Arc<Watcher>) -> Router {
+    console::routes(watcher)
         .nest("/v1", admin::routes(&manager))
         .layer(map_request(door::operators_only))
         .merge(sync::routes().route_layer(map_request(door::peers_only)))
@@ -41,8 +44,8 @@ pub(crate) fn router(manager: Manager) -> Router {
         .with_state(manager)
 }
 
-pub(crate) fn local_router(manager: Manager) -> Router {
-    console::routes()
+pub(crate) fn local_router(manager: Manager, watcher: Arc<Watcher>) -> Router {
+    console::routes(watcher)
         .nest("/v1", admin::routes(&manager))
         .layer(DefaultBodyLimit::max(twinsite_api::BODY_BYTES_MAX))
         .with_state(manager)

@@ -3,6 +3,7 @@
 //! With the embedded catalog it always is. With etcd that is settled by [`election`].
 
 pub(crate) mod election;
+mod subject;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -13,10 +14,12 @@ use twinsite_api::Standing;
 use twinsite_api::admin::CatalogState;
 
 use crate::manager::Manager;
+use crate::watch::Watcher;
 
 /// A manager at work. Dropping it ends its tasks, and the requests that it is serving.
 pub(crate) struct Incumbent {
     pub manager: Manager,
+    pub watcher: Arc<Watcher>,
     /// For callers with a certificate.
     pub routes: Router,
     /// For callers who have shown the token.

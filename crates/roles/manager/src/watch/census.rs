@@ -65,14 +65,23 @@ pub(crate) struct Resyncs {
     pub seconds_left: Option<u64>,
 }
 
-#[derive(Default)]
-pub(crate) struct CensusCache(Mutex<Option<(Instant, Arc<Census>)>>);
+/// Keeps the latest census of one manager.
+pub(crate) struct Watcher {
+    pub manager: Manager,
+    /// Taken before the manager's state.
+    kept: Mutex<Option<(Instant, Arc<Census>)>>,
+}
 
-impl CensusCache {
-    pub(crate) fn get(&self, manager: &Manager) -> Arc<Census> {
-        let mut kept = self.0.lock().expect("nothing panics while it holds the census");
+impl Watcher {
+    pub(crate) fn new(manager: Manager) -> Arc<Watcher> {
+        Arc::new(Watcher { manager, kept: Mutex::default() })
+    }
+
+    /// Less than a second old.
+    pub(crate) fn census(&self) -> Arc<Census> {
+        let mut kept = self.kept.lock().expect("nothing panics while it holds the census");
         kept.take_if(|(taken, _)| taken.elapsed() > SHELF_LIFE);
-        kept.get_or_insert_with(|| (Instant::now(), Census::take(manager).into())).1.clone()
+        kept.get_or_insert_with(|| (Instant::now(), Census::take(&self.manager).into())).1.clone()
     }
 }
 

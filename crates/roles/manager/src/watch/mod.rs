@@ -7,5 +7,5 @@ mod notices;
 mod overview;
 mod scrape;
 
-pub(crate) use census::{Census, CensusCache};
+pub(crate) use census::Watcher;
 pub(crate) use overview::{Overview, Wish};

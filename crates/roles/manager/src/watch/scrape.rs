@@ -1,45 +1,18 @@
 //! The manager's metrics. None has a label for a group or a volume: the API names those.
 
-use twinsite_api::Standing;
 use twinsite_api::admin::ResyncPhase;
-use twinsite_metrics::{Health, Page, Subject};
+use twinsite_metrics::Page;
 use twinsite_protocol::ids::Site;
 
 use super::census::{Census, Totals};
-use crate::office::Office;
-use crate::state::SILENCE;
 
-impl Subject for Office {
-    fn health(&self) -> Health {
-        if has_catalog(self.standing()) {
-            Health::Ready
-        } else {
-            Health::Unready("the catalog is out of reach")
-        }
+impl Census {
+    pub(crate) fn describe(&self, page: &mut Page) {
+        groups(page, &self.totals);
+        exposure(page, &self.totals);
+        resync(page, &self.totals);
+        processes(page, self);
     }
-
-    fn describe(&self, page: &mut Page) {
-        let standing = self.standing();
-        page.gauge("manager_active", "Whether this is the manager that the others report to.")
-            .set(&[], standing.is_active().into());
-        page.gauge("catalog_up", "Whether this manager is in touch with the catalog.")
-            .set(&[], has_catalog(standing).into());
-        // One that has just taken over, or that everybody has left, takes them all for dead.
-        let Some(incumbent) = self.incumbent().filter(|it| it.manager.now() >= SILENCE) else {
-            return;
-        };
-        let census = incumbent.manager.census();
-        if standing.is_active() || census.status.roles.nodes.iter().any(|node| node.reachable) {
-            groups(page, &census.totals);
-            exposure(page, &census.totals);
-            resync(page, &census.totals);
-            processes(page, &census);
-        }
-    }
-}
-
-fn has_catalog(standing: Standing) -> bool {
-    matches!(standing, Standing::Active { .. } | Standing::Standby)
 }
 
 fn groups(page: &mut Page, totals: &Totals) {
