@@ -38,6 +38,7 @@ written when the decision was made, so its figures are of that day. The present 
 - [mirroring-late](mirroring-late.md): when live writes begin to cross again.
 - [freeze-and-seal](freeze-and-seal.md): how a resync ends while writes go on.
 - [pacing-resync](pacing-resync.md): yielding to live writes, by delay.
+- [shards-in-convoy](shards-in-convoy.md): keeping a group's shards together, so that none copies in vain.
 - [lulls](lulls.md): telling a queue from delays that wander.
 - [sharing-the-resync-cap](sharing-the-resync-cap.md): one cap among many nodes.
 - [rot-and-resync](rot-and-resync.md): not passing a rotten block on.
