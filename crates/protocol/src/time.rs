@@ -37,6 +37,11 @@ impl Instant {
     pub fn since(self, earlier: Instant) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }
+
+    /// The instant `span` before this one, or the clock's first.
+    pub fn before(self, span: Duration) -> Instant {
+        Instant(self.0.saturating_sub(span.as_micros() as u64))
+    }
 }
 
 impl Add<Duration> for Instant {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::Reply;
 
@@ -23,8 +24,17 @@ pub trait Backend {
         host: Option<&str>,
     ) -> impl Future<Output = Option<Export<Self::Volume>>>;
 
-    /// Waits until there is room for a request. Its connection is not read from meanwhile.
+    /// Waits until there is room for a request. Those behind it wait too.
     fn permit(&self, volume: &Self::Volume, need: Need) -> impl Future<Output = Self::Permit>;
+
+    /// Whether a request that is still waiting for room should fail instead, so that it is answered
+    /// in time. It is asked again and again.
+    fn is_overdue(&self, _: &Self::Volume, _: Need) -> bool {
+        false
+    }
+
+    /// A request has failed unsubmitted, because it or one before it was overdue.
+    fn refused(&self, _: Need) {}
 
     /// Starts a command, which is aligned, not empty and inside the export. The reply may be sent
     /// at once or later, in any order.
@@ -54,6 +64,8 @@ pub struct Need {
     /// The data that it reads or writes.
     pub bytes: u64,
     pub writes: bool,
+    /// Since when it has waited, as in [`Reply::waited`].
+    pub since: Instant,
 }
 
 /// Names a connection among all that one server has had.

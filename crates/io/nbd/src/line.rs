@@ -28,11 +28,17 @@ const HUNG_UP: PollFlags = PollFlags::RDHUP.union(PollFlags::HUP).union(PollFlag
 pub(crate) struct Line {
     socket: WriteHalf,
     sends: Cell<u64>,
+    /// Requests have been read ahead, and count as if they were still in the socket.
+    read_ahead: Cell<bool>,
 }
 
 impl Line {
     pub(crate) fn new(socket: WriteHalf) -> Rc<Line> {
-        Rc::new(Line { socket, sends: Cell::new(0) })
+        Rc::new(Line { socket, sends: Cell::new(0), read_ahead: Cell::new(false) })
+    }
+
+    pub(crate) fn set_read_ahead(&self, any: bool) {
+        self.read_ahead.set(any);
     }
 
     /// Waits until the runtime has heard that the client will send no more. It costs no system call.
@@ -51,7 +57,8 @@ impl Line {
         let wanted = PollFlags::IN | PollFlags::OUT | PollFlags::RDHUP;
         let mut socket = [PollFd::new(&self.socket, wanted)];
         let polled = poll(&mut socket, Some(&Timespec::default()));
-        polled.map_or(PollFlags::IN | PollFlags::OUT, |_| socket[0].revents())
+        let state = polled.map_or(PollFlags::IN | PollFlags::OUT, |_| socket[0].revents());
+        if self.read_ahead.get() { state | PollFlags::IN } else { state }
     }
 }
 

@@ -12,13 +12,14 @@ use tokio::task::JoinSet;
 use crate::handshake::{Ending, Handshake, Security, Session, within};
 use crate::line::{Elder, Line};
 use crate::socket::Accepted;
-use crate::transmission::{Caller, Hoard};
+use crate::transmission::{Allowance, Caller, Hoard};
 use crate::{Backend, ConnectionError, ConnectionId, Listener, PAYLOAD_MAX, Tls, transmission};
 
 /// Accepting fails when descriptors run out, and trying again at once would only spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// A client that reaches a limit is not refused: the server stops reading until there is room.
+/// A client that reaches a limit waits until there is room, or its request is
+/// [overdue](Backend::is_overdue).
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     pub connections: usize,
@@ -29,6 +30,9 @@ pub struct Limits {
     /// Of all connections: the replies that clients have not taken, and the payloads that they have
     /// stopped sending. Beyond it, those that stall are cut off.
     pub hoard: u64,
+    /// Of all connections: what is read of those that are held back, to learn how long their
+    /// requests have waited.
+    pub lookahead: usize,
     /// For each step of the handshake.
     pub handshake_timeout: Duration,
 }
@@ -40,6 +44,7 @@ impl Default for Limits {
             requests: 1024,
             bytes: u64::from(PAYLOAD_MAX),
             hoard: 512 << 20,
+            lookahead: 128 << 20,
             handshake_timeout: Duration::from_secs(10),
         }
     }
@@ -56,8 +61,9 @@ pub async fn serve<B>(
 where
     B: Backend + 'static,
 {
-    let hoard = Hoard::new(limits.hoard);
-    let server = Rc::new(Server { backend, tls, limits, hoard, lines: RefCell::default() });
+    let (hoard, allowance) = (Hoard::new(limits.hoard), Rc::new(limits.lookahead.into()));
+    let lines = RefCell::default();
+    let server = Rc::new(Server { backend, tls, limits, hoard, allowance, lines });
     let mut connections = JoinSet::new();
     let mut id = ConnectionId(0);
     loop {
@@ -84,6 +90,7 @@ struct Server<B> {
     tls: Option<Tls>,
     limits: Limits,
     hoard: Rc<Hoard>,
+    allowance: Allowance,
     /// The connections that have chosen an export, by its name.
     lines: RefCell<HashMap<String, Vec<Weak<Line>>>>,
 }
@@ -149,7 +156,8 @@ impl<B: Backend> Server<B> {
         id: ConnectionId,
     ) -> Result<(), ConnectionError> {
         let elders = self.enrol(&session.name, line);
-        let caller = Caller { id, line: Some(line), elders, hoard: self.hoard.clone() };
+        let (hoard, allowance) = (self.hoard.clone(), self.allowance.clone());
+        let caller = Caller { id, line: Some(line), elders, hoard, allowance };
         transmission::run(reader, writer, &*self.backend, session, caller, self.limits).await
     }
 
@@ -173,7 +181,8 @@ pub async fn serve_connection<B: Backend>(
     id: ConnectionId,
     limits: Limits,
 ) -> Result<(), ConnectionError> {
-    let caller = Caller { id, line: None, elders: Vec::new(), hoard: Hoard::new(limits.hoard) };
+    let (hoard, allowance) = (Hoard::new(limits.hoard), Rc::new(limits.lookahead.into()));
+    let caller = Caller { id, line: None, elders: Vec::new(), hoard, allowance };
     let handshake = Handshake::begin(&mut reader, &mut writer, limits.handshake_timeout).await?;
     let ending =
         handshake.negotiate(&mut reader, &mut writer, backend, Security::Unavailable).await?;

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use self::job::Jobs;
 use self::rounds::Rounds;
+pub use self::shard::LAST_CALL;
 use self::shard::{Links, Shard, Shortage, Turn};
 use self::shards::Shards;
 use crate::class::Class;
@@ -87,9 +88,9 @@ pub enum GatewayInput {
     /// Where a group's copies are, vacating ones included. It comes before the group's first
     /// request, and again whenever they change.
     Seats(GroupId, Vec<Seat>),
-    /// Answered by one [`GatewayOutput::Done`] within 10 seconds. The driver bounds how many are
-    /// outstanding.
-    Request(Tag, VolumeAddress, Command),
+    /// Answered by one [`GatewayOutput::Done`] within 10 seconds, less the time that it has waited
+    /// already. The driver bounds how many are outstanding.
+    Request(Tag, VolumeAddress, Command, Duration),
     /// The host has gone, so the request is not sent again. It is still answered, once it can no
     /// longer land on top of a later write.
     Abandon(Tag),
@@ -191,7 +192,7 @@ impl Gateway {
                 }
                 self.seats.insert(group, seats);
             }
-            GatewayInput::Request(tag, address, command) => {
+            GatewayInput::Request(tag, address, command, waited) => {
                 let id = (address.group, address.shard);
                 let shard = self.shards.get_or_insert_with(id, || {
                     let seats = self.seats.get(&address.group).map_or(&[][..], Vec::as_slice);
@@ -200,7 +201,7 @@ impl Gateway {
                     shard
                 });
                 for part in self.jobs.start(tag, command) {
-                    shard.enqueue(now, address.volume, part);
+                    shard.enqueue(now.before(waited), address.volume, part);
                 }
                 self.busy.insert(id);
                 self.senders.extend(senders_of(id, shard));

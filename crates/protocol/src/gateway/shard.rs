@@ -15,7 +15,7 @@ use crate::time::{Instant, REQUEST_LIFE, with_drift};
 use crate::window::{Window, cost};
 
 /// A request is not sent later than this after it came, so that it can fail within ten seconds.
-const LAST_CALL: Duration = Duration::from_millis(7500);
+pub const LAST_CALL: Duration = Duration::from_millis(8700);
 const DEADLINE: Duration = Duration::from_millis(9200);
 
 /// A shard with a request that has waited this long goes before those without. Equal turns could
@@ -182,10 +182,10 @@ impl Shard {
         }
     }
 
-    pub(super) fn enqueue(&mut self, now: Instant, volume: VolumeId, part: Part) {
+    pub(super) fn enqueue(&mut self, arrived: Instant, volume: VolumeId, part: Part) {
         self.last_id.0 += 1;
         let (flight, failure) = (None, None);
-        let pending = Pending { part, volume, arrived: now, flight, live_until: now, failure };
+        let pending = Pending { part, volume, arrived, flight, live_until: arrived, failure };
         self.unsent[pending.class()].insert(self.last_id);
         self.pending.insert(self.last_id, pending);
     }
@@ -260,11 +260,13 @@ impl Shard {
             Command::Read(extent) => Request::Read(volume, extent),
             Command::Map(extent) => Request::Map(volume, extent),
             Command::Write(piece) => {
-                pending.live_until = now + with_drift(REQUEST_LIFE);
+                // It must have expired by its deadline, or its error would have to wait.
+                let life = REQUEST_LIFE.min((pending.arrived + DEADLINE).since(now));
+                pending.live_until = pending.live_until.max(now + with_drift(life));
                 let origin = Origin { gateway: links.id, boot: links.boot, id, low_water };
                 Request::Write {
                     write: Write { origin, volume, piece, first: pending.part.first },
-                    expires: links.sessions.peer_clock(Peer::Node(to)) + REQUEST_LIFE,
+                    expires: links.sessions.peer_clock(Peer::Node(to)) + life,
                 }
             }
         };

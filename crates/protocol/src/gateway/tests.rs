@@ -43,8 +43,10 @@ impl Scene {
         let address = VolumeAddress { group: GROUP, shard: ShardIndex(0), volume: VolumeId(0) };
         let command = Command::Read(Extent { offset: 0, len: 512 });
         self.answer = None;
-        self.gateway
-            .handle(self.now, Event::Local(GatewayInput::Request(Tag(0), address, command)));
+        self.gateway.handle(
+            self.now,
+            Event::Local(GatewayInput::Request(Tag(0), address, command, Duration::ZERO)),
+        );
     }
 
     /// Returns whether the read has succeeded, once it is answered.

@@ -1,7 +1,12 @@
-//! More than the system can take makes hosts wait. It costs neither errors nor memory.
+//! More than the system can take makes hosts wait. It costs little memory, and errors only
+//! where a request could not otherwise be answered in time.
 
-use crate::harness::nbd::{ENOSPC, Failure, READ, TRIM};
-use crate::harness::{Expect, Lab, MIB, eventually, noise};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crate::harness::nbd::{Connection, EIO, ENOSPC, Failure, READ, TRIM, WRITE};
+use crate::harness::{Expect, KIB, Lab, MIB, eventually, noise};
 
 /// `field` is `VmRSS:` for now, or `VmHWM:` for the peak.
 fn memory(pid: u64, field: &str) -> u64 {
@@ -10,21 +15,79 @@ fn memory(pid: u64, field: &str) -> u64 {
     size.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
 }
 
-/// The link needs ten seconds for these writes, which is longer than any request may take.
-#[test]
-fn a_burst_of_large_writes_waits_in_the_sockets() {
-    let lab = Lab::up("--bandwidth 400Mbit");
-    lab.add_volume("v", "g", "a", "8MiB");
-    let data = noise(1, 8 * MIB);
-    let connections: Vec<_> = (0..60).map(|_| lab.connect("a", "v")).collect();
-    std::thread::scope(|scope| {
-        for mut connection in connections {
-            let data = &data;
-            scope.spawn(move || connection.write(0, data).unwrap());
-        }
-    });
+/// The promised ten seconds, and some for a busy machine to run the test's own threads.
+const IN_TIME: Duration = Duration::from_secs(12);
+
+/// Each host has `depth` writes of `size` outstanding from the start, and makes `count` in all.
+/// Every one must be answered in time, however long it was stuck behind the others. Returns how
+/// many failed.
+fn flood(lab: &Lab, hosts: usize, size: u64, depth: usize, count: usize) -> usize {
+    let data = &noise(1, size);
+    let connections: Vec<_> = (0..hosts).map(|_| lab.connect("a", "v")).collect();
+    let host = |mut sender: Connection| {
+        let mut receiver = sender.duplicate();
+        let (submit, submitted) = mpsc::channel();
+        thread::scope(|scope| {
+            scope.spawn(move || {
+                submitted.iter().for_each(|()| sender.send(WRITE, 0, size, data).unwrap());
+            });
+            let (submit, mut times, mut failed) = (submit, Vec::new(), 0);
+            for answered in 0..count {
+                while times.len() < count.min(answered + depth) {
+                    times.push(Instant::now());
+                    submit.send(()).unwrap();
+                }
+                let (cookie, error) = receiver.reply().unwrap();
+                let took = times[cookie as usize - 1].elapsed();
+                assert!(took < IN_TIME, "write {cookie} was answered after {took:?}");
+                assert!(error == 0 || error == EIO);
+                failed += usize::from(error != 0);
+            }
+            failed
+        })
+    };
+    thread::scope(|scope| {
+        let hosts: Vec<_> = connections.into_iter().map(|it| scope.spawn(|| host(it))).collect();
+        hosts.into_iter().map(|host| host.join().unwrap()).sum()
+    })
+}
+
+fn behind_a_link_of(bandwidth: &str) -> Lab {
+    let lab = Lab::up(&format!("--bandwidth {bandwidth}"));
+    lab.add_volume("v", "g", "a", "32MiB");
+    lab.fill("a", "v", 0, 4 * KIB);
+    lab
+}
+
+fn expect_little_memory(lab: &Lab) {
     let peak = memory(lab.pid("a-gateway-0").unwrap(), "VmHWM:");
     assert!(peak < 256 * MIB, "the gateway grew to {} MiB", peak / MIB);
+}
+
+/// The link is overfull for 13 s and no socket is ever empty, but each write waits under 3 s.
+#[test]
+fn a_long_overload_of_short_waits_gives_no_error() {
+    let lab = behind_a_link_of("100Mbit");
+    assert_eq!(flood(&lab, 2, MIB, 16, 80), 0);
+    expect_little_memory(&lab);
+}
+
+/// The link would need 20 s for these writes.
+#[test]
+fn a_burst_that_cannot_be_served_in_time_is_answered_in_time() {
+    let lab = behind_a_link_of("200Mbit");
+    assert!((1..60).contains(&flood(&lab, 60, 8 * MIB, 1, 1)));
+    expect_little_memory(&lab);
+}
+
+/// Most of these are still in the host's own queue when their time is up.
+#[test]
+fn so_are_writes_that_the_host_could_not_even_send() {
+    let lab = behind_a_link_of("20Mbit");
+    assert_eq!(flood(&lab, 1, 32 * MIB, 6, 6), 6);
+    expect_little_memory(&lab);
+    let newer = lab.fill("a", "v", 0, MIB);
+    lab.expect_mirrored("g", "v", &newer);
 }
 
 #[test]

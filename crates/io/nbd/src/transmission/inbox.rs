@@ -1,12 +1,15 @@
 //! Reads many requests with one system call, and hands out large payloads without copying them.
 
+use std::future::{pending, poll_fn};
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::lookahead::{Halt, Lookahead};
 use crate::ConnectionError;
 use crate::wire::{RequestHeader, command};
 
@@ -28,23 +31,73 @@ const TURN: usize = 256 << 10;
 /// More than the kernel holds for a socket.
 const LEFTOVERS_MAX: u64 = 64 << 20;
 
-pub(super) struct Inbox<R> {
-    reader: R,
+/// A backlog that is over sooner is not worth the copy that reading ahead costs.
+const BRIEF: Duration = Duration::from_millis(100);
+
+pub(super) struct Inbox<'a, R> {
+    reader: Lookahead<'a, R>,
+    /// When the client last sent a request that was being waited for.
+    caught_up: Instant,
+    /// Whether it has been blind since then.
+    blind: bool,
     buffer: BytesMut,
     next_slab: usize,
     read_this_turn: usize,
 }
 
-impl<R: AsyncRead + Unpin> Inbox<R> {
-    pub(super) fn new(reader: R) -> Inbox<R> {
-        Inbox { reader, buffer: BytesMut::new(), next_slab: FIRST_SLAB, read_this_turn: 0 }
+impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
+    pub(super) fn new(reader: Lookahead<'a, R>) -> Self {
+        let (caught_up, buffer) = (reader.arrived(), BytesMut::new());
+        Inbox { reader, caught_up, blind: false, buffer, next_slab: FIRST_SLAB, read_this_turn: 0 }
     }
 
-    pub(super) async fn header(&mut self) -> Result<RequestHeader, ConnectionError> {
-        self.fill(RequestHeader::SIZE).await?;
-        let mut bytes = [0; RequestHeader::SIZE];
-        self.buffer.copy_to_slice(&mut bytes);
-        RequestHeader::decode(&bytes)
+    /// With the time at which it was first seen. Nothing is read until it is needed, so a header
+    /// in the buffer came with the latest read.
+    pub(super) async fn header(&mut self) -> Result<(RequestHeader, Instant), ConnectionError> {
+        let header = self.peek_header().await?;
+        self.buffer.advance(RequestHeader::SIZE);
+        Ok((header, self.reader.arrived()))
+    }
+
+    pub(super) async fn peek_header(&mut self) -> Result<RequestHeader, ConnectionError> {
+        if self.buffer.len() < RequestHeader::SIZE {
+            self.take_turns().await;
+            let mut waits = 0;
+            {
+                let mut filled = pin!(self.fill(RequestHeader::SIZE));
+                poll_fn(|cx| {
+                    let poll = filled.as_mut().poll(cx);
+                    waits += usize::from(poll.is_pending());
+                    poll
+                })
+                .await?;
+            }
+            if waits > 0 {
+                (self.caught_up, self.blind) = (self.reader.arrived(), false);
+            }
+        }
+        RequestHeader::decode(self.buffer.first_chunk().expect("it has been filled"))
+    }
+
+    /// What to do while a request is held back.
+    pub(super) async fn look_ahead(&mut self, wanted: impl Fn() -> bool) -> ! {
+        if self.caught_up.elapsed() < BRIEF {
+            sleep_until(self.caught_up + BRIEF).await;
+        }
+        loop {
+            if wanted() {
+                match self.reader.read_ahead().await {
+                    Halt::Blind => self.blind = true,
+                    Halt::Ended => pending().await,
+                }
+            }
+            sleep(BRIEF).await;
+        }
+    }
+
+    /// Whether the requests to come may be older than they seem.
+    pub(super) fn has_been_blind(&self) -> bool {
+        self.blind
     }
 
     /// Waits for the next `len` bytes. Returns false if the client stalls before they are all here.
@@ -88,7 +141,8 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
     /// Reads all that a client has left behind, and looks for a goodbye in it, without consuming
     /// anything. The first header is `at` bytes on.
     pub(super) async fn find_goodbye(&mut self, mut at: usize) -> Result<(), ConnectionError> {
-        let mut leftovers = (&mut self.reader).take(LEFTOVERS_MAX);
+        let most = LEFTOVERS_MAX + self.reader.borrowed() as u64;
+        let mut leftovers = (&mut self.reader).take(most);
         while let Ok(1..) = leftovers.read_buf(&mut self.buffer).await {}
         while let Some(bytes) = self.buffer.get(at..).and_then(<[u8]>::first_chunk) {
             let header = RequestHeader::decode(bytes)?;
@@ -109,15 +163,19 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
             self.buffer = fresh;
         }
         while self.buffer.len() < len {
-            if self.read_this_turn >= TURN {
-                self.read_this_turn = 0;
-                tokio::task::yield_now().await;
-            }
+            self.take_turns().await;
             match self.reader.read_buf(&mut (&mut self.buffer).limit(TURN)).await? {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 read => self.read_this_turn += read,
             }
         }
         Ok(())
+    }
+
+    async fn take_turns(&mut self) {
+        if self.read_this_turn >= TURN {
+            self.read_this_turn = 0;
+            tokio::task::yield_now().await;
+        }
     }
 }

@@ -4,13 +4,17 @@ mod encode;
 mod frames;
 mod hoard;
 mod inbox;
+mod intake;
+mod lookahead;
 mod outbox;
 mod receiver;
+mod refusal;
 mod request;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub(crate) use self::hoard::Hoard;
+pub(crate) use self::lookahead::Allowance;
 use self::outbox::Outbox;
 pub use self::outbox::Reply;
 pub(crate) use self::receiver::Caller;

@@ -2,10 +2,12 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 use std::{fmt, mem};
 
 use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::encode;
 use super::frames::Frames;
@@ -15,6 +17,9 @@ use crate::{Answer, ConnectionError, ConnectionId, Failure, Limits};
 
 /// A client that leaves this much of its replies untaken is not read from.
 const UNTAKEN_MAX: u64 = 4 << 20;
+
+/// A client that is this slow to take some replies is itself the reason why its requests wait.
+const DAWDLING: Duration = Duration::from_secs(1);
 
 /// The duty to answer one request. Dropping it answers with `EIO`, so the reply to a write must be
 /// kept for as long as that write might still land.
@@ -27,6 +32,11 @@ pub struct Reply {
 impl Reply {
     pub fn connection(&self) -> ConnectionId {
         self.outbox.connection
+    }
+
+    /// How long the request has waited for the server, in its socket too, as far as is known.
+    pub fn waited(&self) -> Duration {
+        self.ticket.map_or(Duration::ZERO, |ticket| ticket.since.elapsed())
     }
 
     /// Never blocks, and never calls the backend. Replies sent before the connection's task next
@@ -79,6 +89,10 @@ struct State {
     /// The bytes of those in `in_flight` that have been answered.
     untaken: u64,
     unanswered: usize,
+    /// Replies are waiting for room in the socket.
+    clogged: bool,
+    /// When the client last finished dawdling.
+    dawdled: Option<Instant>,
     /// Replies cannot be sent any more.
     broken: bool,
     closed: bool,
@@ -116,6 +130,20 @@ impl Outbox {
             in_flight.requests == 0 || fits && *untaken <= UNTAKEN_MAX
         })
         .await;
+    }
+
+    pub(super) fn is_clogged(&self) -> bool {
+        self.state.borrow().clogged
+    }
+
+    /// A refusal needs no room but for its reply.
+    pub(super) async fn room_for_refusal(&self) {
+        self.until(|state| !state.clogged && state.posted.requests < self.limits.requests).await;
+    }
+
+    /// Since when a request has waited through no fault of its client.
+    pub(super) fn waiting_since(&self, arrived: Instant) -> Instant {
+        self.state.borrow().dawdled.map_or(arrived, |dawdled| dawdled.max(arrived))
     }
 
     pub(super) async fn drained(&self) {
@@ -162,6 +190,8 @@ impl Outbox {
             mem::swap(&mut frames, &mut self.state.borrow_mut().frames);
             let batch = mem::take(&mut self.state.borrow_mut().posted);
             let hoarded = mem::take(&mut self.state.borrow_mut().hoarded);
+            self.state.borrow_mut().clogged = true;
+            let began = Instant::now();
             let broken = self.is_broken()
                 || match frames.write_to(&mut out, &self.share).await {
                     Err(error @ ConnectionError::Hoarding) => return error,
@@ -172,10 +202,13 @@ impl Outbox {
             }
             self.share.remove(hoarded);
             let mut state = self.state.borrow_mut();
-            state.broken = broken;
+            (state.broken, state.clogged) = (broken, false);
+            if began.elapsed() > DAWDLING {
+                state.dawdled = Some(Instant::now());
+            }
             state.in_flight.remove(batch);
             state.untaken -= batch.bytes;
-            self.delivered.notify_one();
+            self.delivered.notify_waiters();
         }
     }
 

@@ -1,9 +1,12 @@
 //! Turns a client's header into something that can be trusted, or into an error.
 
+use tokio::time::Instant;
+
 use crate::handshake::Terms;
 use crate::wire::{RequestHeader, command, command_flag};
-use crate::{BLOCK_MIN, Failure, PAYLOAD_MAX};
+use crate::{BLOCK_MIN, Failure, Need, PAYLOAD_MAX};
 
+#[derive(Clone, Copy)]
 pub(super) struct Request {
     pub(super) action: Result<Action, Failure>,
     pub(super) ticket: Ticket,
@@ -31,16 +34,26 @@ pub(super) struct Ticket {
     pub(super) structured: bool,
     /// The bytes of data that it keeps in memory.
     pub(super) weight: u64,
+    /// Since when it has waited for the server.
+    pub(super) since: Instant,
 }
 
 impl Request {
-    pub(super) fn check(header: &RequestHeader, terms: Terms) -> Request {
+    pub(super) fn check(header: &RequestHeader, since: Instant, terms: Terms) -> Request {
         let action = action(header, terms);
         let weight = match action {
             Ok(Action::Read | Action::Write) => header.len.into(),
             _ => 0,
         };
-        Request { action, ticket: Ticket { header: *header, structured: terms.structured, weight } }
+        Request {
+            action,
+            ticket: Ticket { header: *header, structured: terms.structured, weight, since },
+        }
+    }
+
+    pub(super) fn need(self) -> Need {
+        let writes = self.action.is_ok_and(Action::writes);
+        Need { bytes: self.ticket.weight, writes, since: self.ticket.since }
     }
 }
 

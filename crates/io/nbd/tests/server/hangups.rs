@@ -137,6 +137,21 @@ fn writes_left_in_a_dead_socket_never_follow_those_of_the_next_connection() {
     });
 }
 
+/// Its socket is empty, as if it were idle, but it may be dead with its close lost.
+#[test]
+fn writes_that_were_read_ahead_hold_the_next_connection_up_too() {
+    with_server(async |recorder, address| {
+        let mut old = connect(address).await;
+        old.write_all(&request(WRITE, OLD).repeat(4096)).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        let mut new = connect(address).await;
+        new.write_all(&request(WRITE, NEW)).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        assert_eq!(*recorder.writes.borrow(), [OLD]);
+        recorder.answer_until(|writes| writes.contains(&NEW)).await;
+    });
+}
+
 #[test]
 fn a_busy_client_does_not_keep_a_second_from_writing() {
     with_server(async |recorder, address| {

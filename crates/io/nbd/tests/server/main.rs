@@ -4,5 +4,6 @@ mod client;
 mod flow;
 mod handshake;
 mod hangups;
+mod overdue;
 mod requests;
 mod streams;

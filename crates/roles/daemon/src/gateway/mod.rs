@@ -9,6 +9,7 @@ mod cache;
 mod desk;
 mod directory;
 mod entrance;
+mod patience;
 mod ration;
 mod translate;
 mod turnstile;

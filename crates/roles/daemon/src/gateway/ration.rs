@@ -1,8 +1,8 @@
 //! How much of one line of requests the gateway reads, given how fast that line is answered.
 //!
-//! A request that has been read must be answered within ten seconds, so a queue in the gateway that
-//! is longer than that ends in errors. A line therefore holds only what it would clear in a short
-//! time at its latest pace. Under overload the rest wait in their sockets.
+//! A request must be answered within ten seconds, so a queue in the gateway that is longer than that
+//! ends in errors. A line therefore holds only what it would clear in a short time at its latest
+//! pace. Under overload the rest wait their turn, which slows their hosts down.
 
 use std::time::{Duration, Instant};
 
@@ -27,7 +27,7 @@ pub(super) struct Ration {
 /// When a request joined its line, and how much that had cleared by then.
 #[derive(Clone, Copy)]
 pub(super) struct Stamp {
-    at: Instant,
+    pub(super) at: Instant,
     cleared: u64,
     /// Whether the line was at its least, so that the request's wait was not of its own making.
     lean: bool,

@@ -4,6 +4,8 @@
 //! its volume has **orphans**. Those are writes still in the machine whose connection has dropped,
 //! or may have. The host will reconnect and write those blocks again, and an orphan must not land
 //! on top of that.
+//!
+//! One that has waited for longer than its line's [`Patience`] fails instead.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -18,6 +20,7 @@ use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::ids::{GroupId, ShardIndex, VolumeId};
 
 use super::budget::Budget;
+use super::patience::Patience;
 use super::ration::{Ration, Stamp};
 
 #[derive(Default)]
@@ -30,7 +33,7 @@ pub(super) struct Turnstile {
 #[derive(Default)]
 struct Books {
     budget: Budget,
-    rations: HashMap<Line, Ration>,
+    lines: HashMap<Line, (Ration, Patience)>,
     waking: bool,
     orphans: HashMap<VolumeId, usize>,
 }
@@ -40,12 +43,18 @@ struct Claim {
     address: VolumeAddress,
     bytes: u64,
     writes: bool,
+    since: Instant,
 }
 
 /// Requests that go at one pace: those of a shard and a class that write, or those that do not.
 type Line = (GroupId, ShardIndex, Class, bool);
 
 impl Claim {
+    fn new(address: VolumeAddress, Need { bytes, writes, since }: Need) -> Claim {
+        // At least a block, so that a limit on bytes limits the number of requests too.
+        Claim { address, bytes: bytes.max(BLOCK), writes, since: since.into_std() }
+    }
+
     fn line(self) -> Line {
         (self.address.group, self.address.shard, Class::of(self.bytes), self.writes)
     }
@@ -61,14 +70,19 @@ pub(super) struct Permit {
 
 impl Turnstile {
     pub(super) async fn pass(&self, address: VolumeAddress, need: Need) -> Permit {
-        // At least a block, so that a limit on bytes limits the number of requests too.
-        let claim = Claim { address, bytes: need.bytes.max(BLOCK), writes: need.writes };
+        let claim = Claim::new(address, need);
         if self.allows(claim) {
             return self.issue(claim);
         }
         let (grant, granted) = oneshot::channel();
         self.waiting.borrow_mut().push((claim, grant));
         granted.await.expect("a waiter is dropped only once it has left")
+    }
+
+    pub(super) fn is_overdue(&self, address: VolumeAddress, need: Need) -> bool {
+        let (books, claim) = (self.books.borrow(), Claim::new(address, need));
+        let patience = books.lines.get(&claim.line()).map(|(_, patience)| *patience);
+        patience.unwrap_or_default().is_over(tokio::time::Instant::now().into_std(), claim.since)
     }
 
     /// A waking gateway has to read to the end of its sockets, to see which hosts have left. So
@@ -80,21 +94,23 @@ impl Turnstile {
     /// Lets through the waiting requests that can go now.
     pub(super) fn advance(&self) {
         let mut waiting = self.waiting.borrow_mut();
-        let due = waiting.extract_if(.., |(claim, grant)| grant.is_closed() || self.allows(*claim));
+        // A permit for one that has left would come back at once, and overstate its line's pace.
+        waiting.retain(|(_, grant)| !grant.is_closed());
+        let due = waiting.extract_if(.., |(claim, _)| self.allows(*claim));
         due.for_each(|(claim, grant)| drop(grant.send(self.issue(claim))));
     }
 
-    fn allows(&self, claim @ Claim { address, bytes, writes }: Claim) -> bool {
+    fn allows(&self, claim @ Claim { address, bytes, writes, .. }: Claim) -> bool {
         let books = self.books.borrow();
         !(writes && books.orphans.contains_key(&address.volume))
             && books.budget.has_room(address.group, bytes)
-            && (books.waking || books.rations.get(&claim.line()).is_none_or(Ration::has_room))
+            && (books.waking || books.lines.get(&claim.line()).is_none_or(|(it, _)| it.has_room()))
     }
 
     fn issue(&self, claim: Claim) -> Permit {
         let mut books = self.books.borrow_mut();
         books.budget.take(claim.address.group, claim.bytes);
-        let ration = books.rations.entry(claim.line()).or_default();
+        let (ration, _) = books.lines.entry(claim.line()).or_default();
         let joined = ration.take(Instant::now(), claim.bytes);
         Permit { books: self.books.clone(), claim, joined, orphan: false }
     }
@@ -117,8 +133,10 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let (mut books, address) = (self.books.borrow_mut(), self.claim.address);
         books.budget.release(address.group, self.claim.bytes);
-        let ration = books.rations.get_mut(&self.claim.line()).expect("a ration is kept");
-        ration.release(Instant::now(), self.claim.bytes, self.joined);
+        let (ration, patience) = books.lines.get_mut(&self.claim.line()).expect("a line is kept");
+        let now = Instant::now();
+        ration.release(now, self.claim.bytes, self.joined);
+        patience.learn(now, self.claim.since, self.joined.at);
         if self.orphan {
             match books.orphans.remove(&address.volume).expect("every orphan is counted") {
                 1 => {}
@@ -135,9 +153,12 @@ mod tests {
 
     use super::*;
 
-    const WRITE: Need = Need { bytes: BLOCK, writes: true };
-    const READ: Need = Need { bytes: BLOCK, writes: false };
-    const LARGE: Need = Need { bytes: 32 << 20, writes: false };
+    /// Bytes, and whether it writes.
+    type Kind = (u64, bool);
+
+    const WRITE: Kind = (BLOCK, true);
+    const READ: Kind = (BLOCK, false);
+    const LARGE: Kind = (32 << 20, false);
 
     struct Asker<'a>(Pin<Box<dyn Future<Output = Permit> + 'a>>);
 
@@ -151,7 +172,8 @@ mod tests {
     }
 
     /// Volume 23 is in group 2.
-    fn ask(turnstile: &Turnstile, volume: u64, need: Need) -> Asker<'_> {
+    fn ask(turnstile: &Turnstile, volume: u64, (bytes, writes): Kind) -> Asker<'_> {
+        let need = Need { bytes, writes, since: tokio::time::Instant::now() };
         let (group, volume) = (GroupId(volume / 10), VolumeId(volume));
         Asker(Box::pin(turnstile.pass(VolumeAddress { group, shard: ShardIndex(0), volume }, need)))
     }
@@ -176,17 +198,17 @@ mod tests {
 
     #[test]
     fn writes_that_have_used_up_their_ration_do_not_hold_up_reads() {
-        let (turnstile, write) = (Turnstile::default(), Need { bytes: 1 << 20, writes: true });
+        let (turnstile, write) = (Turnstile::default(), (1 << 20, true));
         let _held = ask(&turnstile, 10, write).permit().unwrap();
         assert!(ask(&turnstile, 11, write).permit().is_none());
-        assert!(ask(&turnstile, 11, Need { writes: false, ..write }).permit().is_some());
+        assert!(ask(&turnstile, 11, (1 << 20, false)).permit().is_some());
     }
 
     #[test]
     fn a_stalled_group_delays_only_itself_and_its_waiters_go_in_order() {
         let turnstile = Turnstile::default();
         // Its ration is then no limit.
-        drop(ask(&turnstile, 10, Need { bytes: 1 << 40, ..LARGE }).permit().unwrap());
+        drop(ask(&turnstile, 10, (1 << 40, false)).permit().unwrap());
         let [first, _second] = [10, 10].map(|v| ask(&turnstile, v, LARGE).permit().unwrap());
         let mut waiters = [10, 10, 11].map(|volume| ask(&turnstile, volume, LARGE));
         assert!(waiters.iter_mut().all(|waiter| waiter.permit().is_none()));

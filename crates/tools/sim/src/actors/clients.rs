@@ -1,5 +1,7 @@
 //! The hosts at both sites. They are mostly idle, and busy whenever something is going on.
 
+use std::time::Duration;
+
 use twinsite_protocol::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use twinsite_protocol::gateway::{Command, GatewayInput, Tag};
 use twinsite_protocol::ids::{GatewayId, Peer, VolumeId};
@@ -151,7 +153,7 @@ impl Clients {
             Verb::Zero => Command::Write(zeros),
             Verb::Map => Command::Map(extent),
         };
-        let input = GatewayInput::Request(tag, address, command);
+        let input = GatewayInput::Request(tag, address, command, Duration::ZERO);
         world.tell(Peer::Gateway(gateway), Input::Gateway(input));
         tag
     }

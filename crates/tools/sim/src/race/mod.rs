@@ -125,7 +125,10 @@ impl Race {
         let (tag, offset) = (Tag(self.writes), self.world.dice.below(size / WRITE) * WRITE);
         let command = Command::Write(sector::fill(tag, Extent { offset, len: WRITE }));
         self.open.insert(tag, (address, size));
-        self.world.tell(GATEWAY, Input::Gateway(GatewayInput::Request(tag, address, command)));
+        self.world.tell(
+            GATEWAY,
+            Input::Gateway(GatewayInput::Request(tag, address, command, Duration::ZERO)),
+        );
     }
 
     fn run_for(&mut self, span: Duration) {

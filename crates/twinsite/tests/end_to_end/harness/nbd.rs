@@ -86,12 +86,21 @@ impl Connection {
         data: &[u8],
     ) -> Result<(), Failure> {
         self.send(kind, at, len, data)?;
+        let (cookie, error) = self.reply()?;
+        assert_eq!(cookie, self.cookie);
+        if error == 0 { Ok(()) } else { Err(Failure::Refused(error)) }
+    }
+
+    /// The next reply's cookie and error. Cookies count the requests, from 1.
+    pub(crate) fn reply(&mut self) -> Result<(u64, u32), Failure> {
         let reply = self.take(16)?;
-        assert_eq!((number(&reply[..4]), number(&reply[8..])), (0x6744_6698, self.cookie));
-        match number(&reply[4..8]) {
-            0 => Ok(()),
-            error => Err(Failure::Refused(error as u32)),
-        }
+        assert_eq!(number(&reply[..4]), 0x6744_6698);
+        Ok((number(&reply[8..]), number(&reply[4..8]) as u32))
+    }
+
+    /// For another thread to take the replies.
+    pub(crate) fn duplicate(&self) -> Connection {
+        Connection { socket: self.socket.try_clone().unwrap(), ..*self }
     }
 
     pub(crate) fn send(&mut self, kind: u16, at: u64, len: u64, data: &[u8]) -> io::Result<()> {

@@ -204,6 +204,15 @@ impl Backend for Desk {
         self.turnstile.pass(visit.attachment.address, need)
     }
 
+    fn is_overdue(&self, visit: &Visit, need: Need) -> bool {
+        self.turnstile.is_overdue(visit.attachment.address, need)
+    }
+
+    fn refused(&self, need: Need) {
+        let arrived = clock::now().before(need.since.elapsed());
+        self.monitor.borrow_mut().answered(need.writes, arrived, None);
+    }
+
     fn submit(&self, visit: &Visit, command: nbd::Command, reply: Reply, permit: Permit) {
         let volume = &visit.attachment;
         if volume.deleted.get() {
@@ -218,9 +227,11 @@ impl Backend for Desk {
         let arrived = self.arrived.get().unwrap_or_else(clock::now);
         self.arrived.set(Some(arrived));
         let (writes, data_bytes) = translate::work(&command);
-        let running = Running { reply, permit, arrived, writes, data_bytes };
+        let (command, waited) = (translate::command(command), reply.waited());
+        let running =
+            Running { reply, permit, arrived: arrived.before(waited), writes, data_bytes };
         self.running.borrow_mut().insert(tag, running);
-        self.tell(GatewayInput::Request(tag, volume.address, translate::command(command)));
+        self.tell(GatewayInput::Request(tag, volume.address, command, waited));
     }
 
     fn abandon(&self, connection: ConnectionId) {

@@ -180,7 +180,7 @@ async fn growth_shows_on_new_connections_and_deletion_on_old_ones() {
         new.send(WRITE).await;
         let inputs = next_inputs(&desk).await;
         assert!(
-            matches!(inputs[..], [GatewayInput::Request(_, to, _)] if to.volume == VolumeId(2))
+            matches!(inputs[..], [GatewayInput::Request(_, to, ..)] if to.volume == VolumeId(2))
         );
     })
     .await;

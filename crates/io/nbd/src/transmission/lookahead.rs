@@ -1,0 +1,140 @@
+//! Reads on while a connection is held back, only to learn since when its requests have waited.
+//!
+//! All connections share one allowance. One that has used up its part is **blind**: what its client
+//! sends from then on seems younger than it is. See `journal/answers-in-time.md`.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::io;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
+use tokio::time::Instant;
+
+use crate::line::Line;
+
+const PIECE: usize = 128 << 10;
+
+/// What a piece costs beyond its bytes.
+const OVERHEAD: usize = 128;
+
+/// What is left of the bytes that a server may read ahead.
+pub(crate) type Allowance = Rc<Cell<usize>>;
+
+pub(super) struct Lookahead<'a, R> {
+    reader: R,
+    line: Option<&'a Line>,
+    allowance: Allowance,
+    /// With the time at which each was read.
+    pieces: VecDeque<(Instant, Bytes)>,
+    borrowed: usize,
+    /// The stream has ended, which is told once the pieces have been taken.
+    end: Option<io::Result<()>>,
+    arrived: Instant,
+}
+
+/// Why reading ahead has stopped.
+#[derive(PartialEq, Eq)]
+pub(super) enum Halt {
+    Blind,
+    Ended,
+}
+
+impl<'a, R: AsyncRead + Unpin> Lookahead<'a, R> {
+    pub(super) fn new(reader: R, line: Option<&'a Line>, allowance: Allowance) -> Self {
+        let (pieces, arrived) = (VecDeque::new(), Instant::now());
+        Lookahead { reader, line, allowance, pieces, borrowed: 0, end: None, arrived }
+    }
+
+    /// When the bytes that were last taken were first seen.
+    pub(super) fn arrived(&self) -> Instant {
+        self.arrived
+    }
+
+    pub(super) fn borrowed(&self) -> usize {
+        self.borrowed
+    }
+
+    /// A connection borrows only while it has less than remains, which leaves some for the next.
+    pub(super) async fn read_ahead(&mut self) -> Halt {
+        while self.end.is_none() {
+            if self.borrowed + PIECE + OVERHEAD > self.allowance.get() {
+                return Halt::Blind;
+            }
+            self.read_piece().await;
+            tokio::task::yield_now().await;
+        }
+        Halt::Ended
+    }
+
+    async fn read_piece(&mut self) {
+        let piece = std::future::poll_fn(|cx| {
+            // Nothing is kept while the client is silent, and others may borrow meanwhile.
+            if PIECE + OVERHEAD > self.allowance.get() {
+                return Poll::Ready(None);
+            }
+            let mut piece = BytesMut::with_capacity(PIECE);
+            let read = ready!(std::pin::pin!(self.reader.read_buf(&mut piece)).poll(cx));
+            Poll::Ready(Some(read.map(|_| piece)))
+        });
+        match piece.await {
+            None => {}
+            Some(Ok(piece)) if piece.len() == PIECE => self.keep(piece.freeze()),
+            Some(Ok(piece)) if !piece.is_empty() => self.keep(Bytes::copy_from_slice(&piece)),
+            Some(end) => self.end = Some(end.map(drop)),
+        }
+    }
+
+    fn keep(&mut self, piece: Bytes) {
+        self.owe(self.borrowed + piece.len() + OVERHEAD);
+        self.pieces.push_back((Instant::now(), piece));
+    }
+}
+
+impl<R> Lookahead<'_, R> {
+    fn owe(&mut self, borrowed: usize) {
+        self.allowance.update(|left| left + self.borrowed - borrowed);
+        self.borrowed = borrowed;
+        self.line.inspect(|line| line.set_read_ahead(borrowed > 0));
+    }
+}
+
+impl<R: AsyncRead + Unpin> AsyncRead for Lookahead<'_, R> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        out: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let this = self.get_mut();
+        let Some((arrived, piece)) = this.pieces.front_mut() else {
+            if let Some(end) = &mut this.end {
+                return Poll::Ready(std::mem::replace(end, Ok(())));
+            }
+            let read = ready!(Pin::new(&mut this.reader).poll_read(cx, out));
+            this.arrived = Instant::now();
+            return Poll::Ready(read);
+        };
+        this.arrived = *arrived;
+        let mut repaid = piece.len().min(out.remaining());
+        out.put_slice(&piece[..repaid]);
+        piece.advance(repaid);
+        if piece.is_empty() {
+            this.pieces.pop_front();
+            repaid += OVERHEAD;
+        }
+        if this.pieces.is_empty() {
+            this.pieces.shrink_to_fit();
+        }
+        this.owe(this.borrowed - repaid);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<R> Drop for Lookahead<'_, R> {
+    fn drop(&mut self) {
+        self.owe(0);
+    }
+}
