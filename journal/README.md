@@ -11,6 +11,7 @@ written when the decision was made, so its figures are of that day. The present 
 - [bulk-on-a-noisy-path](bulk-on-a-noisy-path.md): telling a hiccup from a queue.
 - [gateway-budget](gateway-budget.md): sharing a gateway's memory, so that one stalled group stops no other.
 - [overload-without-errors](overload-without-errors.md): three reasons why requests ran out of time in a queue.
+- [answers-in-time](answers-in-time.md): knowing how long a request has waited, when nothing in it says so.
 - [nbd-on-the-gateways-thread](nbd-on-the-gateways-thread.md): an NBD server with no task for each request.
 - [one-task-owns-the-sockets](one-task-owns-the-sockets.md): what a hop between threads costs, and how it is avoided.
 - [keeping-vigil](keeping-vigil.md): polling between steady writes, without robbing other threads.

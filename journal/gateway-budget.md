@@ -25,7 +25,8 @@ connection are unanswered. That applies to every connection to the volume, not o
 because Linux's NBD client retries on whichever connection is still open.
 
 **Limits of this.**
-- The 10 seconds count from when a request is read. Under overload a host waits longer.
+- The 10 seconds count from when a request is read. Under overload a host waits longer. That was
+  [changed later](answers-in-time.md).
 - A client that stops for a second in the middle of a payload loses its permit, or a few paused
   hosts could keep the pool. What it has sent then counts in the hoard, below.
 - Two or more stalled groups with requests of many MiB can use up the pool. Other groups then go

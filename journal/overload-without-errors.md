@@ -54,7 +54,8 @@ missed the close behind it. No ration applies while it wakes.
 - It makes errors unlikely, not impossible. A line's pace can still fall more than 25 times at once, a burst over hundreds
   of idle groups can be more than a narrow link clears, and so can a few requests of 32 MiB.
 - The other way is to stop the clock for a request that only waits its turn. That would end these errors, and with them
-  the promise of an answer within ten seconds. It was not built.
+  the promise of an answer within ten seconds. It was not built. Later the clock was made to
+  [run in the socket too](answers-in-time.md).
 - A gateway reads less from a host whose group is stalled, so a close is sooner hidden behind a full socket.
 - One slow peer fills a lead's one window, and so slows that lead's other groups.
 - Under such overload the sluice gives bulk little. The mixed load above carried 77 to 118 MB/s in all.
