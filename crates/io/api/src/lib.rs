@@ -19,5 +19,9 @@ pub use standing::Standing;
 pub const BODY_BYTES_MAX: usize = 256 << 20;
 
 fn read_body(response: &mut ureq::http::Response<ureq::Body>) -> Result<Vec<u8>, ureq::Error> {
-    response.body_mut().with_config().limit(BODY_BYTES_MAX as u64).read_to_vec()
+    let announced = response.body().content_length().unwrap_or_default();
+    let mut bytes = Vec::with_capacity(announced.min(BODY_BYTES_MAX as u64) as usize);
+    let mut body = response.body_mut().with_config().limit(BODY_BYTES_MAX as u64).reader();
+    std::io::Read::read_to_end(&mut body, &mut bytes)?;
+    Ok(bytes)
 }

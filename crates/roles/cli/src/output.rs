@@ -1,12 +1,14 @@
 //! Writes answers for people or for scripts.
 
-use std::io::{ErrorKind, Write};
+use std::io::{self, BufWriter, ErrorKind, Write};
 use std::time::Duration;
 
 use comfy_table::Table;
 use serde::Serialize;
 pub(crate) use twinsite_api::words::{count, some_of};
 use twinsite_protocol::ids::Site;
+
+const JSON_BUFFER: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Format {
@@ -25,12 +27,18 @@ impl Format {
         answer: &T,
         in_words: impl FnOnce(&T) -> String,
     ) -> anyhow::Result<()> {
-        write_line(&if self.json { serde_json::to_string(answer)? } else { in_words(answer) })
+        if !self.json {
+            return write_line(&in_words(answer));
+        }
+        // It may run to megabytes, so it is never held whole.
+        let mut out = BufWriter::with_capacity(JSON_BUFFER, io::stdout().lock());
+        let written = serde_json::to_writer(&mut out, answer).map_err(io::Error::from);
+        was_read(written.and_then(|()| writeln!(out)).and_then(|()| out.flush())).map(drop)
     }
 
     /// Something to read before the answer. It stays out of the way of JSON.
     pub(crate) fn remark(self, text: &str) -> anyhow::Result<()> {
-        if self.json { Ok(writeln!(std::io::stderr(), "{text}")?) } else { write_line(text) }
+        if self.json { Ok(writeln!(io::stderr(), "{text}")?) } else { write_line(text) }
     }
 }
 
@@ -40,8 +48,12 @@ fn write_line(text: &str) -> anyhow::Result<()> {
 
 /// Returns false if the reader, such as `head`, has had enough.
 pub(crate) fn offer(text: &str) -> anyhow::Result<bool> {
-    let mut out = std::io::stdout().lock();
-    match out.write_all(text.as_bytes()).and_then(|()| out.flush()) {
+    let mut out = io::stdout().lock();
+    was_read(out.write_all(text.as_bytes()).and_then(|()| out.flush()))
+}
+
+fn was_read(written: io::Result<()>) -> anyhow::Result<bool> {
+    match written {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(false),
         result => Ok(result.map(|()| true)?),
     }
