@@ -35,6 +35,44 @@ On a machine with two to five times as many runnable threads as cores, taken in 
 the last step cannot be told from noise. With the whole lab and its clients on two shared cores the scenario passed, with
 a stall of 2.44 s.
 
+## A second round
+That build later stalled for 2.03 s on 12 shared cores. A timeline of each thread showed why. Every alarm rang at once, so all
+12,000 groups took each step before any took the next, in the order of their random ids. Every visit missed the caches, and the
+gateways had nothing to do until the witness had finished. The rules and the encodings again stayed as they were.
+
+The figures are CPU seconds of the main thread during the decisions, from one profile each on a busy machine.
+
+| Step | Witness | A node | Stall |
+|---|---|---|---|
+| Before | 0.83 | 0.75 | 1.96 s |
+| Clones of a configuration share it, small maps lie inside their owners, and a node wakes its groups in waves, one a tick | 0.44 | 0.56 | 1.61 s |
+| Alarms ring in the order in which they were set, which is the order of the groups in memory | 0.25 | 0.36 | 1.48 s |
+
+On two cores everybody's work counts, and the manager did more than the witness, because the audit keeps asking for `status`.
+So its tables are in the order of creation too, it keeps freed memory for half a minute, and `status` copies its answer less.
+Gateways find a shard by hash. These small steps were not measured one by one.
+
+Old and new took turns on an idle 32-core machine, with the lab on its disk, in two sittings:
+
+| Stall in seconds | All 32 cores | Lab and clients on two cores |
+|---|---|---|
+| Old | 1.64, 1.58, 1.38 | 2.40, 2.44, 2.44 |
+| Most of the changes, with waves of 1,536 | 1.47, 1.40, 1.37 | 2.09, 2.07, 2.02 |
+| Old, again | 1.83, 1.64, 1.56 | 2.69, 2.37, 2.55 |
+| **All of them**, with waves of 2,048 | **1.44, 1.38, 1.48** | **2.13, 1.85, 1.90** |
+
+The aims were 1.35 s and 2 s. The first was missed, and the second in one run of three. On two cores that other work shared, the
+new builds stalled for 2.23 to 2.56 s. The nodes are now the slowest part, and no function takes a tenth of their time. The last
+0.1 s or so is the audit collecting its 12,000 answers in turn.
+
+Not built: holding reports back during a stampede, since the manager takes 1.5 s of silence for absence; and filing dockets
+by age instead of by id, which would let a save touch fewer pages, and might spare half of the 0.1 s that saving takes.
+
+## The witness's memory
+It took 0.7 MiB for each node. Each of a node's two lanes reserved 256 KiB to read into and 64 KiB to read ahead, and huge pages
+made it all real. A lane now starts with 1 KiB and doubles it when a read fills it, and a witness reads ahead by 8 KiB. In an idle lab
+of 2 and of 128 nodes the witness took 28 and 108 MiB before, and 29 and 33 MiB after.
+
 ## A clean shutdown is a stampede too
 A node that is told to stop offered all its groups at once. With 3,000 copies on it hosts stalled for 278 and 303 ms, where
 the target is 200. It now hands over 256 at a time, and they stalled for 114 and 121 ms.
