@@ -7,7 +7,7 @@
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
-use twinsite_api::admin::CatalogState;
+use twinsite_api::admin::{CatalogState, Event};
 use twinsite_api::transport;
 use twinsite_etcd::{Client, LeaseId, Op};
 use twinsite_identity::{Credential, Role};
@@ -41,6 +41,8 @@ struct Candidate {
     preferred: bool,
     /// The incumbent's place in the catalog.
     tenure: Option<Bookmark>,
+    /// What operators did in its last tenure that it could not save. It is saved in the next.
+    unsaved_acts: Vec<(u64, Event)>,
     vacant_since: Option<Instant>,
     last_answer: Instant,
     complained: bool,
@@ -60,6 +62,7 @@ pub(crate) fn stand(
         name: format!("{lease:?}").into_bytes(),
         preferred: settings.preferred,
         tenure: None,
+        unsaved_acts: Vec::new(),
         vacant_since: None,
         last_answer: Instant::now(),
         complained: false,
@@ -157,7 +160,10 @@ impl Candidate {
         self.leave();
         let catalog = Etcd::open(&self.etcd, &self.name)?;
         let bookmark = catalog.bookmark();
-        self.office.install((self.appoint)(Box::new(catalog))?, term);
+        let incumbent = (self.appoint)(Box::new(catalog))?;
+        let acts = std::mem::take(&mut self.unsaved_acts);
+        incumbent.manager.update(|state| state.history.inherit(acts));
+        self.office.install(incumbent, term);
         self.tenure = Some(bookmark);
         tracing::info!(term, "this manager is the active one");
         Ok(())
@@ -165,6 +171,8 @@ impl Candidate {
 
     fn leave(&mut self) {
         self.tenure = None;
-        self.office.vacate();
+        if let Some(incumbent) = self.office.vacate() {
+            self.unsaved_acts = incumbent.manager.state().history.unsaved_acts().collect();
+        }
     }
 }

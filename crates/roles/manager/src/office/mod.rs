@@ -67,10 +67,9 @@ impl Office {
         self.inside().term = term;
     }
 
-    fn vacate(&self) {
-        if self.inside().incumbent.take().is_some() {
-            tracing::warn!("this manager is no longer the active one");
-        }
+    fn vacate(&self) -> Option<Arc<Incumbent>> {
+        let incumbent = self.inside().incumbent.take();
+        incumbent.inspect(|_| tracing::warn!("this manager is no longer the active one"))
     }
 
     fn set_catalog(&self, catalog: CatalogState) {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use twinsite_api::admin::Event;
+use twinsite_api::admin::{Event, EventKind};
 
 use crate::catalog::{Edit, Key, Record};
 
@@ -27,11 +27,29 @@ impl History {
     pub(crate) fn edits(&self) -> impl Iterator<Item = Edit> {
         let oldest = self.events.front().map_or(0, |(number, _)| *number);
         let dropped = self.saved.start..oldest.min(self.saved.end);
-        let first_unsaved = self.events.partition_point(|(number, _)| *number < self.saved.end);
-        let unsaved = self.events.range(first_unsaved..).cloned();
+        let unsaved = self.unsaved().cloned();
         dropped
             .map(|number| Edit::Remove(Key::Event(number)))
             .chain(unsaved.map(|(number, event)| Edit::Put(Record::Event(number, event))))
+    }
+
+    fn unsaved(&self) -> impl Iterator<Item = &(u64, Event)> {
+        self.events.range(self.events.partition_point(|(number, _)| *number < self.saved.end)..)
+    }
+
+    /// What operators have done that may not be in the catalog. A successor would learn of any other
+    /// event from the reports.
+    pub(crate) fn unsaved_acts(&self) -> impl Iterator<Item = (u64, Event)> {
+        self.unsaved().filter(|(_, event)| event.kind == EventKind::Administration).cloned()
+    }
+
+    /// Takes on a predecessor's [`History::unsaved_acts`], but for those that were saved after all.
+    pub(crate) fn inherit(&mut self, mut acts: Vec<(u64, Event)>) {
+        acts.retain(|act| {
+            let place = self.events.partition_point(|(number, _)| *number < act.0);
+            self.events.get(place) != Some(act)
+        });
+        acts.into_iter().for_each(|(_, event)| self.push(event));
     }
 
     pub(super) fn push(&mut self, event: Event) {
@@ -67,6 +85,20 @@ mod tests {
     use crate::state::State;
 
     use super::*;
+
+    #[test]
+    fn a_successor_has_each_act_once_whether_or_not_a_failed_write_went_through() {
+        let mut state = State::new(Vec::new(), Vec::new());
+        state.record(None, None, "first".into());
+        state.record(None, None, "second".into());
+        for went_through in 0..=2 {
+            let records = state.history.unsaved().cloned().map(|(at, it)| Record::Event(at, it));
+            let mut successor = State::new(Vec::new(), records.take(went_through).collect());
+            successor.history.inherit(state.history.unsaved_acts().collect());
+            assert!(successor.history.events().eq(state.history.events()));
+            assert_eq!(successor.history.edits().count(), 2 - went_through);
+        }
+    }
 
     #[test]
     fn the_catalog_keeps_exactly_the_latest_events() {
