@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::damage::LogDamage;
 use super::resync::{Missed, MissedStep, Staging, StagingStep};
 use crate::config::{Config, Era};
 use crate::extent::Piece;
@@ -86,7 +87,9 @@ impl Ledger {
     pub fn apply(&mut self, record: &Record, changes: &mut Vec<Change>) {
         match record {
             Record::Damaged => {
-                self.copies.values_mut().for_each(|copy| Arc::make_mut(copy).damaged = true)
+                for copy in self.copies.values_mut() {
+                    Arc::make_mut(copy).damage = LogDamage::SinceAdoption;
+                }
             }
             Record::Flush => {}
             Record::ResyncLimit(limit) => self.resync_limit = *limit,
@@ -167,8 +170,7 @@ pub(super) struct Copy {
     pub(super) log: Log,
     /// The era whose history the log belongs to.
     pub(super) era: Era,
-    /// Whether durable records were lost, so that only another member can vouch for the log.
-    pub(super) damaged: bool,
+    pub(super) damage: LogDamage,
     pub(super) at_risk: AtRisk,
     /// Whether it was a member until a promotion left it out.
     pub(super) deposed: bool,
@@ -223,7 +225,7 @@ impl Copy {
             },
             log: Log::default(),
             era: Era::default(),
-            damaged: false,
+            damage: LogDamage::None,
             at_risk: AtRisk::default(),
             deposed: false,
             missed: BTreeMap::new(),
@@ -239,10 +241,14 @@ impl Copy {
             Step::Enter(view, tail) => self.log.enter(*view, tail),
             Step::Pledge(pledge) => match &**pledge {
                 Pledge::InForce(config) => self.come_under(config, changes),
+                pledge @ Pledge::Adopt(_) => {
+                    self.damage.adopt();
+                    self.allegiance.apply(pledge);
+                }
                 pledge => self.allegiance.apply(pledge),
             },
             Step::Probe => {}
-            Step::Vouched => self.damaged = false,
+            Step::Vouched => self.damage = LogDamage::None,
             Step::Mend(volume, pieces) => {
                 self.missed.values_mut().for_each(|missed| missed.note_mended(*volume, pieces));
                 let write = |piece| Change::Write { volume: *volume, piece };
@@ -289,7 +295,7 @@ impl Copy {
 
         if std::mem::replace(&mut self.era, config.id.era) != config.id.era {
             self.discard_staged(changes);
-            self.damaged = false;
+            self.damage.start_afresh();
         }
         let before = before.filter(|before| before.id.era == config.id.era);
         if !before.as_ref().is_some_and(|before| config.continues_exposure_of(before)) {
@@ -304,5 +310,77 @@ impl Copy {
         {
             self.missed.insert(removed.node, Box::new(Missed::since(basis)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Seal;
+    use crate::ids::{ShardIndex, Site};
+    use crate::layout::{Resume, WhenStale};
+    use crate::message::StagingId;
+
+    const GROUP: GroupId = GroupId(0);
+    const ME: NodeId = NodeId(0);
+    const SEAT: Seat = Seat { shard: ShardIndex(0), site: Site::A, node: ME };
+
+    fn layout() -> Layout {
+        Layout {
+            group: GROUP,
+            revision: 1,
+            prefer: Site::A,
+            when_stale: WhenStale::Forward,
+            resume: Resume::Auto,
+            seats: vec![SEAT, Seat { site: Site::B, node: NodeId(1), ..SEAT }],
+            vacating: Vec::new(),
+            founded: false,
+            volumes: Vec::new(),
+            deleted_volumes: Vec::new(),
+            verify: 0,
+            resync: Default::default(),
+        }
+    }
+
+    fn pledge(pledge: Pledge) -> Record {
+        Record::Step(GROUP, Step::Pledge(Box::new(pledge)))
+    }
+
+    /// A copy that has resigned takes `steps`, and then `grant` comes into force.
+    fn check_fresh_start(steps: &[Record], grant: Config) {
+        let adopt = pledge(Pledge::Adopt(grant.clone()));
+        for (order, stays_damaged) in
+            [([Record::Damaged, adopt.clone()], false), ([adopt, Record::Damaged], true)]
+        {
+            let first = [Record::Layout(ME, Box::new(layout())), pledge(Pledge::Resign)];
+            let last = [pledge(Pledge::InForce(grant.clone()))];
+            let mut ledger = Ledger::default();
+            for record in [&first[..], steps, &order, &last].concat() {
+                ledger.apply(&record, &mut Vec::new());
+            }
+            let copy = ledger.copy(GROUP).unwrap();
+            assert_eq!(copy.allegiance.image, Image::Current);
+            assert_eq!(copy.damage.exists(), stays_damaged);
+        }
+    }
+
+    #[test]
+    fn an_admission_makes_up_only_for_damage_from_before_it_was_adopted() {
+        let mut grant = Config::first(&layout());
+        grant.id.epoch += 1;
+        grant.admissions.push((ME, Seal(1)));
+        let handover = Copy::new(NodeId(1), &layout()).unwrap().handover(ME);
+        let steps = [
+            StagingStep::Begin { id: StagingId(1), committed: Index(0) },
+            StagingStep::Seal(Seal(1), Box::new(handover)),
+        ];
+        check_fresh_start(&steps.map(|step| Record::Step(GROUP, Step::Staging(step))), grant);
+    }
+
+    #[test]
+    fn so_does_a_promotion() {
+        let mut grant = Config::first(&layout());
+        grant.id.era = Era { promotions: 1, ..grant.id.era };
+        check_fresh_start(&[], grant);
     }
 }

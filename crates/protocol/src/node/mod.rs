@@ -5,6 +5,7 @@
 //! windows. Events only take note; [`Machine::poll`] then advances each replica that they touched,
 //! so that a batch of events costs one round of acknowledgements.
 
+mod damage;
 mod departure;
 mod host;
 mod interface;

@@ -120,7 +120,7 @@ impl Replica {
         };
         let credit = match self.trust {
             Fitness::Trusted => Credit::Trusted,
-            _ if cx.copy.damaged => Credit::Damaged,
+            _ if cx.copy.damage.exists() => Credit::Damaged,
             _ => Credit::Unvouched,
         };
         Stance::Member { readiness, credit, log_end }
@@ -182,7 +182,7 @@ impl Replica {
                 _ => Reach { era: cx.copy.era, index: cx.copy.log.end().index },
             },
             sealed: cx.copy.sealed_reach().filter(|_| allegiance.adopted.is_some()),
-            damaged: cx.copy.damaged,
+            damaged: cx.copy.damage.exists(),
             answered: self.petition.answered(),
             suspects,
             met,

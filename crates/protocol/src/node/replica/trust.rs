@@ -52,15 +52,15 @@ impl Replica {
             Evidence::Vouched => Fitness::Trusted,
             Evidence::Lacking => Fitness::Unvouched,
             _ if !long_enough => Fitness::Doubtful,
-            Evidence::Unrivalled { alone: true } if cx.copy.damaged => Fitness::Doubtful,
-            Evidence::Unrivalled { alone: false } if cx.copy.damaged => Fitness::Unvouched,
+            Evidence::Unrivalled { alone: true } if cx.copy.damage.exists() => Fitness::Doubtful,
+            Evidence::Unrivalled { alone: false } if cx.copy.damage.exists() => Fitness::Unvouched,
             Evidence::Corroborated | Evidence::Unrivalled { .. } => Fitness::Trusted,
         };
         let promoted = self.promotion.is_some_and(|(id, _)| id.era == config.id.era);
         self.self_vouched = self.trust == Fitness::Trusted
             && matches!((evidence, voucher), (Evidence::Unrivalled { .. }, None))
             && !promoted;
-        if self.trust == Fitness::Trusted && cx.copy.damaged {
+        if self.trust == Fitness::Trusted && cx.copy.damage.exists() {
             cx.record(Step::Vouched);
         }
     }

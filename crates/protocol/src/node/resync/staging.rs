@@ -115,10 +115,10 @@ impl Copy {
         let gone = volumes.into_iter().filter(|volume| !log.volumes().contains_key(volume));
         changes.extend(gone.map(|volume| Change::DropVolume { volume }));
         (self.era, self.log, self.at_risk, self.missed) = (era, log, at_risk, missed);
-        self.damaged = false;
+        self.damage.start_afresh();
     }
 
-    pub(super) fn handover(&self, joiner: NodeId) -> Handover {
+    pub(in crate::node) fn handover(&self, joiner: NodeId) -> Handover {
         let portable = |node: NodeId, missed: &Missed| {
             node != joiner
                 && missed.dirty.encoded_len() + missed.losses.encoded_len() <= HANDOVER_MAP_MAX

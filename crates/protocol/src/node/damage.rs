@@ -1,0 +1,32 @@
+//! Whether a copy has lost durable records, so that only another member can vouch for its log.
+//!
+//! An admission or a promotion gives a copy a fresh start, which makes up for what it had lost by
+//! the time that it adopted the grant. What it lost after that may have been the fresh start itself,
+//! and writes that it then acknowledged.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum LogDamage {
+    None,
+    BeforeAdoption,
+    SinceAdoption,
+}
+
+impl LogDamage {
+    pub(super) fn exists(self) -> bool {
+        self != LogDamage::None
+    }
+
+    pub(super) fn adopt(&mut self) {
+        if self.exists() {
+            *self = LogDamage::BeforeAdoption;
+        }
+    }
+
+    pub(super) fn start_afresh(&mut self) {
+        if *self == LogDamage::BeforeAdoption {
+            *self = LogDamage::None;
+        }
+    }
+}
