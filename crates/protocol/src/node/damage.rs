@@ -6,9 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum LogDamage {
     None,
+    /// The next fresh start makes up for it.
     BeforeAdoption,
     SinceAdoption,
 }

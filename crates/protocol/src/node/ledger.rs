@@ -52,6 +52,8 @@ pub enum Step {
     Verified(u64),
     Missed(NodeId, MissedStep),
     Staging(StagingStep),
+    /// The log has turned out to be short of the witness's voucher, so it has lost entries.
+    FellShort,
 }
 
 impl Record {
@@ -248,6 +250,7 @@ impl Copy {
                 pledge => self.allegiance.apply(pledge),
             },
             Step::Probe => {}
+            Step::FellShort => self.damage = self.damage.max(LogDamage::BeforeAdoption),
             Step::Vouched => self.damage = LogDamage::None,
             Step::Mend(volume, pieces) => {
                 self.missed.values_mut().for_each(|missed| missed.note_mended(*volume, pieces));

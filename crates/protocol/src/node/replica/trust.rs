@@ -15,6 +15,9 @@
 //! |                                                          | Damaged              | Doubtful  |
 //! |                                                          | Whole                | Trusted   |
 //!
+//! A log that has once been short of the voucher counts as damaged from then on. Levelling may make
+//! it long enough, but it is then only as good as the log that it was levelled from.
+//!
 //! An unvouched member waits for the others, and a doubtful one for the operator.
 
 use super::Replica;
@@ -44,9 +47,13 @@ impl Replica {
     pub(super) fn seek_trust(&mut self, cx: &mut Cx) {
         let wanting = self.trust != Fitness::Trusted && self.petition.is_confirmed();
         let Some(config) = cx.membership().filter(|_| wanting) else { return };
-        let Some(voucher) = self.petition.voucher(config.id.era) else { return };
+        let era = config.id.era;
+        let Some(voucher) = self.petition.voucher(era) else { return };
         let evidence = self.evidence(cx, config, voucher);
         let long_enough = Some(cx.copy.log.end().index) >= voucher;
+        if !long_enough && !cx.copy.damage.exists() {
+            cx.record(Step::FellShort);
+        }
         self.trust = match evidence {
             _ if sabotage::active(Bug::TrustOwnDisk) => Fitness::Trusted,
             Evidence::Vouched => Fitness::Trusted,
@@ -56,7 +63,7 @@ impl Replica {
             Evidence::Unrivalled { alone: false } if cx.copy.damage.exists() => Fitness::Unvouched,
             Evidence::Corroborated | Evidence::Unrivalled { .. } => Fitness::Trusted,
         };
-        let promoted = self.promotion.is_some_and(|(id, _)| id.era == config.id.era);
+        let promoted = self.promotion.is_some_and(|(id, _)| id.era == era);
         self.self_vouched = self.trust == Fitness::Trusted
             && matches!((evidence, voucher), (Evidence::Unrivalled { .. }, None))
             && !promoted;

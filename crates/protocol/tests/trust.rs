@@ -1,0 +1,118 @@
+//! Two members restart, the one at site a on an old disk. Whether they go on depends on the other.
+
+mod common;
+
+use std::time::Duration;
+
+use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer, ShardIndex, Site, VolumeId, WitnessId};
+use twinsite_protocol::layout::{Layout, Resume, Seat, WhenStale};
+use twinsite_protocol::log::{Entry, View};
+use twinsite_protocol::node::{Ledger, Node, NodeInput, NodeOptions, NodeOutput, Record, Step};
+use twinsite_protocol::status::{CopyState, Wait};
+use twinsite_protocol::time::{Instant, TICK};
+use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::{Effect, Event, Machine};
+
+use self::common::poll;
+
+const GROUP: GroupId = GroupId(0);
+const WITNESS: WitnessId = WitnessId(0);
+const NODES: [NodeId; 2] = [NodeId(0), NodeId(1)];
+
+fn disk(node: NodeId, entries: u64) -> Ledger {
+    let seat = |site, node| Seat { shard: ShardIndex(0), site, node };
+    let layout = Layout {
+        group: GROUP,
+        revision: 1,
+        prefer: Site::A,
+        when_stale: WhenStale::Forward,
+        resume: Resume::Auto,
+        seats: vec![seat(Site::A, NODES[0]), seat(Site::B, NODES[1])],
+        vacating: Vec::new(),
+        founded: false,
+        volumes: Vec::new(),
+        deleted_volumes: Vec::new(),
+        verify: 0,
+        resync: Default::default(),
+    };
+    let mut ledger = Ledger::default();
+    ledger.apply(&Record::Layout(node, Box::new(layout)), &mut Vec::new());
+    let entry = |volume| Step::Append(Entry::Resize { volume: VolumeId(volume), size: 4096 });
+    let view = Step::Enter(View { number: 1, nonce: 0 }, Box::default());
+    for step in [view].into_iter().chain((0..entries).map(entry)) {
+        ledger.apply(&Record::Step(GROUP, step), &mut Vec::new());
+    }
+    ledger
+}
+
+/// Starts the nodes on these disks, and returns how they stand five seconds later.
+fn run(now: &mut Instant, witness: &mut Witness, disks: [Ledger; 2]) -> [CopyState; 2] {
+    let (mut disks, scrub_pause) = (disks.into_iter(), Duration::from_secs(3600));
+    let mut nodes = NODES.map(|id| {
+        let seed = now.0 + u64::from(id.0);
+        let options = NodeOptions { id, witnesses: vec![WITNESS], seed, scrub_pause };
+        let mut node = Node::new(options, disks.next().unwrap(), Lsn(0), *now);
+        for peer in [Peer::Witness(WITNESS), Peer::Node(NodeId(1 - id.0))] {
+            node.handle(*now, Event::Connected(peer));
+        }
+        witness.handle(*now, Event::Connected(Peer::Node(id)));
+        node
+    });
+    let end = *now + Duration::from_secs(5);
+    while *now < end {
+        *now = *now + TICK;
+        NODES.into_iter().for_each(|id| poll_node(*now, id, &mut nodes, witness));
+        poll_witness(*now, &mut nodes, witness);
+    }
+    nodes.map(|node| node.status(*now).remove(0).state)
+}
+
+fn poll_node(now: Instant, id: NodeId, nodes: &mut [Node; 2], witness: &mut Witness) {
+    let (index, from) = (id.0 as usize, Peer::Node(id));
+    for effect in poll(&mut nodes[index], now) {
+        match effect {
+            Effect::Send(Peer::Witness(_), it) => witness.handle(now, Event::Message(from, it)),
+            Effect::Send(_, it) => nodes[1 - index].handle(now, Event::Message(from, it)),
+            Effect::Local(NodeOutput::Journal(lsn, _)) => {
+                nodes[index].handle(now, Event::Local(NodeInput::Synced(lsn)));
+            }
+            _ => {}
+        }
+    }
+}
+
+fn poll_witness(now: Instant, nodes: &mut [Node; 2], witness: &mut Witness) {
+    for effect in poll(witness, now) {
+        match effect {
+            Effect::Send(Peer::Node(to), it) => {
+                nodes[to.0 as usize].handle(now, Event::Message(Peer::Witness(WITNESS), it));
+            }
+            Effect::Local(WitnessOutput::Save(id, ..)) => {
+                witness.handle(now, Event::Local(WitnessInput::Saved(id)));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The witness has been told of three entries, and the old disk has two.
+fn beside_an_old_disk(other: Ledger) -> [CopyState; 2] {
+    let mut now = Instant(0);
+    let mut witness = Witness::new(WITNESS, 2, Vec::new(), now);
+    let before = run(&mut now, &mut witness, NODES.map(|node| disk(node, 3)));
+    assert_eq!(before, [CopyState::Serving, CopyState::Serving]);
+    run(&mut now, &mut witness, [disk(NODES[0], 2), other])
+}
+
+#[test]
+fn a_whole_log_brings_an_old_one_up_to_date() {
+    assert_eq!(beside_an_old_disk(disk(NODES[1], 3)), [CopyState::Serving, CopyState::Serving]);
+}
+
+/// It may have lost entries that the witness had yet to be told of.
+#[test]
+fn a_damaged_log_is_not_vouched_for_by_one_that_was_levelled_from_it() {
+    let mut damaged = disk(NODES[1], 3);
+    damaged.apply(&Record::Damaged, &mut Vec::new());
+    assert_eq!(beside_an_old_disk(damaged), NODES.map(|_| CopyState::Waiting(Wait::Promotion)));
+}
