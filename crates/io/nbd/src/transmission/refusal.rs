@@ -21,6 +21,9 @@ use crate::{Answer, Backend, ConnectionError, Failure};
 /// A client that has kept a sweep waiting this long in all has no queue left.
 const QUIET: Duration = Duration::from_millis(100);
 
+/// It is allowed this much more for each MiB that it sends, since it may have to copy that first.
+const QUIET_PER_MIB: Duration = Duration::from_millis(2);
+
 /// How long errors are held back, and how many.
 const HOLD: Duration = Duration::from_secs(1);
 const SWEEP_MAX: usize = 32_768;
@@ -51,6 +54,7 @@ pub(super) async fn refuse(
             }
         }
         swept.push(request);
+        quiet = quiet.saturating_sub(QUIET_PER_MIB * (unread >> 20) as u32);
         let began = Instant::now();
         if began < end
             && swept.len() < SWEEP_MAX
