@@ -18,6 +18,9 @@ fn memory(pid: u64, field: &str) -> u64 {
 /// The promised ten seconds, and some for a busy machine to run the test's own threads.
 const IN_TIME: Duration = Duration::from_secs(12);
 
+/// No write of a single burst may fail sooner, however slow the machine is.
+const TOO_SOON: Duration = Duration::from_millis(7500);
+
 /// Each host has `depth` writes of `size` outstanding from the start, and makes `count` in all.
 /// Every one must be answered in time, however long it was stuck behind the others. Returns how
 /// many failed.
@@ -40,7 +43,7 @@ fn flood(lab: &Lab, hosts: usize, size: u64, depth: usize, count: usize) -> usiz
                 let (cookie, error) = receiver.reply().unwrap();
                 let took = times[cookie as usize - 1].elapsed();
                 assert!(took < IN_TIME, "write {cookie} was answered after {took:?}");
-                assert!(error == 0 || error == EIO);
+                assert!(error == 0 || error == EIO && took > TOO_SOON, "{error} after {took:?}");
                 failed += usize::from(error != 0);
             }
             failed
@@ -72,11 +75,19 @@ fn a_long_overload_of_short_waits_gives_no_error() {
     expect_little_memory(&lab);
 }
 
+/// These are more than the gateway may hold, and the link needs 6 s for them.
+#[test]
+fn a_burst_of_large_writes_waits_in_the_sockets() {
+    let lab = behind_a_link_of("400Mbit");
+    assert!(flood(&lab, 36, 8 * MIB, 1, 1) < 18);
+    expect_little_memory(&lab);
+}
+
 /// The link would need 20 s for these writes.
 #[test]
 fn a_burst_that_cannot_be_served_in_time_is_answered_in_time() {
     let lab = behind_a_link_of("200Mbit");
-    assert!((1..60).contains(&flood(&lab, 60, 8 * MIB, 1, 1)));
+    assert!((1..=50).contains(&flood(&lab, 60, 8 * MIB, 1, 1)));
     expect_little_memory(&lab);
 }
 
