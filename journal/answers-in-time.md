@@ -53,6 +53,25 @@ happened waits only 4 s, for the next 10 s. What was written successfully, over 
 What has been read ahead counts as still in the socket, where a new connection waits for older ones. Else a dead host's connection would
 have looked idle.
 
+## Whose turn it is
+The audit then found errors in overloads that could have been served: 64 MiB always outstanding at 100 Mb/s, or 5.4 s each in order of age.
+Connections took turns by request, so beside a host that kept writing 32 MiB the others got 128 KiB every 2.7 s. That used to be a very long wait, and now was an error.
+
+- *Oldest first.* A quiet volume would wait as long as its busy neighbour, and fail with it. Not built.
+- *Turns by bytes.* The host with the large writes would get a ninth of the link, and fail instead. Not built.
+- **A request that fills the ration by itself may not pass much older ones, and a wait for older connections costs no place (chosen).**
+
+| Errors, one run each | Before | After |
+|---|---|---|
+| One host with 32 MiB, and eight with 32 of 128 KiB | 393 of 860 | 0 of 1,211 |
+| 16 connections to one volume, with 32 of 128 KiB | 19 and 20 of 2,900 | 0, but the slowest took 8.3 s |
+| 64 connections to one volume, with 1 MiB | 45 of 344 | 29 of 327 |
+
+The audit guessed that the last two were unfair turns as well. But with a volume for each of the 16 every request took 5.4 s. They come of
+the rule that a new connection's first write waits for its host's older ones, which is kept.
+
+A sweep also used to end early when the host paused to copy its next 32 MiB. Twelve such writes at once now fail within 9.2 s, not 17.5. Of thirty, two still took 18 s.
+
 ## What it costs
 Nothing that shows. Four alternating runs of 5 s on a quiet machine, with the disks in memory, of writes of 4 KiB. None had an error.
 

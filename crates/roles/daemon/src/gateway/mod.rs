@@ -11,6 +11,7 @@ mod directory;
 mod entrance;
 mod patience;
 mod ration;
+mod seniority;
 mod translate;
 mod turnstile;
 

@@ -44,6 +44,10 @@ impl Ration {
         self.held < self.limit
     }
 
+    pub(super) fn is_filled_by(&self, bytes: u64) -> bool {
+        bytes >= self.limit
+    }
+
     pub(super) fn take(&mut self, now: Instant, bytes: u64) -> Stamp {
         self.held += bytes;
         Stamp { at: now, cleared: self.cleared, lean: self.limit == LIMIT_MIN }

@@ -73,6 +73,7 @@ struct Attachment {
 pub(super) struct Visit {
     attachment: Rc<Attachment>,
     has_written: Cell<bool>,
+    last_turn: Cell<Option<std::time::Instant>>,
 }
 
 impl Desk {
@@ -194,14 +195,15 @@ impl Backend for Desk {
             self.volumes.find(name, |listing| self.admission.allows(listing, host)).await?;
         self.seat(&listing);
         let attachment = self.attach(name, host, listing.address);
-        Some(Export { size: listing.size, volume: Visit { attachment, has_written: false.into() } })
+        let volume = Visit { attachment, has_written: false.into(), last_turn: None.into() };
+        Some(Export { size: listing.size, volume })
     }
 
     fn permit(&self, visit: &Visit, need: Need) -> impl Future<Output = Permit> {
         if need.writes && !visit.has_written.replace(true) {
             self.finish_earlier_writes(&visit.attachment);
         }
-        self.turnstile.pass(visit.attachment.address, need)
+        self.turnstile.pass(visit.attachment.address, need, &visit.last_turn)
     }
 
     fn is_overdue(&self, visit: &Visit, need: Need) -> bool {
