@@ -61,10 +61,10 @@ Connections took turns by request, so beside a host that kept writing 32 MiB the
 - *Turns by bytes.* The host with the large writes would get a ninth of the link, and fail instead. Not built.
 - **A request that fills the ration by itself may not pass much older ones, and a wait for older connections costs no place (chosen).**
 
-| Errors, one run each | Before | After |
+| Errors, in one or two runs | Before | After |
 |---|---|---|
 | One host with 32 MiB, and eight with 32 of 128 KiB | 393 of 860 | 0 of 1,211 |
-| 16 connections to one volume, with 32 of 128 KiB | 19 and 20 of 2,900 | 0, but the slowest took 8.3 s |
+| 16 connections to one volume, with 32 of 128 KiB | 19 and 20 of 2,900 | 0 and 2; the slowest took 8.3 s |
 | 64 connections to one volume, with 1 MiB | 45 of 344 | 29 of 327 |
 
 The audit guessed that the last two were unfair turns as well. But with a volume for each of the 16 every request took 5.4 s. They come of

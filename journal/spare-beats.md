@@ -28,3 +28,5 @@ closed for a lost lease:
 A path that carries nothing on either lane for 0.8 s is a cut, whatever the reason. With spares, two pairs of nodes and
 one gateway still lost a lease in a series of nine runs on separate machines, one pair while only the floor's traffic was
 flowing. In a later series on other machines none did, but nor did the old code in its two runs there.
+
+A probe later showed that this network holds packets up rather than losing them. See [blips](blips.md).
