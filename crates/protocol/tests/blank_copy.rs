@@ -4,15 +4,15 @@ mod common;
 
 use std::time::Duration;
 
-use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer, ShardIndex, Site, WitnessId};
-use twinsite_protocol::layout::{Layout, Resume, Seat, WhenStale};
+use twinsite_protocol::ids::{Lsn, NodeId, Peer, WitnessId};
+use twinsite_protocol::layout::Layout;
 use twinsite_protocol::message::{Message, Note};
 use twinsite_protocol::node::{Ledger, Node, NodeInput, NodeOptions, NodeOutput};
 use twinsite_protocol::time::{Instant, TICK};
 use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 
-use self::common::poll;
+use self::common::{layout, poll};
 
 const NODE: NodeId = NodeId(0);
 const WITNESS: WitnessId = WitnessId(0);
@@ -32,21 +32,7 @@ impl Pair {
         let mut witness = Witness::new(WITNESS, 2, Vec::new(), now);
         node.handle(now, Event::Connected(Peer::Witness(WITNESS)));
         witness.handle(now, Event::Connected(Peer::Node(NODE)));
-        let seat = |site, node| Seat { shard: ShardIndex(0), site, node };
-        let layout = Layout {
-            group: GroupId(0),
-            revision: 1,
-            prefer: Site::A,
-            when_stale: WhenStale::Forward,
-            resume: Resume::Auto,
-            seats: vec![seat(Site::A, NODE), seat(Site::B, NodeId(1))],
-            vacating: Vec::new(),
-            founded: true,
-            volumes: Vec::new(),
-            deleted_volumes: Vec::new(),
-            verify: 0,
-            resync: Default::default(),
-        };
+        let layout = Layout { founded: true, ..layout() };
         node.handle(now, Event::Local(NodeInput::Layout(layout)));
         Pair { now, node, witness, last_report: None }
     }

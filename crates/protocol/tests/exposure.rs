@@ -6,10 +6,7 @@ use std::time::Duration;
 
 use twinsite_protocol::config::Config;
 use twinsite_protocol::extent::{Content, Piece};
-use twinsite_protocol::ids::{
-    Boot, GatewayId, GroupId, Lsn, NodeId, Peer, ShardIndex, Site, VolumeId, WitnessId,
-};
-use twinsite_protocol::layout::{Layout, Resume, Seat, WhenStale};
+use twinsite_protocol::ids::{Boot, GatewayId, GroupId, Lsn, NodeId, Peer, VolumeId, WitnessId};
 use twinsite_protocol::log::{Entry, Index, Origin, RequestId, View, Write};
 use twinsite_protocol::membership::Pledge;
 use twinsite_protocol::message::{Message, Note};
@@ -19,7 +16,7 @@ use twinsite_protocol::time::{Instant, TICK, WallTime};
 use twinsite_protocol::witness::{SaveId, Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 
-use self::common::poll;
+use self::common::{layout, poll};
 
 const GROUP: GroupId = GroupId(0);
 const VOLUME: VolumeId = VolumeId(0);
@@ -35,21 +32,7 @@ fn write(request: u64) -> Step {
 
 /// The ledger of a copy that lost the other site, created a volume, and then took `steps`.
 fn survivor(steps: Vec<Step>) -> Ledger {
-    let seat = |site, node| Seat { shard: ShardIndex(0), site, node };
-    let layout = Layout {
-        group: GROUP,
-        revision: 1,
-        prefer: Site::A,
-        when_stale: WhenStale::Forward,
-        resume: Resume::Auto,
-        seats: vec![seat(Site::A, SURVIVOR), seat(Site::B, NodeId(1))],
-        vacating: Vec::new(),
-        founded: false,
-        volumes: Vec::new(),
-        deleted_volumes: Vec::new(),
-        verify: 0,
-        resync: Default::default(),
-    };
+    let layout = layout();
     let mut alone = Config::first(&layout);
     alone.id.epoch += 1;
     let leaver = alone.members.pop();

@@ -4,8 +4,7 @@ mod common;
 
 use std::time::Duration;
 
-use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer, ShardIndex, Site, VolumeId, WitnessId};
-use twinsite_protocol::layout::{Layout, Resume, Seat, WhenStale};
+use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer, VolumeId, WitnessId};
 use twinsite_protocol::log::{Entry, View};
 use twinsite_protocol::node::{Ledger, Node, NodeInput, NodeOptions, NodeOutput, Record, Step};
 use twinsite_protocol::status::{CopyState, Wait};
@@ -13,28 +12,14 @@ use twinsite_protocol::time::{Instant, TICK};
 use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 
-use self::common::poll;
+use self::common::{layout, poll};
 
 const GROUP: GroupId = GroupId(0);
 const WITNESS: WitnessId = WitnessId(0);
 const NODES: [NodeId; 2] = [NodeId(0), NodeId(1)];
 
 fn disk(node: NodeId, entries: u64) -> Ledger {
-    let seat = |site, node| Seat { shard: ShardIndex(0), site, node };
-    let layout = Layout {
-        group: GROUP,
-        revision: 1,
-        prefer: Site::A,
-        when_stale: WhenStale::Forward,
-        resume: Resume::Auto,
-        seats: vec![seat(Site::A, NODES[0]), seat(Site::B, NODES[1])],
-        vacating: Vec::new(),
-        founded: false,
-        volumes: Vec::new(),
-        deleted_volumes: Vec::new(),
-        verify: 0,
-        resync: Default::default(),
-    };
+    let layout = layout();
     let mut ledger = Ledger::default();
     ledger.apply(&Record::Layout(node, Box::new(layout)), &mut Vec::new());
     let entry = |volume| Step::Append(Entry::Resize { volume: VolumeId(volume), size: 4096 });

@@ -1,5 +1,7 @@
 //! For the tests that drive machines by hand.
 
+use twinsite_protocol::ids::{GroupId, NodeId, ShardIndex, Site};
+use twinsite_protocol::layout::{Layout, Resume, Seat, WhenStale};
 use twinsite_protocol::time::Instant;
 use twinsite_protocol::{Effect, Event, Machine};
 
@@ -9,4 +11,23 @@ pub(crate) fn poll<M: Machine>(machine: &mut M, now: Instant) -> Vec<Effect<M::O
     machine.handle(now, Event::Tick);
     machine.poll(now, &mut effects);
     effects
+}
+
+/// Of group 0, which has yet to be founded, with node 0 at site a and node 1 at site b.
+pub(crate) fn layout() -> Layout {
+    let seat = |site, node| Seat { shard: ShardIndex(0), site, node: NodeId(node) };
+    Layout {
+        group: GroupId(0),
+        revision: 1,
+        prefer: Site::A,
+        when_stale: WhenStale::Forward,
+        resume: Resume::Auto,
+        seats: vec![seat(Site::A, 0), seat(Site::B, 1)],
+        vacating: Vec::new(),
+        founded: false,
+        volumes: Vec::new(),
+        deleted_volumes: Vec::new(),
+        verify: 0,
+        resync: Default::default(),
+    }
 }
