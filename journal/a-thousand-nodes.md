@@ -10,7 +10,7 @@ idle node, which promised a third of a core at 1,000. We wanted to know what wou
   collapsed, at a load average of 347, and the audit saw errors come after up to 16 s. It showed only that starved nodes fail.
 - **Eleven nodes on each of 94 small machines (chosen).** The witness and the manager have machines of their own and over 1,000 real
   peers, for a tenth of the cost. The same import took 3.4 s. The nodes share a core, so their latencies say little.
-- **1,000 machines.** They could not be had, and nor could 256.
+- **1,000 machines.** They could not be had, at two tries some hours apart, and nor could 256 at one.
 
 The figures are in [docs/scale.md](../docs/scale.md).
 
@@ -31,7 +31,26 @@ The figures are in [docs/scale.md](../docs/scale.md).
 
 The old build failed on its files first, so the other two changes rest on reasoning, and were not measured alone.
 
+## The final code
+On 100 machines `eb06d6f` rode out every fault. As 1,034 nodes on the same machines it collapsed under load, before any fault, which
+`4f442b9` had not done on others. It might have been the latest changes, such as the eager redialling, or [our probe](blips.md), or the machines. So we ran
+the code from before those changes and then the final code, on the same machines, with 1,023 nodes, no probe, no fault and 25 s of load:
+
+| | `b7341df` | `eb06d6f` |
+|---|---|---|
+| The median machine is busy: idle, under load | 69%, 92% | 69%, 90% |
+| An idle node, the witness and the manager | 2.0%, 44%, 30% | 2.0%, 44%, 28% |
+| The witness's memory | 745 MiB | 89 MiB |
+| Errors in 150,332 requests | 280 | 200 |
+| Writes at the slowest gateway: p50, p99, the slowest | 138 ms, 2.4 s, 5.7 s | 136 ms, 2.9 s, 7.1 s |
+
+Both collapsed, so it is neither those changes nor the probe. The machines were short of time: the nodes themselves took a quarter of each core,
+the hosts nearly a fifth, and most of the rest presumably went to the tunnels. An idle node cost three times what it had on `4f442b9`. That commit was not run on these machines,
+so a regression between it and `b7341df` is not ruled out. Nor do we know just where the beats waited: in the full run the probe, which
+has priority and sent only four packets a second, saw no silence.
+
 ## Wrong guesses, and what is left
-- The third of a core was too gloomy for an idle fleet, on these machines: the witness took 14% and the manager 15%.
-- We had not thought of the witness's memory. It took 749 MiB, against 129 with 94 nodes. What holds it was not looked into.
+- The third of a core was too gloomy for an idle fleet, on the first machines: the witness took 14% and the manager 15%. On the last it was too hopeful, at 49% and 35%.
+- We had not thought of the witness's memory. It took 749 MiB, against 129 with 94 nodes. It was [buffers](stampede.md#the-witnesss-memory), and is now 103 MiB.
+- We took eleven nodes to a core for a fair stand-in. It is so near the edge that the machines decide the result.
 - With `status` asked twice a second, the manager reached 91% of a core in its busiest second under load.
