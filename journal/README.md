@@ -38,6 +38,7 @@ written when the decision was made, so its figures are of that day. The present 
 - [blocks-not-regions](blocks-not-regions.md): what the survivor remembers.
 - [staging-not-undo](staging-not-undo.md): keeping a joiner's old image whole.
 - [mirroring-late](mirroring-late.md): when live writes begin to cross again.
+- [milestones](milestones.md): why a count of chunks is not enough to resume from.
 - [freeze-and-seal](freeze-and-seal.md): how a resync ends while writes go on.
 - [pacing-resync](pacing-resync.md): yielding to live writes, by delay.
 - [shards-in-convoy](shards-in-convoy.md): keeping a group's shards together, so that none copies in vain.

@@ -229,6 +229,14 @@ newtype! {
     ChunkId(u64)
 }
 
+/// A point in the making of a staged layer. The count alone does not name one: a joiner that has
+/// lost chunks is sent others under the same numbers, and an old disk may bring the first back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Milestone {
+    pub attempt: Attempt,
+    pub chunk: ChunkId,
+}
+
 /// What a dirty map is relative to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Basis {
@@ -241,11 +249,11 @@ pub enum Basis {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ResyncNote {
     // From the source.
-    /// Go on with `staging` if it has reached `staged`; else start it afresh on `basis`, if given.
+    /// Go on with `staging` if it has passed `staged`; else start it afresh on `basis`, if given.
     Begin {
         config: ConfigId,
         staging: StagingId,
-        staged: ChunkId,
+        staged: Option<Milestone>,
         basis: Option<Basis>,
     },
     Survey {

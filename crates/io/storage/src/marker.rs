@@ -1,4 +1,4 @@
-//! The file that says whose folder this is, and in which format: `twinsite format 6 node 3`.
+//! The file that says whose folder this is, and in which format: `twinsite format 7 node 3`.
 //!
 //! Formatting writes a draft of it first and renames the draft last. So a folder with the draft
 //! holds nothing of value, and a folder with neither is never touched unless it is empty.
@@ -10,7 +10,7 @@ use twinsite_protocol::ids::{GatewayId, NodeId, WitnessId};
 use crate::disk::{Disk, DiskError, FileId};
 use crate::recovery::OpenError;
 
-const PREFIX: &str = "twinsite format 6 ";
+const PREFIX: &str = "twinsite format 7 ";
 const LEN_MAX: u64 = 128;
 
 /// The process that a folder belongs to.

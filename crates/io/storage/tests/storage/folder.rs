@@ -30,7 +30,7 @@ fn a_foreign_folder_is_left_alone() {
 #[test]
 fn a_later_format_is_refused() {
     let dir = tempfile::tempdir().unwrap();
-    std::fs::write(dir.path().join("FORMAT"), "twinsite format 7 witness 0\n").unwrap();
+    std::fs::write(dir.path().join("FORMAT"), "twinsite format 99 witness 0\n").unwrap();
     let error = Folder::claim(dir.path(), WITNESS).unwrap_err();
     assert!(matches!(error.reason, OpenError::UnknownFormat { .. }));
 }

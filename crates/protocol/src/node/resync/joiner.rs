@@ -7,7 +7,7 @@ use super::{StagingStep, survey};
 use crate::ids::{Lsn, NodeId};
 use crate::log::Index;
 use crate::membership::Image;
-use crate::message::{Attempt, Basis, ChunkId, Note, ResyncNote, StagingId};
+use crate::message::{Attempt, Basis, ChunkId, Milestone, Note, ResyncNote, StagingId};
 use crate::node::Step;
 use crate::node::host::Cx;
 use crate::node::replica::Purpose;
@@ -108,7 +108,8 @@ impl Joiner {
                 }
                 cx.host.room.claim(cx.now, from, needs);
                 let room = cx.host.room.offer(cx.now, from);
-                (StagingStep::Chunk { id, volume, pieces }, ResyncNote::Staged { id, room })
+                let at = Milestone { attempt, chunk: id };
+                (StagingStep::Chunk { at, volume, pieces }, ResyncNote::Staged { id, room })
             }
             ResyncNote::Seal(seal, handover) => {
                 (StagingStep::Seal(seal, handover), ResyncNote::Sealed(seal))
@@ -148,14 +149,14 @@ impl Intake {
         source: NodeId,
         attempt: Attempt,
         id: StagingId,
-        staged: ChunkId,
+        staged: Option<Milestone>,
         basis: Option<Basis>,
     ) -> Option<Intake> {
         let (copy, farewell) = (&*cx.copy, Farewell::if_due(cx));
         let resumable = copy.staging.as_ref().filter(|it| it.can_resume(id, staged));
         let start = |committed| (Step::Staging(StagingStep::Begin { id, committed }), ChunkId(0));
         let (step, reached) = match (resumable, basis) {
-            (Some(staging), _) => (Step::Probe, staging.reached),
+            (Some(staging), _) => (Step::Probe, staging.reached()),
             // The tail may hold acknowledged writes, and only what is in the store is handed over.
             (None, Some(Basis::Store)) if farewell.is_some() => start(copy.log.end().index),
             (None, Some(Basis::Store)) => start(Index(0)),

@@ -12,7 +12,7 @@ use super::losses::Losses;
 use crate::extent::{Extent, Piece};
 use crate::ids::VolumeId;
 use crate::log::{Log, Settled};
-use crate::message::{Basis, ChunkId, StagingId};
+use crate::message::{Basis, ChunkId, Milestone, StagingId};
 use crate::sabotage::{self, Bug};
 use crate::store::Digests;
 
@@ -40,7 +40,7 @@ pub enum MissedStep {
     },
     /// The chunks up to this one are durable at the joiner.
     Staged {
-        id: ChunkId,
+        upto: Milestone,
         payload: u64,
     },
     /// The chunks in flight may have been lost, and what no member had, a new one may have.
@@ -57,7 +57,7 @@ pub(in crate::node) struct Missed {
     pub(super) basis: Option<Basis>,
     /// Otherwise it is relative to this layer, from the time that it held `staged`.
     pub(super) staging: Option<StagingId>,
-    pub(super) staged: ChunkId,
+    pub(super) staged: Option<Milestone>,
     pub(super) dirty: DirtyMap,
     in_flight: BTreeMap<ChunkId, InFlight>,
     in_flight_bytes: u64,
@@ -86,7 +86,7 @@ impl MissedStep {
         match self {
             MissedStep::Sent { .. } | MissedStep::Unsent { .. } => true,
             MissedStep::SentLost(..) | MissedStep::LostEverywhere(..) => true,
-            MissedStep::Staged { id, .. } => !id.0.is_multiple_of(32),
+            MissedStep::Staged { upto, .. } => !upto.chunk.0.is_multiple_of(32),
             _ => false,
         }
     }
@@ -167,11 +167,11 @@ impl Missed {
                 self.in_flight.entry(*id).and_modify(|chunk| chunk.bytes -= total(extents));
                 self.in_flight_bytes -= total(extents);
             }
-            MissedStep::Staged { id, payload } => {
+            MissedStep::Staged { upto, payload } => {
                 self.data = self.data.saturating_sub(*payload);
                 self.copied_bytes += payload;
-                (self.basis, self.staged) = (None, *id);
-                for (_, chunk) in self.in_flight.extract_if(..=*id, |_, _| true) {
+                (self.basis, self.staged) = (None, Some(*upto));
+                for (_, chunk) in self.in_flight.extract_if(..=upto.chunk, |_, _| true) {
                     self.in_flight_bytes -= chunk.bytes;
                     if sabotage::active(Bug::ForgetRedirtied) {
                         chunk.extents.iter().for_each(|it| self.dirty.remove(chunk.volume, *it));

@@ -16,7 +16,7 @@ use crate::config::Seal;
 use crate::extent::{BLOCK, Extent, Piece};
 use crate::ids::{NodeId, VolumeId};
 use crate::membership::{Backlog, Convoy};
-use crate::message::{Attempt, ChunkId, Note, PART_MAX, ResyncNote, StagingId, Ticket};
+use crate::message::{Attempt, ChunkId, Milestone, Note, PART_MAX, ResyncNote, StagingId, Ticket};
 use crate::node::Step;
 use crate::node::host::Cx;
 use crate::node::replica::Purpose;
@@ -437,7 +437,8 @@ impl Source {
                 path.room = room;
                 let took = cx.now.since(flight.began).saturating_sub(path.throttle.round_trip());
                 cx.host.resync.window.complete(flight.cost, took);
-                self.record(cx, MissedStep::Staged { id, payload: flight.payload });
+                let upto = Milestone { attempt: self.attempt, chunk: id };
+                self.record(cx, MissedStep::Staged { upto, payload: flight.payload });
                 self.pace.note_staged(cx.now, flight.payload, self.missed(cx).data_bytes());
             }
             (Phase::Sealing(ours), ResyncNote::Sealed(seal)) if seal == ours => {

@@ -3,7 +3,7 @@
 //! The layer is relative to the joiner's store, which only ever holds committed writes. So the
 //! joiner's unsettled tail needs no undoing: it is part of the old image, and goes when that does.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,7 @@ use crate::config::{Era, Reach, Seal};
 use crate::extent::Piece;
 use crate::ids::{NodeId, VolumeId};
 use crate::log::{Index, Log};
-use crate::message::{ChunkId, StagingId};
+use crate::message::{ChunkId, Milestone, StagingId};
 use crate::node::ledger::{AtRisk, Copy};
 use crate::sabotage::{self, Bug};
 use crate::store::Change;
@@ -25,12 +25,15 @@ pub enum StagingStep {
         committed: Index,
     },
     Chunk {
-        id: ChunkId,
+        at: Milestone,
         volume: VolumeId,
         pieces: Vec<Piece>,
     },
     Seal(Seal, Box<Handover>),
 }
+
+/// A source whose milestone is older than this many attempts has to compare the copies instead.
+const TRAIL_MAX: usize = 64;
 
 /// A dirty map that would make the seal larger than this is left behind.
 const HANDOVER_MAP_MAX: usize = 4 << 20;
@@ -48,7 +51,8 @@ pub struct Handover {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(in crate::node) struct Staging {
     pub(super) id: StagingId,
-    pub(super) reached: ChunkId,
+    /// How far each of the latest attempts took it, the oldest first.
+    trail: VecDeque<Milestone>,
     /// Whether any of it came as lost.
     has_losses: bool,
     volumes: BTreeSet<VolumeId>,
@@ -58,8 +62,23 @@ pub(in crate::node) struct Staging {
 impl Staging {
     /// Whether a source that has counted chunks up to `staged` can go on with this layer. Later ones
     /// may be another source's, and have put lost sectors over what this one takes to be good.
-    pub(super) fn can_resume(&self, id: StagingId, staged: ChunkId) -> bool {
-        self.id == id && (self.reached == staged || self.reached > staged && !self.has_losses)
+    pub(super) fn can_resume(&self, id: StagingId, staged: Option<Milestone>) -> bool {
+        let passed = staged.is_none_or(|staged| {
+            self.trail.iter().any(|end| end.attempt == staged.attempt && end.chunk >= staged.chunk)
+        });
+        self.id == id && passed && (self.trail.back() == staged.as_ref() || !self.has_losses)
+    }
+
+    pub(super) fn reached(&self) -> ChunkId {
+        self.trail.back().map_or(ChunkId(0), |end| end.chunk)
+    }
+
+    fn advance_to(&mut self, milestone: Milestone) {
+        self.trail.pop_back_if(|end| end.attempt == milestone.attempt);
+        self.trail.push_back(milestone);
+        if self.trail.len() > TRAIL_MAX {
+            self.trail.pop_front();
+        }
     }
 }
 
@@ -71,12 +90,13 @@ impl Copy {
             (StagingStep::Begin { id, committed }, _) => {
                 self.discard_staged(changes);
                 self.commit(*committed, changes);
-                let (reached, volumes) = (ChunkId(0), BTreeSet::new());
+                let (trail, volumes) = Default::default();
                 self.staging =
-                    Some(Staging { id: *id, reached, has_losses: false, volumes, sealed: None });
+                    Some(Staging { id: *id, trail, has_losses: false, volumes, sealed: None });
             }
-            (StagingStep::Chunk { id, volume, pieces }, Some(staging)) => {
-                (staging.reached, staging.sealed) = (*id, None);
+            (StagingStep::Chunk { at, volume, pieces }, Some(staging)) => {
+                staging.advance_to(*at);
+                staging.sealed = None;
                 staging.has_losses |= pieces.iter().any(Piece::is_lost);
                 staging.volumes.insert(*volume);
                 let (volume, pieces) = (*volume, pieces.clone());

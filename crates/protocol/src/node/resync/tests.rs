@@ -1,5 +1,5 @@
-//! What an attempt leaves behind when it is called off. The simulator sees no harm in the one case,
-//! and seldom reaches the other.
+//! What an attempt leaves behind when it is called off. The simulator sees no harm in the first case,
+//! and seldom reaches the others.
 
 use super::source::Source;
 use super::*;
@@ -9,7 +9,7 @@ use crate::ids::{GroupId, Lsn, NodeId, ShardIndex, Site, VolumeId};
 use crate::layout::{Layout, Resume, Seat, WhenStale};
 use crate::log::{Entry, Index};
 use crate::membership::Pledge;
-use crate::message::{Attempt, Basis, ChunkId, ResyncNote, StagingId};
+use crate::message::{Attempt, Basis, ChunkId, Milestone, ResyncNote, StagingId};
 use crate::node::host::{Cx, Host};
 use crate::node::replica::Purpose;
 use crate::node::{Ledger, NodeOptions, Record, Step};
@@ -77,7 +77,7 @@ fn a_second_parting_does_not_take_what_was_read_for_the_first() {
     as_survivor(|cx, alone| {
         let mut promoted = alone.keeping(alone.absent.to_vec());
         promoted.id.era = Era { promotions: 1, ..Era::default() };
-        let (config, staging, staged) = (promoted.id, StagingId(1), ChunkId(0));
+        let (config, staging, staged) = (promoted.id, StagingId(1), None);
         cx.record(Step::Pledge(Box::new(Pledge::InForce(promoted))));
 
         let mut joiner = Joiner::default();
@@ -90,5 +90,21 @@ fn a_second_parting_does_not_take_what_was_read_for_the_first() {
             joiner.handle_answer(cx, attempt, the_block());
         }
         assert_eq!(cx.host.giving_up.len(), 1);
+    });
+}
+
+#[test]
+fn a_layer_is_resumed_only_if_it_holds_the_very_chunks_that_the_source_counted() {
+    as_survivor(|cx, _| {
+        let at = |attempt, chunk| Milestone { attempt: Attempt(attempt), chunk: ChunkId(chunk) };
+        let id = StagingId(1);
+        cx.record(Step::Staging(StagingStep::Begin { id, committed: Index(0) }));
+        for at in [at(1, 1), at(1, 2), at(1, 3), at(3, 4)] {
+            cx.record(Step::Staging(StagingStep::Chunk { at, volume: VOLUME, pieces: Vec::new() }));
+        }
+        let layer = cx.copy.staging.as_ref().unwrap();
+        assert!([None, Some(at(1, 2)), Some(at(3, 4))].iter().all(|it| layer.can_resume(id, *it)));
+        // Attempt 2 went to a disk that had only the first chunk.
+        assert!([at(2, 2), at(1, 4), at(3, 5)].iter().all(|it| !layer.can_resume(id, Some(*it))));
     });
 }
