@@ -31,10 +31,10 @@ The figures are in [docs/scale.md](../docs/scale.md).
 
 The old build failed on its files first, so the other two changes rest on reasoning, and were not measured alone.
 
-## The final code
+## A second try
 On 100 machines `eb06d6f` rode out every fault. As 1,034 nodes on the same machines it collapsed under load, before any fault, which
 `4f442b9` had not done on others. It might have been the latest changes, such as the eager redialling, or [our probe](blips.md), or the machines. So we ran
-the code from before those changes and then the final code, on the same machines, with 1,023 nodes, no probe, no fault and 25 s of load:
+the code from before those changes and then `eb06d6f`, on the same machines, with 1,023 nodes, no probe, no fault and 25 s of load:
 
 | | `b7341df` | `eb06d6f` |
 |---|---|---|

@@ -104,3 +104,9 @@ undone (`65ca242`), and the scenario has the real batches (`9cc36b9`). Any chang
 **At `5e90b83`,** seeds 5,000,000 to 5,289,999, and 29,000 with `--decay`, were 5.4 billion events and 2,170 simulated hours, in 20 minutes on 11 cores.
 None lost a write or gave a wrong answer. One did not converge, 5102635, because the simulator broke its own budget: it emptied one
 site's disk, and then switched the other site off for good. It now leaves that site on, and the group recovers.
+
+**On `79b96dd`,** 1 seed of 50,000 [lost a write](damage-is-remembered.md) after both copies' journals had rotted.
+
+**On `eb06d6f`,** 400,000 seeds from 30,000,000, and 20,000 each with `--decay` and `--blips`, failed once: [a resync was resumed
+wrongly](milestones.md). On `40a1227`, which mends that, 80,000 fresh seeds passed. So did 40,000 with the weather changed to restore old disks
+all the time, but those passed before the fix too, and so show nothing about it.
