@@ -45,6 +45,18 @@ them had got nowhere. Now, in two runs, they were in sync after about 15 s, when
 ## What is left, and a wrong guess
 Four times does not hold for a whole group. Two equal shards seemed to have got worse, and the guess was that rests did it. But they
 do the same with no convoy: the throttles share the link unequally, by up to two to one, and the faster shard keeps up with its hosts until the slower
-is done. Stopping that would mean slowing those hosts further, which was not tried.
+is done. Stopping that would mean slowing those hosts further.
+
+That was done later, when a few more bytes in each chunk's records tipped a test over its limit (222 MiB for 36, where 216 is allowed).
+In a convoy an outrun shard now lowers its ceiling by a third of what it copies, not a quarter. Its hosts get two thirds of that rate
+instead of three quarters. What the worst group copied over its size, in four seeds:
+
+| | A quarter | A third |
+|---|---|---|
+| The audit's case | 6.5 to 6.8 | 4.3 to 5.5 |
+| 16 + 2 | 3.7 to 5.4 | 3.1 to 4.7 |
+| 4 + 32 and 32 + 4 | 5.2 to 6.3 | 4.0 to 5.1 |
+| The ring | 5.2 to 7.7 | 4.2 to 5.1 |
+
 
 A shard that has rested needs room at the joiner for all that it has gathered, as one that was queued does.

@@ -26,6 +26,8 @@ pub(super) struct Pace {
     /// Set once the resync is outrun. Live writes wait while more than this remains.
     ceiling: Option<u64>,
     last_staged: Instant,
+    /// Whether other shards wait for this one, and copy their own hosts' writes meanwhile.
+    pub(super) in_convoy: bool,
     comparing: bool,
     near: bool,
 }
@@ -43,11 +45,13 @@ impl Pace {
         }
     }
 
-    /// A quarter of what is copied lowers the ceiling, and the rest makes room for live writes.
+    /// A quarter of what is copied lowers the ceiling, or a third in a convoy, and the rest makes
+    /// room for live writes.
     pub(super) fn note_staged(&mut self, now: Instant, bytes: u64, remaining: u64) {
         let moving = now.since(std::mem::replace(&mut self.last_staged, now)) < MOVING;
+        let gained = bytes / if self.in_convoy { 3 } else { 4 };
         self.ceiling = self.ceiling.map(|ceiling| match moving {
-            true => ceiling.saturating_sub(bytes / 4).max(self.little / 2),
+            true => ceiling.saturating_sub(gained).max(self.little / 2),
             false => ceiling.max(remaining),
         });
 

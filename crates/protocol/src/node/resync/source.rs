@@ -439,6 +439,7 @@ impl Source {
                 cx.host.resync.window.complete(flight.cost, took);
                 let upto = Milestone { attempt: self.attempt, chunk: id };
                 self.record(cx, MissedStep::Staged { upto, payload: flight.payload });
+                self.pace.in_convoy = self.place.is_some();
                 self.pace.note_staged(cx.now, flight.payload, self.missed(cx).data_bytes());
             }
             (Phase::Sealing(ours), ResyncNote::Sealed(seal)) if seal == ours => {
