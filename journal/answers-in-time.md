@@ -81,6 +81,9 @@ Nothing that shows. Four alternating runs of 5 s on a quiet machine, with the di
 | Saturation, thousands a second | 98, 155, 157, 145 | 161, 152, 154, 130 |
 | Offered 350,000 a second | 95, 135, 158, 130 | 138, 145, 148, 132 |
 
+All of that was with 128 MiB to read ahead. A burst of 36 writes of 8 MiB then once took a gateway to 258 MiB, where 256 is promised,
+so it is now 96 MiB. The highest peak in one run of the overload tests was then 223. A gateway goes blind that much sooner.
+
 ## What remains
 - **A queue that is deeper than what is read ahead, and moves briskly, is late and gets no error.** The host with 800 MiB at once and the one
   that keeps 200 MiB outstanding send the same bytes at the same times, until the first runs out. One should get errors and the other none, and

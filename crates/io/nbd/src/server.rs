@@ -44,7 +44,7 @@ impl Default for Limits {
             requests: 1024,
             bytes: u64::from(PAYLOAD_MAX),
             hoard: 512 << 20,
-            lookahead: 128 << 20,
+            lookahead: 96 << 20,
             handshake_timeout: Duration::from_secs(10),
         }
     }
