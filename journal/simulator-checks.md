@@ -110,3 +110,15 @@ site's disk, and then switched the other site off for good. It now leaves that s
 **On `eb06d6f`,** 400,000 seeds from 30,000,000, and 20,000 each with `--decay` and `--blips`, failed once: [a resync was resumed
 wrongly](milestones.md). On `40a1227`, which mends that, 80,000 fresh seeds passed. So did 40,000 with the weather changed to restore old disks
 all the time, but those passed before the fix too, and so show nothing about it.
+
+**On `a12e70c`,** 2 of 850,000 fresh seeds failed. The traces show that both were faults of the simulator.
+- *Seed 7711156734, "an older image was promoted unannounced".* The witness's disk hung while it saved one promotion. The operator, who saw no
+  result, asked again, was told of an older image, and accepted it. The disk then recovered, the first promotion was announced, and the checker
+  spent the consent on that one. A consent now names the newest era in force at any witness when it was given, and covers the first promotion
+  after that era. It still covers only one, and no longer covers a promotion that was in force before it.
+- *Seed 7711074069, "no convergence".* The operator kept a site off, to promote one group. The survivor of a second group had just adopted the
+  admission of a copy at that site, and then both witnesses restarted. A new term cannot know whether that admission came into force without
+  hearing from the joiner, so the group rightly waited. But the operator would not switch the site on until every group had served for 2 s.
+  It now leaves out a group that was not promoted and whose witness says that it waits for that site. No checker changed. We did not have the
+  operator promote such a group, because that would hide a witness that waits for no reason. The table of what costs availability had left
+  this case out, and now has it.

@@ -200,7 +200,7 @@ impl Referee {
         config: Config,
     ) -> Verdict {
         let left_early = p2_exposure::on_heirs(evidence, group, &config)?;
-        evidence.older_accepted.remove(&group);
+        evidence.older_accepted.retain(|(of, after)| *of != group || *after >= config.id.era);
         evidence.old_heirs.retain(|(_, of)| *of != group);
         let membership = evidence.membership(group);
         let left = config.members.iter().filter_map(|seat| membership.absent_since(seat.node));

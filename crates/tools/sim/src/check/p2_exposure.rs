@@ -106,8 +106,10 @@ pub(crate) fn on_heirs(
     });
     let rolled_back =
         heirs().any(|it| evidence.old_heirs.contains(&it) && evidence.harmed.contains(&it));
+    let mut consents = evidence.older_accepted.iter();
+    let accepted = consents.any(|(of, after)| *of == group && *after < promoted.id.era);
     require!(
-        !(left_early || rolled_back) || evidence.older_accepted.contains(&group),
+        !(left_early || rolled_back) || accepted,
         "P2 an older image was promoted unannounced",
         "{group:?} {promoted:?}"
     );

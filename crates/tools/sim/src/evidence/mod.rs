@@ -10,6 +10,7 @@ pub(crate) mod sector;
 
 use std::collections::BTreeSet;
 
+use twinsite_protocol::config::Era;
 use twinsite_protocol::ids::{GroupId, NodeId, WitnessId};
 use twinsite_protocol::layout::{Layout, Seat};
 use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus};
@@ -38,8 +39,9 @@ pub(crate) struct Evidence {
     pub(crate) harmed: BTreeSet<(NodeId, GroupId)>,
     /// Copies that are out, and have been rolled back by more than a witness could fail to see.
     pub(crate) old_heirs: BTreeSet<(NodeId, GroupId)>,
-    /// The groups for whose next promotion the operator has accepted an older image.
-    pub(crate) older_accepted: BTreeSet<GroupId>,
+    /// Each time that the operator accepted an older image: the group, and the newest era that was
+    /// in force by then at any witness. The consent is for the first promotion after that era.
+    pub(crate) older_accepted: BTreeSet<(GroupId, Era)>,
     pub(crate) departures: Departures,
     /// Each time that bits rotted, and where.
     pub(crate) rot: Vec<(Time, NodeId)>,

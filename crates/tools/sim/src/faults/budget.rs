@@ -53,7 +53,7 @@ impl Budget {
 
     /// Takes the budget for `harm`, if the rules allow.
     pub(super) fn spend(&mut self, harm: Harm, world: &mut World, evidence: &Evidence) -> bool {
-        let informed = could_inform_standbys(world, evidence);
+        let informed = evidence.groups().all(|it| could_inform_standbys(world, evidence, it));
         let allowed = match harm {
             Harm::NodeDisk(node) | Harm::Rot(node) => {
                 informed && evidence.groups().all(|group| is_spare(world, evidence, group, node))
@@ -76,9 +76,9 @@ impl Budget {
 
 /// Whether the members have had time to tell every witness how things stand. What the witnesses
 /// did learn is not asked, so that failing to tell them shows.
-pub(super) fn could_inform_standbys(world: &World, evidence: &Evidence) -> bool {
+pub(super) fn could_inform_standbys(world: &World, evidence: &Evidence, group: GroupId) -> bool {
     let since = world.now.saturating_sub(REPORTING_TIME);
-    let informed = |group, witness| {
+    let informed = |witness| {
         let membership = evidence.membership(group);
         let route = |node| Route { from: Peer::Node(node), to: Peer::Witness(witness) };
         let tells =
@@ -87,9 +87,7 @@ pub(super) fn could_inform_standbys(world: &World, evidence: &Evidence) -> bool 
             && membership.newest().members.iter().all(|seat| tells(seat.node))
             && world.has_saved_all(witness)
     };
-    let mut witnesses = world.topology.witnesses();
-    world.topology.witnesses == 1
-        || witnesses.all(|witness| evidence.groups().all(|group| informed(group, witness)))
+    world.topology.witnesses == 1 || world.topology.witnesses().all(informed)
 }
 
 /// Whether every disk of a site may be destroyed: no group counts on both sites.

@@ -71,7 +71,12 @@ impl Promotions {
             && round.offered_older
             && (nothing_to_wait_for || world.dice.chance(0.5))
         {
-            evidence.older_accepted.insert(group);
+            // A witness may have an earlier promotion in force that it has yet to save and announce.
+            let dockets =
+                world.topology.witnesses().filter_map(|id| world.latest_docket(id, group));
+            let announced = evidence.membership(group).newest().id.era;
+            let era = dockets.map(|docket| docket.in_force().id.era).fold(announced, Ord::max);
+            evidence.older_accepted.insert((group, era));
             let promotion = Promotion { accept_older: true, ..round.promotion };
             self.begin(world, evidence, group, promotion);
         }

@@ -142,7 +142,7 @@ impl Nemesis {
                 return;
             }
             None => self.switch_off(world, site),
-            Some(_) if stranded.is_empty() && could_inform_standbys(world, evidence) => {
+            Some(since) if stranded.is_empty() && may_return(world, evidence, site, since) => {
                 self.siege = None;
                 return self.switch_on(world, site);
             }
@@ -182,6 +182,20 @@ impl Nemesis {
             self.agenda.add(world.now + world.dice.spread(ms(10)..=ms(1500)), Step::Start(peer));
         }
     }
+}
+
+/// Whether the operator may switch on a site that has been off since `since`. Every witness must
+/// have had the chance to hear how each group stands. But a group that was not promoted may be unable
+/// to serve until the site is back: if its survivor has adopted an admission, a new term needs the
+/// joiner. The operator sees whom the witness waits for, and does not wait for that group.
+fn may_return(world: &World, evidence: &Evidence, site: Site, since: Time) -> bool {
+    let needs_site = |group| {
+        let statuses = world.topology.witnesses().filter_map(|id| evidence.verdict(group, id));
+        let mut awaited = statuses.flat_map(|status| &status.waiting_for);
+        evidence.membership(group).era_began() < since
+            && awaited.any(|node| site_of(Peer::Node(*node)) == Some(site))
+    };
+    evidence.groups().all(|it| could_inform_standbys(world, evidence, it) || needs_site(it))
 }
 
 /// The members that have a sibling, at the site that a cut would put out.

@@ -46,6 +46,15 @@ impl World {
         self.cabinets[usize::from(witness.0)].durable.get(&group)
     }
 
+    /// The last docket that the witness has written, whether or not it is durable yet.
+    pub(crate) fn latest_docket(&self, witness: WitnessId, group: GroupId) -> Option<&Docket> {
+        let mut unsaved = self.cabinets[usize::from(witness.0)].unsaved.iter();
+        match unsaved.rfind(|(_, of, _)| *of == group) {
+            Some((.., docket)) => docket.as_ref(),
+            None => self.saved_docket(witness, group),
+        }
+    }
+
     pub(crate) fn has_saved_all(&self, witness: WitnessId) -> bool {
         self.cabinets[usize::from(witness.0)].unsaved.is_empty()
     }
