@@ -26,7 +26,7 @@ newtype! {
     WitnessId(u8)
 }
 newtype! {
-    /// A group. Drawn at random, so that a group created again is a different group.
+    /// A group. It is a hash of a random [`GroupKey`], so that a group created again is a different group.
     GroupId(u64)
 }
 newtype! {
@@ -44,6 +44,18 @@ newtype! {
 newtype! {
     /// The number of a record in a node's journal. The first is 1, and 0 means none.
     Lsn(u64)
+}
+
+/// A group's secret, which the manager gives only to nodes that it gives a seat. The [`GroupId`] is
+/// a hash of it, so anybody can check a key without having heard of the group. The drivers do that
+/// check; the state machines only carry the key.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupKey(pub [u8; 16]);
+
+impl std::fmt::Debug for GroupKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("GroupKey(..)")
+    }
 }
 
 /// One of the two data sites.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{GroupId, NodeId, ShardIndex, Site, VolumeId};
+use crate::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 
 /// The place of one copy. A node holds at most one copy in a group, so the node names the copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -15,6 +15,7 @@ pub struct Seat {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     pub group: GroupId,
+    pub key: GroupKey,
     /// Rises with every change. A node ignores a layout older than the one it has.
     pub revision: u64,
     pub prefer: Site,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::config::{Config, ConfigId, Era, Seal, Term};
 use crate::extent::{Extent, Piece};
 use crate::gateway::{Failure, Outcome};
-use crate::ids::{Boot, GroupId, NodeId, Site, VolumeId, newtype};
+use crate::ids::{Boot, GroupId, GroupKey, NodeId, Site, VolumeId, newtype};
 use crate::layout::Seat;
 use crate::log::{Entry, Index, Position, RequestId, Tail, View, Write};
 use crate::membership::{Report, Ruling};
@@ -61,10 +61,11 @@ pub enum Note {
     Request(RequestId, Request),
     Reply(RequestId, Reply),
 
-    // Between a node and a witness.
-    Report(Box<Report>),
+    // Between a node and a witness. The key proves that the node has been given a seat.
+    Report(GroupKey, Box<Report>),
     /// For every witness, so that a standby is never far behind.
     InForce {
+        key: GroupKey,
         config: Config,
         sworn: Option<Term>,
     },
@@ -84,6 +85,18 @@ pub enum Note {
     Receipt,
     /// Asks only for a receipt, to time the path.
     Probe,
+}
+
+impl Note {
+    /// The key in a note that a witness takes from nodes that it has never heard of. A driver must
+    /// not deliver the note unless this is the group's key. Every other note that can change a group
+    /// is taken only from peers that the receiver's configuration or layout names.
+    pub fn group_key(&self) -> Option<GroupKey> {
+        match self {
+            Note::Report(key, _) | Note::InForce { key, .. } => Some(*key),
+            _ => None,
+        }
+    }
 }
 
 /// Whether a copy takes a gateway's requests.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
-use crate::ids::{GroupId, NodeId, VolumeId};
+use crate::ids::{GroupId, GroupKey, NodeId, VolumeId};
 use crate::layout::Seat;
 use crate::time::WallTime;
 
@@ -33,6 +33,8 @@ impl<Status> Changes<Status> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyStatus {
     pub group: GroupId,
+    /// Proves to the manager that the node has been given a seat in the group.
+    pub key: GroupKey,
     pub seat: Seat,
     pub layout_revision: u64,
     /// The newest configuration that it durably knows to be in force. A blank copy has none.

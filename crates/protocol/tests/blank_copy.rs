@@ -51,7 +51,7 @@ impl Pair {
         for effect in poll(&mut self.node, self.now) {
             match effect {
                 Effect::Send(Peer::Witness(_), message) => {
-                    if matches!(message, Message::Note(_, Note::Report(_))) {
+                    if matches!(message, Message::Note(_, Note::Report(..))) {
                         self.last_report = Some(message.clone());
                     }
                     self.witness.handle(self.now, Event::Message(Peer::Node(NODE), message));
@@ -91,7 +91,7 @@ fn a_blank_copy_is_told_the_ruling_even_if_it_has_sworn() {
     assert_eq!(pair.rulings_in_a_second(), 0);
 
     let report = pair.last_report.take().unwrap();
-    assert!(matches!(&report, Message::Note(_, Note::Report(report)) if report.sworn.is_some()));
+    assert!(matches!(&report, Message::Note(_, Note::Report(_, report)) if report.sworn.is_some()));
     pair.witness.handle(pair.now, Event::Message(Peer::Node(NODE), report));
     assert_eq!(pair.rulings_in_a_second(), 1);
 }

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 
 use twinsite_identity::Identity;
-use twinsite_protocol::ids::{Peer, Site};
+use twinsite_protocol::ids::{GroupId, Peer, Site};
 
 use crate::wire::{FrameError, HelloError};
 
@@ -23,6 +23,8 @@ pub enum Error {
     Impostor { proven: Peer, claimed: Peer },
     #[error("the peer claims to be in site {0}, which its certificate does not say")]
     FalseSite(Site),
+    #[error("the peer reports on {0:?} without that group's key")]
+    WrongGroupKey(GroupId),
     #[error("the peer closed the connection")]
     Closed,
     #[error("the handshake timed out")]

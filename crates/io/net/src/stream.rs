@@ -5,6 +5,7 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker};
 
 use tokio::io::{AsyncReadExt, AsyncWrite};
+use twinsite_identity::group_id_of;
 use twinsite_protocol::ids::Site;
 use twinsite_protocol::message::Lane;
 
@@ -94,12 +95,12 @@ impl Stream {
     ) -> Result<Option<usize>, Error> {
         let mut false_claim = None;
         let len = self.inbox.deliver_frame(|message: P| {
-            false_claim = false_claim.or(message.claimed_site().filter(|it| Some(*it) != site));
+            false_claim = false_claim.take().or_else(|| check_claims(&message, site).err());
             if false_claim.is_none() {
                 deliver(message);
             }
         })?;
-        false_claim.map_or(Ok(len), |claimed| Err(Error::FalseSite(claimed)))
+        false_claim.map_or(Ok(len), Err)
     }
 
     fn poll_read(&mut self, len: usize) -> Poll<io::Result<usize>> {
@@ -165,5 +166,16 @@ impl Stream {
         self.outbox = Outbox::default();
         self.send_failure = Some(error);
         self.waker.wake_by_ref();
+    }
+}
+
+/// `site` is the one in the sender's certificate.
+fn check_claims(message: &impl Payload, site: Option<Site>) -> Result<(), Error> {
+    if let Some(claimed) = message.claimed_site().filter(|claimed| Some(*claimed) != site) {
+        return Err(Error::FalseSite(claimed));
+    }
+    match message.claimed_group() {
+        Some((group, key)) if group_id_of(key) != group => Err(Error::WrongGroupKey(group)),
+        _ => Ok(()),
     }
 }

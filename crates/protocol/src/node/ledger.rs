@@ -331,6 +331,7 @@ mod tests {
     fn layout() -> Layout {
         Layout {
             group: GROUP,
+            key: Default::default(),
             revision: 1,
             prefer: Site::A,
             when_stale: WhenStale::Forward,

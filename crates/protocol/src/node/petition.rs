@@ -151,7 +151,8 @@ impl Petition {
             let wanted = turning || [own, successor].contains(&Some(*witness));
             let addressed = wanted && cx.host.sessions.is_up(peer);
             if addressed && self.reported.get(*witness) != Some(report) {
-                cx.host.sessions.send(peer, cx.group, Note::Report(Box::new(report.clone())));
+                let note = Note::Report(cx.copy.layout.key, Box::new(report.clone()));
+                cx.host.sessions.send(peer, cx.group, note);
                 self.reported.insert(*witness, report.clone());
             }
         }
@@ -194,8 +195,11 @@ impl Petition {
         let urgent = self
             .progress
             .is_none_or(|last| last.config != config.id || last.committed.is_some() != trusted);
-        let news = urgent
-            .then(|| Note::InForce { config: config.clone(), sworn: cx.copy.allegiance.sworn });
+        let news = urgent.then(|| Note::InForce {
+            key: cx.copy.layout.key,
+            config: config.clone(),
+            sworn: cx.copy.allegiance.sworn,
+        });
         if self.progress != Some(progress) && (urgent || cx.has_passed(self.next_progress)) {
             // The first write after a change is worth telling of at once.
             self.next_progress = if urgent { cx.now } else { cx.now + period };

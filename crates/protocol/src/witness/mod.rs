@@ -136,9 +136,10 @@ impl Witness {
         }
     }
 
+    /// The driver has checked the note's [key](Note::group_key), so the group concerns `node`.
     fn handle_note(&mut self, now: Instant, node: NodeId, group: GroupId, note: Note) {
         match note {
-            Note::Report(report) => {
+            Note::Report(_, report) => {
                 let file = self.files.entry(group).or_default();
                 // It may not have known the group yet when it was last told, or have dropped its
                 // copy since. A new copy can have its oath from a mate before it first reports.
@@ -148,7 +149,7 @@ impl Witness {
                 file.case.hear(node, *report);
                 self.stirred.push(group);
             }
-            Note::InForce { config, sworn } => {
+            Note::InForce { config, sworn, .. } => {
                 let case = &mut self.files.entry(group).or_default().case;
                 case.overhear(&config);
                 case.overhear_oath(node, sworn);

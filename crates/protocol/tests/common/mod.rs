@@ -18,6 +18,7 @@ pub(crate) fn layout() -> Layout {
     let seat = |site, node| Seat { shard: ShardIndex(0), site, node: NodeId(node) };
     Layout {
         group: GroupId(0),
+        key: Default::default(),
         revision: 1,
         prefer: Site::A,
         when_stale: WhenStale::Forward,

@@ -35,6 +35,7 @@ impl World {
         let seats = scenario.seats();
         let first = Config::first(&Layout {
             group: GroupId(0),
+            key: Default::default(),
             revision: 0,
             prefer: Site::A,
             when_stale: WhenStale::Forward,

@@ -12,7 +12,8 @@ use crate::output::{Format, count};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Save the list of groups and volumes, and where they are. It holds none of their data.
+    /// Save the list of groups and volumes, and where they are. It holds the groups' secret keys, but
+    /// none of their data.
     Backup {
         file: PathBuf,
         #[command(flatten)]

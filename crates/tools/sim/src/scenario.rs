@@ -249,6 +249,7 @@ fn draw_layout(dice: &mut Dice, group: u32, topology: Topology, shards: u32) -> 
 pub(crate) fn plain_layout(group: GroupId) -> Layout {
     Layout {
         group,
+        key: Default::default(),
         revision: 1,
         prefer: Site::A,
         when_stale: WhenStale::Forward,

@@ -23,6 +23,7 @@ mod resync_bench;
 mod rolling_restart;
 mod rotation;
 mod splits;
+mod stolen_credentials;
 mod try_script;
 mod uninvited;
 mod volumes;

@@ -23,7 +23,12 @@ fn a_viewer_only_looks_and_an_admins_acts_are_recorded_by_name() {
         with_certificate(&lab, "viewer", args).succeeds();
         with_viewer_token(&lab, args).succeeds();
     }
-    for args in ["volume delete v", "resync pause", "group promote g --site b --accept-data-loss"] {
+    for args in [
+        "volume delete v",
+        "catalog backup file",
+        "resync pause",
+        "group promote g --site b --accept-data-loss",
+    ] {
         with_certificate(&lab, "viewer", args).fails_saying("may only look");
         with_viewer_token(&lab, args).fails_saying("may only look");
     }

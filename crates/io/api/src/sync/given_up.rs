@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::config::{Era, Term};
 use twinsite_protocol::extent::Piece;
-use twinsite_protocol::ids::{GroupId, VolumeId};
+use twinsite_protocol::ids::{GroupId, GroupKey, VolumeId};
 
 use super::compass::Compass;
 use super::wire::EXCERPT_PATH;
@@ -14,6 +14,8 @@ use crate::Name;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GivenUpStatus {
     pub group: GroupId,
+    /// Proves that the node has had a seat in the group.
+    pub key: GroupKey,
     pub parcels: Vec<ParcelStatus>,
     /// Why more cannot be saved just now. The resync waits meanwhile.
     pub trouble: Option<String>,

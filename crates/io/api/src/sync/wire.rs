@@ -14,7 +14,7 @@ use super::{Errand, GivenUpStatus, Listing, Parcel, Vitals};
 use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
-pub const NODE_PATH: &str = "/sync/7/node";
+pub const NODE_PATH: &str = "/sync/8/node";
 pub const EXCERPT_PATH: &str = "/sync/2/excerpt";
 pub const GATEWAY_PATH: &str = "/sync/6/gateway";
 pub const WITNESS_PATH: &str = "/sync/4/witness";

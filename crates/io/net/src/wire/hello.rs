@@ -9,7 +9,7 @@ use super::crc32c;
 const MAGIC: [u8; 8] = *b"twinsite";
 
 /// Raised with every change to the hello, the frames or the messages.
-const VERSION: u16 = 11;
+const VERSION: u16 = 12;
 
 /// Drawn at random for each attempt to dial. It pairs the two lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -9,7 +9,7 @@ pub use frame::{FrameError, Inbox, Outbox};
 pub use hello::{ConnectionId, Hello, HelloError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::ids::{GroupId, GroupKey, Site};
 use twinsite_protocol::message::{Lane, Message, Note};
 
 /// What frames are made of.
@@ -23,6 +23,11 @@ pub trait Payload: Serialize + DeserializeOwned {
 
     /// Where the sender says that it is. Its certificate must agree.
     fn claimed_site(&self) -> Option<Site> {
+        None
+    }
+
+    /// The group that the sender says it has been given a seat in, and the key that must prove it.
+    fn claimed_group(&self) -> Option<(GroupId, GroupKey)> {
         None
     }
 }
@@ -39,6 +44,11 @@ impl Payload for Message {
 
     fn claimed_site(&self) -> Option<Site> {
         if let Message::Note(_, Note::Watch { site }) = self { Some(*site) } else { None }
+    }
+
+    fn claimed_group(&self) -> Option<(GroupId, GroupKey)> {
+        let Message::Note(group, note) = self else { return None };
+        Some((*group, note.group_key()?))
     }
 }
 

@@ -81,6 +81,7 @@ impl Replica {
         let durable = host.journal.is_synced(self.petition.pledged());
         CopyStatus {
             group: copy.layout.group,
+            key: copy.layout.key,
             seat: copy.seat,
             layout_revision: copy.layout.revision,
             config: copy.allegiance.in_force.clone().filter(|_| durable || copy.layout.founded),

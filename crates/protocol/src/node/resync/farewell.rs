@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use super::beyond;
 use crate::config::Era;
 use crate::extent::{Extent, Piece};
-use crate::ids::{GroupId, VolumeId};
+use crate::ids::{GroupId, GroupKey, VolumeId};
 use crate::membership::Image;
 use crate::message::{Attempt, ChunkId};
 use crate::node::Step;
@@ -21,6 +21,7 @@ use crate::store::Query;
 #[derive(Clone, Debug)]
 pub struct GivenUp {
     pub group: GroupId,
+    pub key: GroupKey,
     /// The era that they belong to.
     pub era: Era,
     pub volume: VolumeId,
@@ -118,7 +119,13 @@ impl Farewell {
     pub(super) fn handle_read(&mut self, cx: &mut Cx, attempt: Attempt, pieces: Vec<Piece>) {
         let lot = self.lots.front_mut().expect("a read without a lot");
         lot.extents = beyond(&lot.extents, &pieces);
-        let given_up = GivenUp { group: cx.group, era: cx.copy.era, volume: lot.volume, pieces };
+        let given_up = GivenUp {
+            group: cx.group,
+            key: cx.copy.layout.key,
+            era: cx.copy.era,
+            volume: lot.volume,
+            pieces,
+        };
         cx.host.give_up(attempt, given_up);
     }
 

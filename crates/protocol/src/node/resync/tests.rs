@@ -26,6 +26,7 @@ fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
     let seat = |site, node| Seat { shard: ShardIndex(0), site, node };
     let layout = Layout {
         group: GROUP,
+        key: Default::default(),
         revision: 1,
         prefer: Site::A,
         when_stale: WhenStale::Forward,

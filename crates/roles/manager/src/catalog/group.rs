@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
 use twinsite_api::admin::{GroupOptions, ResumeMode};
-use twinsite_protocol::ids::{GroupId, NodeId, ShardIndex, Site, VolumeId};
+use twinsite_identity::group_id_of;
+use twinsite_protocol::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::layout::{Layout, Resume, ResyncPolicy, Seat, VolumeSpec};
 
 use crate::clock;
@@ -13,6 +14,7 @@ use crate::clock;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Group {
     pub id: GroupId,
+    pub key: GroupKey,
     pub name: Name,
     pub revision: u64,
     pub prefer: Site,
@@ -58,8 +60,10 @@ pub(crate) struct Tombstone {
 
 impl Group {
     pub(crate) fn new(name: Name, prefer: Site, options: GroupOptions, seats: Vec<Seat>) -> Group {
+        let key = GroupKey(rand::random());
         Group {
-            id: GroupId(rand::random()),
+            id: group_id_of(key),
+            key,
             name,
             revision: 1,
             prefer,
@@ -134,6 +138,7 @@ impl Group {
         let deleted = self.deleted_volumes.iter().map(|(id, _)| *id);
         Layout {
             group: self.id,
+            key: self.key,
             revision: self.revision,
             prefer: self.prefer,
             when_stale: self.options.when_stale,

@@ -25,9 +25,10 @@ impl Operator {
     }
 }
 
-/// So whatever changes anything, or returns a volume's data, must not be a `GET`.
+/// So whatever changes anything, or returns a volume's data, must not be a `GET`. A backup of the
+/// catalog is the exception, because it holds the groups' keys.
 pub(super) fn is_open_to_viewers(method: &Method, path: &str) -> bool {
-    method == Method::GET || path == "/v1/wait/in-sync"
+    (method == Method::GET && path != "/v1/catalog") || path == "/v1/wait/in-sync"
 }
 
 /// The manager, acting for whoever made the request.

@@ -7,6 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use twinsite_api::admin::Restored;
+use twinsite_identity::group_id_of;
 use twinsite_protocol::ids::GroupId;
 
 use super::record;
@@ -15,7 +16,7 @@ use crate::error::Error;
 use crate::manager::Manager;
 use crate::state::{SILENCE, State};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Backup {
@@ -67,6 +68,11 @@ fn plan(
     for record in records {
         match record {
             Record::Group(saved) if !saved.founded || state.orders.is_buried(saved.id) => {}
+            // Its nodes would show this key to the witness, which would then drop their connections.
+            Record::Group(saved) if group_id_of(saved.key) != saved.id => {
+                let reason = format!("the key of group {} does not match its id", saved.name);
+                return Err(Error::Malformed(format!("nothing was restored: {reason}")));
+            }
             Record::Group(saved) => {
                 let current = state.wanted.get(saved.id);
                 let volumes = lost_volumes(state, &saved, current)?;

@@ -6,6 +6,7 @@ use twinsite_api::admin::{CatalogState, Event, EventKind};
 use twinsite_api::sync::wire::{
     Call, Cursor, GatewayOrder, NodeNews, NodeOrder, Notice, Run, WitnessNews, WitnessOrder,
 };
+use twinsite_identity::group_id_of;
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::status::{Arbitration, Rule};
 
@@ -66,7 +67,11 @@ impl Role for Nodes {
         if !account.admit(state.run, call.run, &report) {
             return Ok(Heard::nothing(true));
         }
-        let NodeNews { copies, given_up, disk } = report.news;
+        let NodeNews { mut copies, mut given_up, disk } = report.news;
+        // A node is believed only about groups in which it has been given a seat. The key shows
+        // that even where the catalog is older than the seat, or has lost the group.
+        copies.changed.retain(|it| group_id_of(it.key) == it.group && it.seat.node == call.id);
+        given_up.changed.retain(|it| group_id_of(it.key) == it.group);
         let routine =
             copies.changed.iter().filter(|copy| account.differs_only_in_scrub(copy)).count();
         let mut changed = account.merge(copies, |copy| copy.group);

@@ -4,9 +4,10 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use twinsite_api::admin::{Access, Client, Error, GroupOptions};
-use twinsite_api::sync::{self, Directory};
+use twinsite_api::sync::{self, Directory, DiskUse, GivenUpStatus, NodeOrder, NodeStatus};
 use twinsite_identity::{Authority, Role};
-use twinsite_protocol::ids::{GatewayId, Site, WitnessId};
+use twinsite_protocol::ids::{GatewayId, GroupKey, NodeId, Site, WitnessId};
+use twinsite_protocol::status::CopyStatus;
 
 use crate::deployment::*;
 
@@ -38,10 +39,45 @@ fn nobody_reports_or_takes_orders_as_another() {
         })
     };
     let other = Role::Gateway(Site::A, GatewayId(8));
-    let namesake = Role::Node(Site::A, twinsite_protocol::ids::NodeId(7));
+    let namesake = Role::Node(Site::A, NodeId(7));
     let _impostors = [other, namesake, Role::Admin, Role::Host].map(follow);
     let rightful = Role::Gateway(Site::A, id);
     let _rightful = follow(rightful);
     assert_eq!(published.recv_timeout(LONG), Ok(rightful));
     assert!(published.recv_timeout(Duration::from_secs(1)).is_err());
+}
+
+/// The node is in service and has a good certificate. It knows all that a viewer can find out.
+#[test]
+fn a_node_is_not_believed_about_a_group_that_it_has_no_seat_in() {
+    let mut lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    let in_force = lab.world().only_group().config.clone();
+    let stranger = (0..4).map(NodeId).find(|node| !in_force.has(*node)).unwrap();
+    let mut forged = lab.world().node_status(in_force.members[0].node).remove(0);
+    let (group, key) = (forged.group, GroupKey::default());
+    forged.seat.node = stranger;
+    let mut config = in_force.clone();
+    config.id.era.promotions = u32::MAX;
+    config.members = [forged.seat].into_iter().collect();
+    let forged = CopyStatus { key, config: Some(config), ..forged };
+    let given_up = GivenUpStatus { group, key, parcels: Vec::new(), trouble: Some("lies".into()) };
+    let disk = DiskUse { capacity_bytes: 77, ..DiskUse::default() };
+
+    lab.nodes.remove(&stranger);
+    let (before, (obey, orders)) = (lab.group(), mpsc::channel());
+    let status = move || {
+        let (copies, given_up) = (vec![forged.clone()].into(), vec![given_up.clone()]);
+        Some(NodeStatus { copies, given_up, disk: Some(disk) })
+    };
+    let contact = lab.contact(Role::Node(Site::BOTH[stranger.0 as usize % 2], stranger));
+    let _liar = sync::node(&contact, stranger, status, move |it| drop(obey.send(it)));
+    eventually(true, || {
+        lab.client.nodes().unwrap().nodes.iter().any(|node| node.capacity_bytes == Some(77))
+    });
+
+    lab.create_volume("v", MIB).unwrap();
+    let after = lab.group();
+    assert_eq!((after.state, after.copies, after.warnings), (before.state, before.copies, vec![]));
+    assert!(!orders.try_iter().flatten().any(|order| matches!(order, NodeOrder::Layout(_))));
 }

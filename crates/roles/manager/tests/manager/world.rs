@@ -77,6 +77,7 @@ impl World {
             }
             CopyStatus {
                 group: layout.group,
+                key: layout.key,
                 seat,
                 layout_revision: layout.revision,
                 config: (!is_blank).then(|| group.config.clone()),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use twinsite_api::sync::{GivenUpStatus, Parcel};
 use twinsite_protocol::extent::Piece;
-use twinsite_protocol::ids::GroupId;
+use twinsite_protocol::ids::{GroupId, GroupKey};
 use twinsite_protocol::node::{GiveUpId, GivenUp};
 
 use super::shelf::Shelf;
@@ -61,26 +61,27 @@ impl Saver {
     }
 
     fn save(&mut self, unsaved: &[(GiveUpId, GivenUp)]) -> io::Result<()> {
-        let mut parcels = BTreeMap::<Parcel, Vec<&Piece>>::new();
-        for (_, GivenUp { group, era, volume, pieces }) in unsaved {
+        let mut parcels = BTreeMap::<Parcel, (GroupKey, Vec<&Piece>)>::new();
+        for (_, GivenUp { group, key, era, volume, pieces }) in unsaved {
             let parcel = Parcel { group: *group, era: *era, volume: *volume };
-            parcels.entry(parcel).or_default().extend(pieces);
+            parcels.entry(parcel).or_insert((*key, Vec::new())).1.extend(pieces);
         }
-        parcels.into_iter().try_for_each(|(parcel, pieces)| {
+        parcels.into_iter().try_for_each(|(parcel, (key, pieces))| {
             (self.check_not_full)()?;
-            self.shelf.add(parcel, pieces)
+            self.shelf.add(parcel, key, pieces)
         })
     }
 
     fn publish(&self, unsaved: &[(GiveUpId, GivenUp)], trouble: Option<&io::Error>) {
         let mut groups = BTreeMap::new();
-        let blank = |group| GivenUpStatus { group, parcels: Vec::new(), trouble: None };
+        let blank = |group, key| GivenUpStatus { group, key, parcels: Vec::new(), trouble: None };
         for status in self.shelf.status() {
             let group = status.parcel.group;
-            groups.entry(group).or_insert_with(|| blank(group)).parcels.push(status);
+            let Some(key) = self.shelf.key(group) else { continue };
+            groups.entry(group).or_insert_with(|| blank(group, key)).parcels.push(status);
         }
-        for (_, GivenUp { group, .. }) in unsaved {
-            let status = groups.entry(*group).or_insert_with(|| blank(*group));
+        for (_, GivenUp { group, key, .. }) in unsaved {
+            let status = groups.entry(*group).or_insert_with(|| blank(*group, *key));
             status.trouble = trouble.map(io::Error::to_string);
         }
         self.status.send_replace(groups.into_values().collect());
@@ -103,7 +104,13 @@ mod tests {
         let pieces = vec![Piece { offset, content: Content::Data(vec![7; 4096].into()) }];
         let era =
             Era { promotions: 12, term: Term { counter: 3, nonce: 0xfeed, ..Term::default() } };
-        GivenUp { group: GroupId(0xab), era, volume: VolumeId(0xcd), pieces }
+        GivenUp {
+            group: GroupId(0xab),
+            key: GroupKey([9; 16]),
+            era,
+            volume: VolumeId(0xcd),
+            pieces,
+        }
     }
 
     #[tokio::test]
@@ -133,7 +140,9 @@ mod tests {
         assert_eq!(Vec::from_iter(answers.iter().take(3)), [1, 2, 3].map(GiveUpId));
         let saved = shown.wait_for(|all| all[0].trouble.is_none()).await.unwrap()[0].clone();
         assert_eq!((saved.parcels[0].bytes, saved.parcels[0].extents), (8192, 2));
-        assert_eq!(Vec::from_iter(Shelf::load(root.clone()).status()), saved.parcels);
+        let reloaded = Shelf::load(root.clone());
+        assert_eq!(Vec::from_iter(reloaded.status()), saved.parcels);
+        assert_eq!([reloaded.key(saved.group), Some(saved.key)], [Some(block(0).key); 2]);
 
         send.send(Job::Discard(GroupId(0xab))).unwrap();
         shown.wait_for(Vec::is_empty).await.unwrap();

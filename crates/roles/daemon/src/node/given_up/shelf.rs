@@ -1,7 +1,11 @@
 //! The folder `given-up`, which holds `GROUP/ERA/VOLUME.extents` and the data beside each list.
+//!
+//! `GROUP/key` holds the group's key. The node may drop its copy of the group, and still has to show
+//! the key when it tells the manager of these extents.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -9,9 +13,14 @@ use twinsite_api::sync::{Parcel, ParcelStatus};
 use twinsite_extents::{LIST_SUFFIX, Place, Writer, sync_folder};
 use twinsite_protocol::config::{Era, Term};
 use twinsite_protocol::extent::Piece;
-use twinsite_protocol::ids::{GroupId, VolumeId, WitnessId};
+use twinsite_protocol::ids::{GroupId, GroupKey, VolumeId, WitnessId};
+
+use crate::sealed::{seal, unseal};
+
+const KEY_FILE: &str = "key";
 
 pub(super) struct Shelf {
+    keys: BTreeMap<GroupId, GroupKey>,
     root: PathBuf,
     parcels: BTreeMap<Parcel, Writer>,
 }
@@ -19,10 +28,11 @@ pub(super) struct Shelf {
 impl Shelf {
     /// What cannot be read is left alone, and does not keep the node from its work.
     pub(super) fn load(root: PathBuf) -> Shelf {
-        let mut shelf = Shelf { root, parcels: BTreeMap::new() };
+        let mut shelf = Shelf { root, keys: BTreeMap::new(), parcels: BTreeMap::new() };
         let lists = children(&shelf.root).flat_map(|it| children(&it)).flat_map(|it| children(&it));
         for path in lists.collect::<Vec<_>>() {
-            if let Some(Err(error)) = parcel_at(&path).map(|parcel| shelf.writer(parcel)) {
+            let Some(parcel) = parcel_at(&path) else { continue };
+            if let Err(error) = shelf.writer(parcel).map(drop).and(shelf.load_key(parcel.group)) {
                 tracing::error!(path = %path.display(), %error, "cannot read given-up extents");
             }
         }
@@ -32,14 +42,41 @@ impl Shelf {
     pub(super) fn add<'a>(
         &mut self,
         parcel: Parcel,
+        key: GroupKey,
         pieces: impl IntoIterator<Item = &'a Piece>,
     ) -> io::Result<()> {
+        self.save_key(parcel.group, key)?;
         self.writer(parcel)?.add(pieces)
+    }
+
+    pub(super) fn key(&self, group: GroupId) -> Option<GroupKey> {
+        self.keys.get(&group).copied()
+    }
+
+    fn load_key(&mut self, group: GroupId) -> io::Result<()> {
+        let bytes = fs::read(group_folder(&self.root, group).join(KEY_FILE))?;
+        self.keys.insert(group, unseal(&bytes).map_err(io::Error::other)?);
+        Ok(())
+    }
+
+    /// The key is durable before the first extent, so a crash can tear it only while there is none.
+    fn save_key(&mut self, group: GroupId, key: GroupKey) -> io::Result<()> {
+        if self.key(group) != Some(key) {
+            let folder = group_folder(&self.root, group);
+            fs::create_dir_all(&folder)?;
+            let mut file = fs::File::create(folder.join(KEY_FILE))?;
+            file.write_all(&seal(&key))?;
+            file.sync_all()?;
+            sync_folder(&folder)?;
+            self.keys.insert(group, key);
+        }
+        Ok(())
     }
 
     pub(super) fn discard(&mut self, group: GroupId) -> io::Result<()> {
         // Whatever fails below, a writer must not go on believing in its files.
         self.parcels.retain(|parcel, _| parcel.group != group);
+        self.keys.remove(&group);
         match fs::remove_dir_all(group_folder(&self.root, group)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             removed => removed.and_then(|()| sync_folder(&self.root)),
