@@ -57,7 +57,7 @@ function row({ name, state, serving_sites, held_sites, at_risk, resync, reason, 
     "tr",
     html("td", name),
     html("td", html(`span.pill.${TONES[state]}`, state)),
-    html("td", serving_sites.length ? serving_sites.map((site) => html(`span.pill.${site}`, site)) : "nowhere"),
+    html("td", serving_sites.length ? serving_sites.map((site) => html(`span.pill.${site}`, site)) : "no known site"),
     html("td.number", at_risk && bytes(at_risk.bytes)),
     html("td", html("p", prose(why.filter(Boolean).join(" · "))), warnings.map((it) => html("p.critical", prose(it)))),
   );

@@ -62,8 +62,12 @@ pub struct CertificateView {
 pub struct GroupView {
     pub name: Name,
     pub state: GroupState,
-    /// The sites that have a current copy of every shard in service.
+    /// The sites that have a current copy of every shard in service. For an unavailable group, the
+    /// sites that still have any shard in service.
     pub serving_sites: Vec<Site>,
+    /// The volumes of an unavailable group that hosts can still read and write, because their own
+    /// shard is in service. Null in every other state, in which all volumes are served.
+    pub served_volumes: Option<Vec<Name>>,
     pub copies: Vec<CopyView>,
     pub at_risk: Option<AtRisk>,
     pub resync: Option<Resync>,
@@ -88,6 +92,13 @@ pub struct GroupView {
     pub options: GroupOptions,
     pub volumes: usize,
     pub size_bytes: u64,
+}
+
+impl GroupView {
+    /// Whether `site` has a current copy of every shard in service.
+    pub fn is_wholly_served_at(&self, site: Site) -> bool {
+        self.state != GroupState::Unavailable && self.serving_sites.contains(&site)
+    }
 }
 
 #[derive(

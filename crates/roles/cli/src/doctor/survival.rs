@@ -10,7 +10,7 @@ use crate::output::{count, some_of};
 pub(super) fn losing_site(lost: Site, status: &Status) -> Finding {
     let left = lost.other();
     let (current, behind): (Vec<_>, Vec<_>) =
-        status.groups.iter().partition(|group| group.serving_sites.contains(&left));
+        status.groups.iter().partition(|group| group.is_wholly_served_at(left));
     let could_win = |group: &GroupView| {
         let mut members = group.copies.iter().filter(|copy| copy.site == left && copy.in_sync);
         group.witness_ready && members.all(|copy| copy.heard_by_witness)

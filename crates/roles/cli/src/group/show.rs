@@ -66,7 +66,7 @@ fn meaning(state: GroupState) -> &'static str {
         GroupState::Degraded => "both sites are current, but a copy is missing",
         GroupState::Resyncing => "one site is current, and the other is catching up",
         GroupState::SingleSite => "only one site is current",
-        GroupState::Unavailable => "no site is known to serve it",
+        GroupState::Unavailable => "some or all of its volumes are not known to be served",
     }
 }
 

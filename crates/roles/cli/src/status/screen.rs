@@ -60,7 +60,7 @@ fn health(Summary { health, states, .. }: &Summary) -> String {
 
 fn serving(&Serving { both, only_a, only_b, neither }: &Serving) -> Option<String> {
     let all = [
-        (neither, "nobody"),
+        (neither, "no known site"),
         (only_a, "site a alone"),
         (only_b, "site b alone"),
         (both, "both sites"),

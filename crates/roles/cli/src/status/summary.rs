@@ -56,6 +56,7 @@ impl Summary {
         let advice = Vec::from_iter(advice::of(status, surroundings).into_iter().map(|it| it.text));
         let health = match states.keys().max() {
             _ if advice::is_blind(status) => Health::Unknown,
+            Some(GroupState::Unavailable) => Health::Down,
             _ if serving.neither > 0 => Health::Down,
             Some(GroupState::SingleSite | GroupState::Resyncing) => Health::AtRisk,
             Some(GroupState::InSync) | None if advice.is_empty() => Health::Ok,

@@ -32,6 +32,7 @@ fn group(number: usize, state: GroupState, conditions: [Condition; 2]) -> GroupV
             site: serving[0],
         }),
         serving_sites: serving,
+        served_volumes: None,
         waiting_for: silent.map(|it| it.node.clone()).collect(),
         copies: copies.into(),
         resync: None,

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use twinsite_api::admin::{GroupState, GroupView, NodeView, ResyncPhase, Status};
+use twinsite_protocol::ids::Site;
 
 use super::map::Map;
 use super::{digest, notices};
@@ -119,7 +120,9 @@ impl Totals {
         let grow = |sum: &mut u64, by| *sum = sum.saturating_add(by);
         self.groups += 1;
         *self.states.entry(group.state).or_default() += 1;
-        group.serving_sites.iter().for_each(|site| self.serving[site.index()] += 1);
+        for site in Site::BOTH {
+            self.serving[site.index()] += usize::from(group.is_wholly_served_at(site));
+        }
         self.with_warnings += usize::from(!group.warnings.is_empty());
         self.held += usize::from(!group.held_sites.is_empty());
         self.without_witness += usize::from(!group.witness_ready);

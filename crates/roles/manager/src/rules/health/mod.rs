@@ -10,6 +10,7 @@ mod tests;
 
 use twinsite_api::admin::{AtRisk, GroupState, GroupView, OlderImage};
 use twinsite_api::sync::GivenUpStatus;
+use twinsite_api::{Name, words};
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::layout::Seat;
@@ -82,7 +83,11 @@ impl<'a> Evidence<'a> {
 
     pub(crate) fn view(&self) -> GroupView {
         let (group, state, held_sites) = (self.group, self.state(), self.held_sites());
-        let serves_hosts = |site: &Site| self.is_shown_serving(*site) && !held_sites.contains(site);
+        let is_serving = |site: Site| match state {
+            GroupState::Unavailable => group.shards().any(|shard| self.in_sync(shard, site) > 0),
+            _ => self.is_shown_serving(site),
+        };
+        let serves_hosts = |site: &Site| is_serving(*site) && !held_sites.contains(site);
         // A survivor that has gone may have acknowledged writes that it had no time to tell of.
         let is_real = |at_risk: &AtRisk| at_risk.writes > 0 || state == GroupState::Unavailable;
         let sizes = group.volumes.iter().filter_map(|volume| volume.committed);
@@ -90,6 +95,8 @@ impl<'a> Evidence<'a> {
             name: group.name.clone(),
             state,
             serving_sites: Site::BOTH.into_iter().filter(serves_hosts).collect(),
+            served_volumes: (state == GroupState::Unavailable)
+                .then(|| self.served_volumes().cloned().collect()),
             copies: group.holders().map(|seat| self.copy_view(*seat)).collect(),
             at_risk: self.memory.and_then(exposure).filter(is_real),
             resync: self.resync(),
@@ -179,6 +186,26 @@ impl<'a> Evidence<'a> {
         self.group.founded && self.group.shards().all(|shard| self.in_sync(shard, site) > 0)
     }
 
+    /// The volumes whose own shard has a copy in service, whatever has become of the other shards.
+    fn served_volumes(&self) -> impl Iterator<Item = &'a Name> {
+        let is_served =
+            |shard: &ShardIndex| Site::BOTH.into_iter().any(|site| self.in_sync(*shard, site) > 0);
+        let shards: Vec<_> = self.group.shards().filter(is_served).collect();
+        let volumes = self.group.volumes.iter().filter(move |it| shards.contains(&it.spec.shard));
+        volumes.map(|volume| &volume.name)
+    }
+
+    /// Names the volumes that hosts can still use, if the group as a whole is out of service.
+    fn partial_service(&self) -> Option<String> {
+        if self.serves() {
+            return None;
+        }
+        let served: Vec<_> = self.served_volumes().map(Name::as_str).collect();
+        let (count, total) = (served.len(), self.group.volumes.len());
+        let names = words::some_of(served);
+        (count > 0).then(|| format!("{count} of {total} volumes still served: {names}"))
+    }
+
     /// Only what is shown overlooks an interlude. Commands go by [`Evidence::serves_at`].
     fn is_shown_serving(&self, site: Site) -> bool {
         self.serves_at(site) || self.is_in_interlude_at(site)
@@ -214,7 +241,8 @@ impl<'a> Evidence<'a> {
             leaving.map(|seat| format!("{} is being replaced", self.fleet.name(seat.node)));
         let preference = (!self.has_wanted_preference())
             .then(|| format!("its preference for site {} is not in force yet", self.group.prefer));
-        let parts = founding.into_iter().chain(seats.map(complaint)).chain(leaving);
+        let parts = founding.into_iter().chain(self.partial_service());
+        let parts = parts.chain(seats.map(complaint)).chain(leaving);
         let older = self.older_images().map(|image| image.to_string());
         let parts: Vec<_> = parts.chain(older).chain(preference).collect();
         if parts.is_empty() { "all its copies serve".to_owned() } else { parts.join("; ") }

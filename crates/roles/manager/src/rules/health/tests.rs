@@ -159,7 +159,7 @@ fn the_state_follows_from_members_and_fresh_reports() {
         (scene(2, 1, "a0 a1 b1").says(all, Serving),          Degraded,    "a b", "a1 a0 b1", ""),
         (scene(2, 1, "b0 b1").says("b0 b1", Serving),         SingleSite,  "b",   "b0 b1",    ""),
         (scene(1, 2, "a0 a1").says("a0 a1", Serving),         SingleSite,  "a",   "a0 a1",    ""),
-        (scene(1, 2, "a0 a1").says("a0", Serving),            Unavailable, "",    "a0",       "a1"),
+        (scene(1, 2, "a0 a1").says("a0", Serving),            Unavailable, "a",   "a0",       "a1"),
     ];
     for (row, (scene, state, sites, in_sync, waiting_for)) in table.into_iter().enumerate() {
         let view = scene.view();
@@ -173,6 +173,23 @@ fn the_state_follows_from_members_and_fresh_reports() {
         assert_eq!(view.reason.is_none(), state == InSync, "row {row}");
         assert_eq!(scene.judge(|evidence| evidence.is_whole()), state == InSync, "row {row}");
     }
+}
+
+#[test]
+fn an_unavailable_group_names_the_volumes_that_are_still_served() {
+    let mut scene = scene(1, 2, "a0 a1");
+    for (name, shard) in [("served", 0), ("stopped", 1)] {
+        scene.group.add_volume(name.parse().unwrap(), ShardIndex(shard), 512);
+    }
+    assert_eq!(scene.view().served_volumes, Some(Vec::new()));
+
+    let scene = scene.says("a0", Serving);
+    let view = scene.view();
+    assert_eq!((view.state, &view.serving_sites[..]), (Unavailable, &[Site::A][..]));
+    assert_eq!(view.served_volumes, Some(vec!["served".parse().unwrap()]));
+    assert!(view.reason.unwrap().starts_with("1 of 2 volumes still served: served;"));
+
+    assert_eq!(scene.says("a1", Serving).view().served_volumes, None);
 }
 
 #[test]
