@@ -36,7 +36,7 @@ pub enum Command {
     },
     /// Move all copies off a node, online, and give it no more.
     Drain(Named),
-    /// Let a drained node take copies again.
+    /// Let a drained node take copies again, and cancel its unfinished moves.
     Undrain(Named),
     /// Forget a node that is empty or lost.
     Remove {
@@ -67,10 +67,14 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
         Command::Drain(Named { name, format }) => {
             format.print(&client.drain_node(&name)?, |_| format!("Draining {name}. {UNTIL_DONE}"))
         }
-        Command::Undrain(Named { name, format }) => format
-            .print(&client.undrain_node(&name)?, |_| {
-                format!("{name} takes copies again. `twinsite rebalance` moves some back.")
-            }),
+        Command::Undrain(Named { name, format }) => {
+            format.print(&client.undrain_node(&name)?, |_| {
+                format!(
+                    "{name} takes copies again, and keeps those that it still has. \
+                     `twinsite rebalance` moves others back."
+                )
+            })
+        }
         Command::Remove { node: Named { name, format }, consent } => {
             consent.ask(&name, || {
                 Ok(format!("{name} will be forgotten, and its copies dropped if it returns."))

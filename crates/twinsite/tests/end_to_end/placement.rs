@@ -170,6 +170,67 @@ fn a_node_is_drained_and_removed_with_no_copy_ever_missing() {
     scene.expect_identical_copies();
 }
 
+/// One group whose copy at site a is on the first node returned. The second node has no room.
+fn scene_with_a_full_spare() -> (Scene, String, &'static str) {
+    let scene = Scene::start("--nodes-per-site 2 --repair-after 2s", 1, 1);
+    let old = scene.holder();
+    let spare = ["a-node-0", "a-node-1"].into_iter().find(|node| *node != old).unwrap();
+    scene.lab.control(&format!("disk-fault {spare} low-space")).succeeds();
+    scene.lab.admin("volume create bulk --group g0 --size 4MiB").succeeds();
+    scene.lab.fill("a", "bulk", 0, 4 << 20);
+    (scene, old, spare)
+}
+
+fn wait_until_short_of_room(scene: &Scene) {
+    eventually("the move is stuck", || scene.lab.group("g0")["resync"]["state"] == "no-room");
+}
+
+#[test]
+fn a_node_that_returns_gets_its_seat_back_if_its_replacement_is_lost() {
+    let scene = Scene::start("--nodes-per-site 2 --repair-after 2s", 1, 1);
+    let (before, old) = (scene.holders(), scene.holder());
+    let spare = ["a-node-0", "a-node-1"].into_iter().find(|node| *node != old).unwrap();
+    scene.lab.admin("resync pause").succeeds();
+    scene.lab.control(&format!("kill {old}")).succeeds();
+    eventually("the spare has the seat", || scene.holder() == spare);
+    scene.lab.control(&format!("kill {spare}")).succeeds();
+    scene.lab.control(&format!("start {old}")).succeeds();
+    scene.lab.admin("resync resume").succeeds();
+    scene.lab.wait_in_sync();
+    assert_eq!(scene.holders(), before);
+    scene.expect_identical_copies();
+}
+
+#[test]
+fn undrain_cancels_a_move_that_has_not_finished() {
+    let (scene, old, spare) = scene_with_a_full_spare();
+    let before = scene.holders();
+    scene.lab.admin(&format!("node drain {old}")).succeeds();
+    wait_until_short_of_room(&scene);
+    scene.lab.admin(&format!("node undrain {old}")).succeeds();
+    assert_eq!(scene.holders(), before);
+    scene.wait_until_settled();
+    assert_eq!(scene.copies_on(spare), 0);
+    scene.expect_no_errors();
+    scene.expect_identical_copies();
+}
+
+#[test]
+fn a_drain_towards_a_full_node_does_not_keep_a_site_out() {
+    let (scene, old, spare) = scene_with_a_full_spare();
+    scene.lab.admin(&format!("node drain {old}")).succeeds();
+    wait_until_short_of_room(&scene);
+    scene.lab.control(&format!("kill {old}")).succeeds();
+    eventually("site b is alone", || scene.lab.group("g0")["at_risk"]["site"] == "b");
+    scene.lab.control(&format!("start {old}")).succeeds();
+    eventually("both sites are current", || scene.lab.group("g0")["state"] == "in-sync");
+
+    scene.lab.control(&format!("disk-fault {spare} none")).succeeds();
+    eventually("the drain has finished", || scene.copies_on(&old) == 0);
+    scene.wait_until_settled();
+    scene.expect_identical_copies();
+}
+
 #[test]
 fn nobody_stays_connected_to_a_node_that_its_copies_have_left() {
     let scene = Scene::start("--nodes-per-site 2", 1, 1);

@@ -10,6 +10,7 @@ use super::record;
 use crate::catalog::{Edit, Node, Record};
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::rules::seating;
 use crate::state::State;
 
 /// What one node has.
@@ -111,12 +112,21 @@ pub(crate) async fn drain(manager: Manager, name: Name) -> Result<Nodes, Error> 
     .await
 }
 
+/// Also cancels the moves away from the node that have not finished.
 pub(crate) async fn undrain(manager: Manager, name: Name) -> Result<Nodes, Error> {
-    let message = format!("{name} takes copies again");
-    change(&manager, message, move |state| {
-        Ok(Node { duty: Duty::InService, ..find(state, &name)? })
-    })
-    .await
+    let planned = name.clone();
+    let plan = move |state: &State| {
+        let node = Node { duty: Duty::InService, ..find(state, &planned)? };
+        let groups = state.wanted.groups();
+        let cancelled = groups.filter_map(|group| seating::cancel_move(state, group, node.id));
+        let mut edits: Vec<_> = cancelled.map(Edit::from).collect();
+        let moves = edits.len();
+        edits.push(Edit::Put(Record::Node(node)));
+        Ok((edits, moves))
+    };
+    let moves = manager.edit(plan).await?;
+    record(&manager, None, format!("{name} takes copies again; {moves} move(s) cancelled"));
+    Ok(list(&manager.state()))
 }
 
 pub(crate) async fn remove(manager: Manager, name: Name) -> Result<Nodes, Error> {

@@ -56,6 +56,7 @@ fn conclude(state: &mut State, round: Round) {
         let why = match motive {
             Motive::Repair => "is lost",
             Motive::Drain => "is leaving service",
+            Motive::NoRoom => "has no room for it",
             Motive::Balance => "is a worse place for it",
         };
         let message = format!("a copy of shard {shard} moves to {to}, because {from} {why}");

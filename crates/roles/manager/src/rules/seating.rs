@@ -5,6 +5,7 @@ use std::collections::HashMap;
 
 use twinsite_api::admin::Duty;
 use twinsite_protocol::config::Config;
+use twinsite_protocol::ids::NodeId;
 use twinsite_protocol::layout::Seat;
 
 use super::health::Evidence;
@@ -58,9 +59,7 @@ pub(crate) fn follow(group: &Group, config: &Config) -> Option<Group> {
 /// old. It keeps its place, and the seat that it once replaced is forgotten.
 fn adopt_strangers(seats: &mut [Seat], group: &Group, config: &Config) {
     for stranger in vacating(seats, config).into_iter().filter(|it| !group.vacating.contains(it)) {
-        let is_outdated = |seat: &&mut Seat| {
-            (seat.shard, seat.site) == (stranger.shard, stranger.site) && !is_needed(config, seat)
-        };
+        let is_outdated = |seat: &&mut Seat| is_beside(seat, &stranger) && !is_needed(config, seat);
         if let Some(seat) = seats.iter_mut().find(is_outdated) {
             *seat = stranger;
             seats.sort();
@@ -95,7 +94,13 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
         let former: Vec<_> = state.reports.former(original).collect();
         // A seat that has just been moved off a node leaves its copy there.
         let former = [former, original.seats.iter().map(|seat| seat.node).collect()].concat();
-        let Some(step) = placer.relocate(group, seat, motive, &former) else { continue };
+        let back = predecessor(state, group, seat).filter(|_| motive != Motive::Balance);
+        let step = match (back, motive) {
+            (Some(to), _) => Some(Move { from: seat, to, motive }),
+            (None, Motive::NoRoom) => None,
+            (None, _) => placer.relocate(group, seat, motive, &former),
+        };
+        let Some(step) = step else { continue };
         let (group, steps) = moved.entry(original.id).or_insert((original.revised(), Vec::new()));
         group.reseat(step.from, step.to);
         let config = state.config(group.id).expect("only a group with members has wishes");
@@ -105,25 +110,60 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
     moved.into_values().collect()
 }
 
+/// The group's next revision, in which `node` has back the seat that it is vacating. None if it is
+/// vacating none, or if its replacement has been admitted already.
+pub(crate) fn cancel_move(state: &State, group: &Group, node: NodeId) -> Option<Group> {
+    let old = group.vacating.iter().find(|seat| seat.node == node)?;
+    let config = state.config(group.id)?;
+    let unfilled = group.seats.iter().filter(|it| is_beside(it, old) && !is_needed(config, it));
+    // With two copies a site, the other seat may be a former member's that is only catching up.
+    let replacement = unfilled.min_by_key(|seat| config.seats().any(|known| known == **seat))?;
+    let mut group = group.revised();
+    group.reseat(*replacement, node);
+    group.vacating = vacating(&group.seats, config);
+    Some(group)
+}
+
+/// The node that `seat` is meant to replace, if it could take the seat back. It still has a copy,
+/// so it is a better choice than any other node, and it may be the only choice.
+fn predecessor(state: &State, group: &Group, seat: Seat) -> Option<NodeId> {
+    let config = state.config(group.id).filter(|config| !config.has(seat.node))?;
+    let may_return = |node: &NodeId| match state.fleet.duty(*node) {
+        Duty::InService => true,
+        // Getting its site back in sync comes before the drain, which then starts again.
+        Duty::Draining => !config.has_site(seat.site),
+        Duty::Removed => false,
+    };
+    let nodes = group.vacating.iter().filter(|old| is_beside(old, &seat)).map(|old| old.node);
+    nodes.filter(may_return).find(|node| Evidence::of(state, group).is_merely_behind(*node))
+}
+
+/// Whether two seats are for the same shard in the same site.
+fn is_beside(one: &Seat, other: &Seat) -> bool {
+    (one.shard, one.site) == (other.shard, other.site)
+}
+
 fn wishes(state: &State) -> Vec<(Motive, &Group, Seat)> {
     let mut wishes = Vec::new();
     let is_leaving =
         |node| state.fleet.duty(node) != Duty::InService || state.absences.is_lost(node);
-    if !state.rebalancing && !state.fleet.nodes().iter().any(|node| is_leaving(node.id)) {
-        return wishes;
-    }
-    for group in state.wanted.groups().filter(|group| group.founded) {
+    let any_is_leaving = state.fleet.nodes().iter().any(|node| is_leaving(node.id));
+    let may_move = |group: &&Group| {
+        state.rebalancing
+            || group.is_moving()
+            || any_is_leaving && group.seats.iter().any(|seat| is_leaving(seat.node))
+    };
+    for group in state.wanted.groups().filter(|group| group.founded).filter(may_move) {
         let Some(config) = state.config(group.id) else { continue };
-        if !state.rebalancing && !group.seats.iter().any(|seat| is_leaving(seat.node)) {
-            continue;
-        }
         // A copy is rebuilt from one that serves. With none, the lost node may be the only hope.
         let evidence = Evidence::of(state, group);
         if evidence.serves() {
             let balance = (state.rebalancing && evidence.is_whole()).then_some(Motive::Balance);
             wishes.extend(group.seats.iter().filter_map(|seat| {
                 let must_go = compulsion(state, config, &evidence, *seat);
-                Some((must_go.or(balance)?, group, *seat))
+                let is_stuck = blocks_its_site(config, &evidence, *seat)
+                    && predecessor(state, group, *seat).is_some();
+                Some((must_go.or(is_stuck.then_some(Motive::NoRoom)).or(balance)?, group, *seat))
             }));
         }
     }
@@ -137,6 +177,14 @@ fn compulsion(state: &State, config: &Config, evidence: &Evidence, seat: Seat) -
         return Some(Motive::Repair);
     }
     // In a site that is out, a sound copy need only catch up, and can then be copied locally.
-    let awaits_its_site = !config.has_site(seat.site) && evidence.is_merely_behind(node);
+    let awaits_its_site = !config.has_site(seat.site)
+        && evidence.is_merely_behind(node)
+        && !blocks_its_site(config, evidence, seat);
     (state.fleet.duty(node) != Duty::InService && !awaits_its_site).then_some(Motive::Drain)
+}
+
+/// Whether `seat` is a new copy with no room for its data, in a site that is out of sync. A copy
+/// from before the site dropped out never counts, or two full nodes would swap the seat for ever.
+fn blocks_its_site(config: &Config, evidence: &Evidence, seat: Seat) -> bool {
+    !config.has_site(seat.site) && !is_needed(config, &seat) && evidence.has_no_room(seat.node)
 }

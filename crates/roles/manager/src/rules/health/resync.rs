@@ -33,6 +33,11 @@ impl<'a> Evidence<'a> {
         self.resyncs().any(is_moving)
     }
 
+    /// Whether `node` cannot catch up because its disk is short of space.
+    pub(crate) fn has_no_room(&self, node: NodeId) -> bool {
+        self.resyncs().any(|resync| resync.joiner == node && self.shortage(resync).is_some())
+    }
+
     /// A joiner's report can be ahead of its source's, which then still has it as away.
     pub(crate) fn may_have_begun_to_catch_up(&self, node: NodeId) -> bool {
         self.resyncs().any(|resync| resync.joiner == node && resync.state == ResyncState::Away)

@@ -12,6 +12,8 @@ use crate::catalog::Group;
 pub(crate) enum Motive {
     Repair,
     Drain,
+    /// The seat's node has no room for the copy, and the node that it replaces can take it back.
+    NoRoom,
     /// The seat moves only if that is an improvement.
     Balance,
 }
