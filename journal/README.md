@@ -24,6 +24,7 @@ written when the decision was made, so its figures are of that day. The present 
 - [a-toll-for-small-writes](a-toll-for-small-writes.md): bounding a restart by its work, not its bytes.
 - [threads-or-io-uring](threads-or-io-uring.md): why the journal has a thread.
 - [power-loss-as-kill](power-loss-as-kill.md): making a kill lose what was not synced, without root.
+- [repairs-are-checked](repairs-are-checked.md): a scrub that waits for its repairs, and keeps its place in the log.
 
 ## Membership and scale
 - [membership-by-reports](membership-by-reports.md): members report, and the witness chooses.

@@ -32,6 +32,14 @@ impl Extent {
         self.offset < other.end() && other.offset < self.end()
     }
 
+    /// The parts of it that lie before and after `other`.
+    pub fn without(self, other: Extent) -> impl Iterator<Item = Extent> {
+        let parts =
+            [self.offset..self.end().min(other.offset), self.offset.max(other.end())..self.end()];
+        let parts = parts.into_iter().filter(|bytes| !bytes.is_empty());
+        parts.map(|bytes| Extent { offset: bytes.start, len: bytes.end - bytes.start })
+    }
+
     /// The blocks that it touches.
     pub fn blocks(self) -> std::ops::Range<u64> {
         self.offset / BLOCK..self.end().div_ceil(BLOCK)
@@ -93,6 +101,13 @@ pub struct Piece {
 impl Piece {
     pub fn extent(&self) -> Extent {
         Extent { offset: self.offset, len: self.content.len() }
+    }
+
+    /// The part of it that lies in `extent`, if any does.
+    pub fn clip(&self, extent: Extent) -> Option<Piece> {
+        let (start, end) = (self.offset.max(extent.offset), self.extent().end().min(extent.end()));
+        let content = || self.content.slice(start - self.offset..end - self.offset);
+        (start < end).then(|| Piece { offset: start, content: content() })
     }
 
     /// The bytes that it takes to carry.

@@ -1,5 +1,7 @@
 //! What the manager wants a group to be. Nodes and gateways keep a copy on disk.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
@@ -35,6 +37,8 @@ pub struct Layout {
     pub deleted_volumes: Vec<VolumeId>,
     /// Raised to have the copies compared.
     pub verify: u64,
+    /// How long the background scrub takes for one pass over the group.
+    pub scrub_period: Duration,
     pub resync: ResyncPolicy,
 }
 

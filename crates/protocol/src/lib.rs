@@ -18,6 +18,7 @@ pub mod membership;
 pub mod message;
 pub mod node;
 pub mod sabotage;
+pub mod scrub;
 pub mod session;
 mod slab;
 pub mod status;

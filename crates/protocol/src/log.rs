@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::extent::{Extent, Piece};
 use crate::ids::{Boot, GatewayId, VolumeId, newtype};
 use crate::sabotage::{self, Bug};
+use crate::scrub::ScrubState;
 
 newtype! {
     /// An entry's number. The first is 1.
@@ -55,6 +56,8 @@ pub enum Entry {
         volume: VolumeId,
         from: u64,
     },
+    /// Records how far the scrub has got.
+    Scrubbed(Box<ScrubState>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,7 +86,7 @@ impl Entry {
         match self {
             Entry::Write(write) => write.volume == target && write.piece.extent().overlaps(extent),
             Entry::Resize { volume, .. } | Entry::Delete { volume } => *volume == target,
-            Entry::Compare { .. } => false,
+            Entry::Compare { .. } | Entry::Scrubbed(_) => false,
         }
     }
 }
@@ -151,6 +154,7 @@ pub struct Log {
     /// Kept so that an old catalog cannot bring a volume back as zeros.
     deleted: BTreeSet<VolumeId>,
     applied: BTreeMap<GatewayId, Applied>,
+    scrub: Box<ScrubState>,
 }
 
 impl Log {
@@ -178,6 +182,15 @@ impl Log {
     /// The committed volumes and their sizes.
     pub(crate) fn volumes(&self) -> &BTreeMap<VolumeId, u64> {
         &self.volumes
+    }
+
+    /// The sum of the committed volumes' sizes.
+    pub(crate) fn size(&self) -> u64 {
+        self.volumes.values().fold(0, |sum, size| size.saturating_add(sum))
+    }
+
+    pub(crate) fn scrub(&self) -> &ScrubState {
+        &self.scrub
     }
 
     pub(crate) fn is_deleted(&self, volume: VolumeId) -> bool {
@@ -249,6 +262,10 @@ impl Log {
                 self.volumes.remove(&volume).map(|_| Settled::Deleted(volume))
             }
             Entry::Compare { .. } => None,
+            Entry::Scrubbed(state) => {
+                self.scrub = state;
+                None
+            }
         }
     }
 }

@@ -37,10 +37,12 @@ pub enum Bug {
     UnsavedProgress,
     /// A promotion takes an image that has been rolled back without saying so.
     TrustOldHeir,
+    /// A member has room to repair only one block in each step of the scrub, and drops the rest.
+    DropRepairs,
 }
 
 impl Bug {
-    pub const ALL: [Bug; 16] = [
+    pub const ALL: [Bug; 17] = [
         Bug::AckBeforeSync,
         Bug::CommitAlone,
         Bug::SkipLeaseWait,
@@ -57,6 +59,7 @@ impl Bug {
         Bug::SealInDoubt,
         Bug::UnsavedProgress,
         Bug::TrustOldHeir,
+        Bug::DropRepairs,
     ];
 }
 

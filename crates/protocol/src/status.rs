@@ -46,10 +46,10 @@ pub struct CopyStatus {
     pub at_risk: Exposure,
     /// The absent copies for which this one is the source.
     pub resyncs: Vec<ResyncStatus>,
-    /// The latest comparison that this copy ran as its shard's sequencer.
+    /// The shard's latest requested comparison. Only the sequencer reports it.
     pub verify: Option<VerifyStatus>,
-    /// What its last finished sweep found, whether that was the scrub or a requested comparison.
-    pub scrub: Option<VerifyStatus>,
+    /// Only the sequencer reports it.
+    pub scrub: Option<ScrubStatus>,
     /// It went on alone after a restart, with no position at the witness to check its disk
     /// against. If that disk was old, writes have been lost.
     pub unvouched: bool,
@@ -121,12 +121,27 @@ pub struct VerifyStatus {
     /// How many copies took part.
     pub copies: u32,
     pub blocks_compared: u64,
-    /// Blocks that failed their checksum at some copies and were good at another, which mends them.
-    pub blocks_damaged: u64,
+    /// Blocks that failed their checksum at some copy, and were good at all when read again.
+    pub blocks_repaired: u64,
+    /// Blocks that are good at one copy, and still failed their checksum at another after a repair.
+    pub blocks_unrepaired: u64,
     /// Blocks that failed their checksum at every copy.
     pub blocks_lost: u64,
     /// Blocks with good checksums that differ between copies. Only a bug can cause these.
     pub blocks_different: u64,
+}
+
+/// How far the scrub of one shard has got. A requested comparison counts as a pass.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScrubStatus {
+    /// How much of the shard's volumes the current pass has covered, holes included.
+    pub scrubbed_bytes: u64,
+    /// How far the current pass is behind the schedule that the period sets.
+    pub lag_seconds: u64,
+    /// How many passes have been completed.
+    pub passes: u64,
+    /// What the last complete pass found.
+    pub last_pass: Option<VerifyStatus>,
 }
 
 /// A witness's account of one group.

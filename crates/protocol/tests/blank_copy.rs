@@ -26,8 +26,8 @@ struct Pair {
 
 impl Pair {
     fn with_blank_copy() -> Pair {
-        let (now, scrub_pause) = (Instant(0), Duration::from_secs(3600));
-        let options = NodeOptions { id: NODE, witnesses: vec![WITNESS], seed: 1, scrub_pause };
+        let now = Instant(0);
+        let options = NodeOptions { id: NODE, witnesses: vec![WITNESS], seed: 1 };
         let mut node = Node::new(options, Ledger::default(), Lsn(0), now);
         let mut witness = Witness::new(WITNESS, 2, Vec::new(), now);
         node.handle(now, Event::Connected(Peer::Witness(WITNESS)));

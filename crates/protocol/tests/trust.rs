@@ -32,10 +32,10 @@ fn disk(node: NodeId, entries: u64) -> Ledger {
 
 /// Starts the nodes on these disks, and returns how they stand five seconds later.
 fn run(now: &mut Instant, witness: &mut Witness, disks: [Ledger; 2]) -> [CopyState; 2] {
-    let (mut disks, scrub_pause) = (disks.into_iter(), Duration::from_secs(3600));
+    let mut disks = disks.into_iter();
     let mut nodes = NODES.map(|id| {
         let seed = now.0 + u64::from(id.0);
-        let options = NodeOptions { id, witnesses: vec![WITNESS], seed, scrub_pause };
+        let options = NodeOptions { id, witnesses: vec![WITNESS], seed };
         let mut node = Node::new(options, disks.next().unwrap(), Lsn(0), *now);
         for peer in [Peer::Witness(WITNESS), Peer::Node(NodeId(1 - id.0))] {
             node.handle(*now, Event::Connected(peer));

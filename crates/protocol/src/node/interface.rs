@@ -1,7 +1,5 @@
 //! What passes between a node and the process that drives it.
 
-use std::time::Duration;
-
 use super::{GivenUp, Record};
 use crate::ids::{GroupId, Lsn, NodeId, WitnessId, newtype};
 use crate::layout::{Layout, ResyncLimit};
@@ -13,8 +11,6 @@ pub struct NodeOptions {
     pub witnesses: Vec<WitnessId>,
     /// Fresh at every start. All of the node's randomness comes from it.
     pub seed: u64,
-    /// The pause between two steps of the background scrub.
-    pub scrub_pause: Duration,
 }
 
 newtype! {

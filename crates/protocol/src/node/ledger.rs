@@ -48,8 +48,6 @@ pub enum Step {
     Vouched,
     /// Good sectors from another member, in place of ones that failed their checksum.
     Mend(VolumeId, Vec<Piece>),
-    /// The copies were compared, as this [`Layout::verify`] asked.
-    Verified(u64),
     Missed(NodeId, MissedStep),
     Staging(StagingStep),
     /// The log has turned out to be short of the witness's voucher, so it has lost entries.
@@ -179,7 +177,6 @@ pub(super) struct Copy {
     /// What each absent copy has missed. Boxed, since a tree makes room for eleven at once.
     pub(super) missed: BTreeMap<NodeId, Box<Missed>>,
     pub(super) staging: Option<Staging>,
-    pub(super) verified: u64,
 }
 
 /// The writes that only this site holds.
@@ -232,7 +229,6 @@ impl Copy {
             deposed: false,
             missed: BTreeMap::new(),
             staging: None,
-            verified: layout.verify,
         })
     }
 
@@ -257,7 +253,6 @@ impl Copy {
                 let write = |piece| Change::Write { volume: *volume, piece };
                 changes.extend(pieces.iter().cloned().map(write));
             }
-            Step::Verified(request) => self.verified = *request,
             Step::Missed(node, step) => {
                 self.missed.entry(*node).or_default().apply(step, &self.log)
             }
@@ -342,6 +337,7 @@ mod tests {
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
             verify: 0,
+            scrub_period: crate::scrub::DEFAULT_PERIOD,
             resync: Default::default(),
         }
     }

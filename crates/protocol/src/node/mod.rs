@@ -14,7 +14,6 @@ mod mates;
 mod petition;
 mod replica;
 mod resync;
-mod scrub;
 mod view;
 
 use std::time::Duration;
@@ -25,7 +24,6 @@ pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput};
 pub use self::ledger::{Ledger, Record, Step};
 use self::replica::Replica;
 pub use self::resync::{DirtyMap, GivenUp, Handover, MissedStep, StagingStep};
-use self::scrub::Scrub;
 use crate::ids::{GroupId, Lsn, Peer};
 use crate::layout::{Layout, ResyncLimit};
 use crate::machine::GROUPS_PER_POLL;
@@ -44,7 +42,6 @@ pub struct Node {
     ledger: Ledger,
     replicas: Map<GroupId, Box<Replica>>,
     host: Host,
-    scrub: Scrub,
     /// The groups whose status may have changed.
     changed: Set<GroupId>,
     /// Once the node is shutting down.
@@ -54,15 +51,11 @@ pub struct Node {
 impl Node {
     /// Starts from a recovered ledger, all of which is durable, and the last record in it.
     pub fn new(options: NodeOptions, ledger: Ledger, last: Lsn, now: Instant) -> Node {
-        let mut host = Host::new(&options, ledger.resync_limit, last, now);
-        // Anywhere, so that a node that restarts often still gets round.
-        let group = ledger.groups().min_by_key(|_| host.dice.wide()).unwrap_or_default();
-        let scrub = Scrub::new(now, group, options.scrub_pause);
+        let host = Host::new(&options, ledger.resync_limit, last, now);
         let mut node = Node {
             ledger,
             replicas: Map::default(),
             host,
-            scrub,
             changed: Set::default(),
             departure: None,
         };
@@ -196,10 +189,9 @@ impl Node {
         if let Some(departure) = &mut self.departure {
             departure.pass_over_stragglers(now);
         }
-        if let Some(group) = self.scrub.take_due(now)
-            && self.with(now, group, Replica::scrub) != Some(true)
-        {
-            self.scrub.move_on(&self.replicas);
+        // One step in each tick limits a node's background scrubs to 40 MiB/s in all.
+        if let Some(group) = self.host.scrubs.pop_due(now) {
+            self.with(now, group, Replica::scrub);
         }
     }
 

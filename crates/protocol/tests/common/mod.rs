@@ -29,6 +29,7 @@ pub(crate) fn layout() -> Layout {
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
         verify: 0,
+        scrub_period: twinsite_protocol::scrub::DEFAULT_PERIOD,
         resync: Default::default(),
     }
 }

@@ -45,6 +45,7 @@ impl World {
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
             verify: 0,
+            scrub_period: twinsite_protocol::scrub::DEFAULT_PERIOD,
             vacating: Vec::new(),
             resync: Default::default(),
         });

@@ -37,6 +37,8 @@ pub(crate) enum Error {
     LossNotAccepted,
     #[error("a cap is at least {} KiB/s; `twinsite resync pause` stops resync", CAP_MIN >> 10)]
     CapTooLow,
+    #[error("a scrub period must be between a second and ten years")]
+    BadScrubPeriod,
 
     #[error("there is no group {0}; `twinsite group list` shows those there are")]
     NoSuchGroup(Name),

@@ -241,6 +241,7 @@ fn draw_layout(dice: &mut Dice, group: u32, topology: Topology, shards: u32) -> 
         when_stale: if dice.chance(0.25) { WhenStale::Refuse } else { WhenStale::Forward },
         resume: if dice.chance(0.12) { manual } else { Resume::Auto },
         seats: topology.nodes().map(seat).collect(),
+        scrub_period: dice.one_of(&[ms(2000), ms(12_000), ms(3_600_000)]),
         ..plain_layout(GroupId(group.into()))
     }
 }
@@ -259,6 +260,7 @@ pub(crate) fn plain_layout(group: GroupId) -> Layout {
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
         verify: 0,
+        scrub_period: twinsite_protocol::scrub::DEFAULT_PERIOD,
         vacating: Vec::new(),
         resync: Default::default(),
     }

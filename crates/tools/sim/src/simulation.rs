@@ -118,7 +118,7 @@ impl Simulation {
         let done =
             self.wait_for(CONVERGENCE_TIME, |this| p9_recovery::is_verified(&this.evidence))?;
         require!(done, "P9 verify never ended", "{}", p9_recovery::describe(&self.evidence));
-        Ok(())
+        p9_recovery::after_verify(&self.evidence)
     }
 
     /// Says whether the condition came to hold in time.

@@ -67,7 +67,10 @@ fn every_deliberate_bug_is_caught() {
     const SEEDS_MAX: u64 = 20_000;
 
     let is_caught = |bug: &Bug| {
-        let sound = Options { decay: *bug == Bug::SealInDoubt, ..Options::default() };
+        let sound = Options {
+            decay: matches!(bug, Bug::SealInDoubt | Bug::DropRepairs),
+            ..Options::default()
+        };
         let summary = sweep(0..SEEDS_MAX, Options { bug: Some(*bug), ..sound }, cores(), 1);
         println!("{bug:?}: {summary}");
         // It counts only if the same seed passes without the bug.

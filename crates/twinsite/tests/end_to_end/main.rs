@@ -22,6 +22,7 @@ mod resync;
 mod resync_bench;
 mod rolling_restart;
 mod rotation;
+mod scrub;
 mod splits;
 mod stolen_credentials;
 mod try_script;

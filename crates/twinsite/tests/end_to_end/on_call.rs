@@ -87,7 +87,6 @@ fn the_advice_follows_the_failure() {
     advises(&["`twinsite group promote g --site b`", "Start a-node-0"]);
 }
 
-/// The volume is too large for the scrub to get through meanwhile.
 #[test]
 fn status_warns_of_lost_blocks_as_soon_as_verify_has_found_them() {
     let lab = Lab::with_volume("64MiB");

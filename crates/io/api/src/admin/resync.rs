@@ -74,6 +74,8 @@ pub struct SetGroup {
     pub prefer: Option<Site>,
     pub priority: Option<i32>,
     pub resync_paused: Option<bool>,
+    /// How long one pass of the background scrub is to take, from a second to ten years.
+    pub scrub_period_seconds: Option<u64>,
 }
 
 /// An order is recorded, and the nodes in reach follow it.

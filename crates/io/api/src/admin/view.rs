@@ -87,6 +87,7 @@ pub struct GroupView {
     pub priority: i32,
     /// On its own account, whether or not all resync is.
     pub resync_paused: bool,
+    pub scrub: ScrubProgress,
     pub prefer: Site,
     #[serde(flatten)]
     pub options: GroupOptions,
@@ -142,7 +143,8 @@ pub struct CopyView {
     pub repaired_bytes: u64,
     /// It carried on alone after a restart, and nobody could check that its disk was not older.
     pub possible_loss: bool,
-    /// From the last background scrub or `group verify` that it finished.
+    /// What the last complete pass of the scrub or of `group verify` found in its shard. Only the
+    /// copy that sequences the shard reports it.
     pub scrub: Option<Scrub>,
 }
 
@@ -170,9 +172,25 @@ pub enum Condition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Scrub {
     pub blocks_compared: u64,
+    /// Bad at some copies and good at another: those repaired, and those not.
     pub blocks_damaged: u64,
+    /// Still bad at some copy after an attempt to repair them.
+    pub blocks_unrepaired: u64,
     pub blocks_lost: u64,
     pub blocks_different: u64,
+}
+
+/// How far the background scrub of a group has got. A `group verify` counts as a pass.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ScrubProgress {
+    /// How long one pass is meant to take.
+    pub period_seconds: u64,
+    /// How much of the group's `size_bytes` the current pass has covered, in the shards that report.
+    pub scrubbed_bytes: u64,
+    /// How far the slowest shard is behind the schedule that the period sets.
+    pub lag_seconds: u64,
+    /// The fewest passes that any shard has completed.
+    pub passes: u64,
 }
 
 /// Acknowledged writes that only one site holds; a lower bound. It is zero if that site has stopped
@@ -239,8 +257,12 @@ pub struct Verification {
     /// How many copies each shard should have.
     pub copies_wanted: u32,
     pub blocks_compared: u64,
-    /// Bad at some copies and mended from another.
+    /// Bad at some copies and good at another: the sum of the next two.
     pub blocks_damaged: u64,
+    /// Good at every copy when they were read again after their repair.
+    pub blocks_repaired: u64,
+    /// Still bad at some copy after an attempt to repair them.
+    pub blocks_unrepaired: u64,
     /// Bad at every copy.
     pub blocks_lost: u64,
     pub blocks_different: u64,

@@ -37,6 +37,8 @@ pub(super) struct Host {
     pub(super) journal: Journal,
     pub(super) clients: Clients,
     pub(super) alarms: Alarms,
+    /// When the next step of the background scrub is due, for each shard that this node sequences.
+    pub(super) scrubs: Alarms,
     /// Replicas to advance at the next poll.
     pub(super) touched: Turns<GroupId>,
     /// Uncommitted bytes that this node has admitted, and the replicas that want to add some.
@@ -78,6 +80,7 @@ impl Host {
             journal: Journal::new(last),
             clients: Clients::default(),
             alarms: Alarms::default(),
+            scrubs: Alarms::default(),
             touched: Turns::default(),
             write_window: Window::for_requests(),
             sluice: Sluice::new(),

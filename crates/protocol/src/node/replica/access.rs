@@ -12,7 +12,7 @@ use crate::node::host::{Cx, Host};
 use crate::node::ledger::Copy;
 use crate::node::view::OpenView;
 use crate::sabotage::{self, Bug};
-use crate::status::{CopyState, CopyStatus, Wait};
+use crate::status::{CopyState, CopyStatus, ScrubStatus, Wait};
 use crate::time::Instant;
 
 /// How long hosts are kept waiting by a copy that has nobody to turn to.
@@ -79,6 +79,8 @@ impl Replica {
 
     pub(in crate::node) fn status(&self, now: Instant, copy: &Copy, host: &Host) -> CopyStatus {
         let durable = host.journal.is_synced(self.petition.pledged());
+        let sequencer = copy.allegiance.membership().and_then(|it| it.sequencer(copy.seat.shard));
+        let scrub = (sequencer == Some(host.id)).then(|| copy.log.scrub());
         CopyStatus {
             group: copy.layout.group,
             key: copy.layout.key,
@@ -89,8 +91,13 @@ impl Replica {
             volumes: copy.log.volumes().iter().map(|(volume, size)| (*volume, *size)).collect(),
             at_risk: self.at_risk(copy),
             resyncs: self.sources.status(now, copy),
-            verify: self.verifier.status(),
-            scrub: self.verifier.scrubbed(),
+            verify: scrub.and_then(|scrub| scrub.requested()),
+            scrub: scrub.map(|scrub| ScrubStatus {
+                scrubbed_bytes: scrub.scrubbed_bytes(copy.log.volumes()),
+                lag_seconds: self.view.as_ref().map_or(0, |view| view.scrub_lag(now).as_secs()),
+                passes: scrub.passes,
+                last_pass: scrub.last_pass,
+            }),
             unvouched: self.self_vouched,
             repaired_bytes: self.repaired_bytes,
         }

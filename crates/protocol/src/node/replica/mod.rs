@@ -10,7 +10,7 @@ use super::ledger::Copy;
 use super::mates::{Mate, Mates};
 use super::petition::Petition;
 use super::resync::{Joiner, SourceQuery, Sources};
-use super::view::{Damage, OpenView, Verifier, ViewQuery};
+use super::view::{Damage, OpenView, ViewQuery};
 use crate::class::Class;
 use crate::config::{Config, ConfigId};
 use crate::ids::{Lsn, NodeId, Peer, VolumeId};
@@ -62,7 +62,6 @@ pub(super) struct Replica {
     routes: [Route; 2],
     sources: Sources,
     joiner: Joiner,
-    verifier: Verifier,
     /// What earlier views had no time to mend.
     unmended: Vec<Damage>,
     /// Whether it may need another member's sectors, so that none must be retired.
@@ -91,7 +90,6 @@ impl Replica {
             routes: [Route::Soon; 2],
             sources: Sources::default(),
             joiner: Joiner::default(),
-            verifier: Verifier::default(),
             unmended: Vec::new(),
             mending: false,
             repaired_bytes: 0,
@@ -156,7 +154,7 @@ impl Replica {
         if may_serve {
             view.follow_layout(cx);
         }
-        self.verifier.advance(cx, view, may_serve);
+        view.verify(cx, may_serve);
         if may_serve && view.has_no_small_write_in_flight() && !cx.host.write_window.has_room() {
             self.admit_writes(cx, Class::Small);
         }
@@ -184,11 +182,12 @@ impl Replica {
         self.joiner.handle_given_up_saved(attempt);
     }
 
-    /// Takes a step of the background scrub, and says whether there are more.
-    pub(super) fn scrub(&mut self, cx: &mut Cx) -> bool {
+    /// Takes the step of the background scrub that has come due.
+    pub(super) fn scrub(&mut self, cx: &mut Cx) {
         let may_serve = self.may_serve(cx);
-        let view = self.view.as_mut().filter(|_| may_serve);
-        view.is_some_and(|view| self.verifier.scrub(cx, view))
+        if let Some(view) = &mut self.view {
+            view.scrub(cx, may_serve);
+        }
     }
 
     pub(super) fn handle_layout(&mut self, cx: &mut Cx) {
@@ -300,7 +299,6 @@ impl Replica {
                     return;
                 };
                 match note {
-                    ViewNote::Digests(index, digests) => self.verifier.hear(from, index, digests),
                     ViewNote::Fetched(pieces) => self.repaired_bytes += open.mend(cx, from, pieces),
                     note => {
                         if open.handle_note(cx, from, note).is_err() {
@@ -327,11 +325,8 @@ impl Replica {
                 super::view::answer_caller(cx, self.view.as_mut(), caller, volume, answer);
             }
             Purpose::View(view, query) => {
-                let Some(open) = self.view.as_mut().filter(|open| open.id() == view) else {
-                    return;
-                };
-                if let Some((index, digests)) = open.handle_answer(cx, query, answer) {
-                    self.verifier.hear(cx.host.id, index, digests);
+                if let Some(open) = self.view.as_mut().filter(|open| open.id() == view) {
+                    open.handle_answer(cx, query, answer);
                 }
             }
             Purpose::Source(joiner, attempt, query) => {

@@ -24,7 +24,6 @@ impl Replica {
     pub(super) fn leave_view(&mut self, cx: &mut Cx) {
         if let Some(view) = self.view.take() {
             self.left_view_unannounced = true;
-            self.verifier.interrupt();
             view.bequeath_damage(&mut self.unmended);
             self.mending = !self.unmended.is_empty();
             view.close(cx);

@@ -100,7 +100,7 @@ impl Source {
             attempt: Attempt(cx.host.dice.narrow()),
             phase: Phase::Greeting,
             urgency: Urgency::Background,
-            protects: cx.copy.log.volumes().values().fold(0, |sum, size| size.saturating_add(sum)),
+            protects: cx.copy.log.size(),
             gives_up: false,
             obstacle: None,
             in_doubt: false,

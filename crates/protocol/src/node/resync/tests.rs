@@ -37,13 +37,14 @@ fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
         verify: 0,
+        scrub_period: crate::scrub::DEFAULT_PERIOD,
         resync: Default::default(),
     };
     let mut alone = Config::first(&layout).keeping(vec![seat(Site::A, id)]);
     alone.id.epoch += 1;
     let mut ledger = Ledger::default();
     ledger.apply(&Record::Layout(id, Box::new(layout)), &mut Vec::new());
-    let options = NodeOptions { id, witnesses: vec![], seed: 1, scrub_pause: Default::default() };
+    let options = NodeOptions { id, witnesses: vec![], seed: 1 };
     let host = &mut Host::new(&options, Default::default(), Lsn(0), now);
     let cx = &mut Cx { now, group: GROUP, copy: ledger.copy_mut(GROUP).unwrap(), host };
     cx.record(Step::Pledge(Box::new(Pledge::Adopt(alone.clone()))));

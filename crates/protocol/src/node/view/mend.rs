@@ -1,8 +1,11 @@
 //! Replacing sectors that failed their checksum with another member's.
 //!
 //! The other member treats the fetch as a read, so its answer reflects every entry that had settled
-//! here when we asked. It is used unless an entry for the same sectors has settled here since, or is
+//! here when we asked. It is used except for the sectors that an entry has written here since, or is
 //! yet to: the answer may reflect that one already, and would put our image ahead of our log.
+//!
+//! No repair is dropped without a trace. The scrub waits for its repairs and then checks them, a
+//! resync keeps its doubts in the ledger, and a read that is turned back is sent again.
 
 use std::collections::VecDeque;
 
@@ -14,8 +17,10 @@ use crate::log::Entry;
 use crate::message::{PART_MAX, Reply, ViewNote};
 use crate::node::host::{Caller, Cx};
 use crate::node::{MissedStep, Step};
+use crate::sabotage::{self, Bug};
 use crate::store::Digests;
 
+/// The most reads that wait for a repair. The scrub and the resyncs add only a few jobs at a time.
 const JOBS_MAX: usize = 1024;
 
 /// Sectors that failed their checksum here, at most [`PART_MAX`] bytes of them.
@@ -25,13 +30,28 @@ struct Job {
     /// A read that waits for it.
     caller: Option<Caller>,
     volume: VolumeId,
-    /// What every member asked so far has lacked.
+    /// What every member asked so far has lacked, and no entry has written since.
     extents: Vec<Extent>,
     /// How many members have been asked.
     tried: usize,
-    overwritten: bool,
     /// Whether the read is worth another try.
     changed: bool,
+}
+
+impl Job {
+    /// Leaves the sectors that `entry` changes out of the job.
+    fn exclude(&mut self, entry: &Entry) {
+        if !self.extents.iter().any(|extent| entry.affects(self.volume, *extent)) {
+            return;
+        }
+        self.changed = true;
+        self.extents = match entry {
+            Entry::Write(write) => {
+                self.extents.iter().flat_map(|it| it.without(write.piece.extent())).collect()
+            }
+            _ => Vec::new(),
+        };
+    }
 }
 
 /// Only the first job is under way.
@@ -44,7 +64,7 @@ impl Mender {
     /// Sees an entry that is about to settle.
     pub(super) fn watch(&mut self, entry: &Entry) {
         if let Some(job) = self.jobs.front_mut() {
-            job.overwritten |= job.extents.iter().any(|extent| entry.affects(job.volume, *extent));
+            job.exclude(entry);
         }
     }
 
@@ -56,34 +76,29 @@ impl Mender {
 }
 
 impl OpenView {
-    pub(super) fn mend_for(
-        &mut self,
-        cx: &mut Cx,
-        caller: Option<Caller>,
-        volume: VolumeId,
-        extents: Vec<Extent>,
-    ) {
-        if !self.established || self.mender.jobs.len() >= JOBS_MAX {
-            return caller.into_iter().for_each(|caller| cx.reply(caller, Reply::Retry));
+    /// Repairs what a read could not read, and then has the read sent again.
+    pub(super) fn mend_for(&mut self, cx: &mut Cx, caller: Caller, damage: Damage) {
+        match self.established && self.mender.jobs.len() < JOBS_MAX {
+            true => self.add_job(cx, Some(caller), damage),
+            false => cx.reply(caller, Reply::Retry),
         }
-        self.mender.jobs.push_back(Job {
-            caller,
-            volume,
-            extents,
-            tried: 0,
-            overwritten: false,
-            changed: false,
-        });
+    }
+
+    /// Every member must have entered the view, or it would ignore the fetch.
+    fn add_job(&mut self, cx: &mut Cx, caller: Option<Caller>, (volume, extents): Damage) {
+        self.mender.jobs.push_back(Job { caller, volume, extents, tried: 0, changed: false });
         if self.mender.jobs.len() == 1 {
             self.fetch_next(cx);
         }
     }
 
+    /// Repairs what a step of the scrub found. The step was committed, so every member is in the view.
     pub(super) fn mend_blocks(&mut self, cx: &mut Cx, volume: VolumeId, digests: &Digests) {
         let lost = digests.blocks.iter().filter(|(_, fingerprint)| fingerprint.is_none());
+        let lost = lost.take(if sabotage::active(Bug::DropRepairs) { 1 } else { usize::MAX });
         let lost: Vec<_> = lost.map(|(block, _)| Extent::of_blocks(*block..block + 1)).collect();
         for extents in lost.chunks((PART_MAX / BLOCK) as usize) {
-            self.mend_for(cx, None, volume, extents.to_vec());
+            self.add_job(cx, None, (volume, extents.to_vec()));
         }
     }
 
@@ -99,24 +114,27 @@ impl OpenView {
         mut next: impl FnMut(&Cx) -> Option<Damage>,
     ) {
         while self.established
-            && self.mender.jobs.len() < JOBS_MAX
             && !self.is_mending_unasked()
-            && let Some((volume, extents)) = next(cx)
+            && let Some(damage) = next(cx)
         {
-            self.mend_for(cx, None, volume, extents);
+            self.add_job(cx, None, damage);
         }
     }
 
-    /// Adds the jobs that a later view must take up, as far as there is room.
+    /// Adds the jobs that a later view must take up. Those of reads are added only while there is
+    /// room, since the reads are sent again.
     pub(in crate::node) fn bequeath_damage(&self, unmended: &mut Vec<Damage>) {
-        unmended.extend(self.mender.jobs.iter().map(|job| (job.volume, job.extents.clone())));
-        unmended.truncate(JOBS_MAX);
+        for job in &self.mender.jobs {
+            let damage = (job.volume, job.extents.clone());
+            if (job.caller.is_none() || unmended.len() < JOBS_MAX) && !unmended.contains(&damage) {
+                unmended.push(damage);
+            }
+        }
     }
 
     fn fetch_next(&mut self, cx: &mut Cx) {
-        while let Some(job) = self.mender.jobs.front_mut() {
+        while let Some(job) = self.mender.jobs.front() {
             if let Some(member) = self.others.get(job.tried).filter(|_| !job.extents.is_empty()) {
-                job.overwritten = false;
                 let fetch = ViewNote::Fetch { volume: job.volume, extents: job.extents.clone() };
                 return self.send(cx, *member, fetch);
             }
@@ -146,16 +164,17 @@ impl OpenView {
         let Some(job) = job.filter(|job| self.others.get(job.tried) == Some(&from)) else {
             return 0;
         };
-        let log = &cx.copy.log;
-        let settled = log.barrier(job.volume, &job.extents) <= log.committed().index;
-        let usable = settled && !job.overwritten && log.volumes().contains_key(&job.volume);
+        cx.copy.log.unsettled().for_each(|(_, entry)| job.exclude(entry));
+        let exists = cx.copy.log.volumes().contains_key(&job.volume);
+        let wanted =
+            |piece: &Piece| Vec::from_iter(job.extents.iter().filter_map(|it| piece.clip(*it)));
         let (lost, good): (Vec<_>, Vec<_>) =
-            pieces.into_iter().filter(|_| usable).partition(Piece::is_lost);
+            pieces.iter().filter(|_| exists).flat_map(wanted).partition(Piece::is_lost);
         let mended = good.iter().map(|piece| piece.extent().len).sum();
         if mended > 0 {
             cx.record(Step::Mend(job.volume, good));
         }
-        job.changed |= mended > 0 || !usable;
+        job.changed |= mended > 0 || !exists;
         job.extents = lost.iter().map(Piece::extent).collect();
         job.tried += 1;
         self.fetch_next(cx);

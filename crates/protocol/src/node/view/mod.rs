@@ -17,7 +17,7 @@ pub(super) use self::mend::Damage;
 use self::mend::Mender;
 pub(super) use self::service::answer_caller;
 use self::service::{Admitted, Service};
-pub(super) use self::verify::Verifier;
+use self::verify::Verifier;
 use super::host::Cx;
 use super::ledger::Step;
 use super::mates::Mates;
@@ -55,6 +55,9 @@ pub(super) struct OpenView {
     follows_layout: bool,
     service: Service,
     mender: Mender,
+    /// Our answer to a step of the scrub, until we have tried to repair the damage in it.
+    unsent_digests: Option<(Index, Digests)>,
+    verifier: Verifier,
 }
 
 impl OpenView {
@@ -84,6 +87,8 @@ impl OpenView {
             follows_layout: false,
             service: Service::default(),
             mender: Mender::default(),
+            unsent_digests: None,
+            verifier: Verifier::new(cx.copy.log.scrub()),
         })
     }
 
@@ -94,6 +99,7 @@ impl OpenView {
         }
         self.service.close(cx);
         self.mender.close(cx);
+        cx.host.scrubs.cancel(cx.group);
     }
 
     pub(super) fn id(&self) -> View {
@@ -166,6 +172,7 @@ impl OpenView {
                 self.append(cx, entry, None);
             }
             ViewNote::Fetch { volume, extents } => self.service.fetch(cx, from, volume, extents),
+            ViewNote::Digests(index, digests) => self.hear_digests(from, index, digests),
             _ => return Err(OutOfStep),
         }
         Ok(())
@@ -225,6 +232,7 @@ impl OpenView {
         if self.sequencer != cx.host.id || std::mem::replace(&mut self.follows_layout, true) {
             return;
         }
+        self.schedule_scrub(cx);
         let (layout, log) = (&cx.copy.layout, &cx.copy.log);
         let ours = layout.volumes.iter().filter(|spec| spec.shard == cx.copy.seat.shard);
         let resizes = ours
@@ -239,27 +247,17 @@ impl OpenView {
         }
     }
 
-    /// Returns our own digests if we are the sequencer, whose verifier collects them.
-    pub(super) fn handle_answer(
-        &mut self,
-        cx: &mut Cx,
-        query: ViewQuery,
-        answer: Answer,
-    ) -> Option<(Index, Digests)> {
+    pub(super) fn handle_answer(&mut self, cx: &mut Cx, query: ViewQuery, answer: Answer) {
         match (query, answer) {
             (ViewQuery::Fetch(node), Answer::Read(pieces)) => {
                 self.send(cx, node, ViewNote::Fetched(pieces));
             }
             (ViewQuery::Compare(index, volume), Answer::Digest(digests)) => {
                 self.mend_blocks(cx, volume, &digests);
-                if self.sequencer == cx.host.id {
-                    return Some((index, digests));
-                }
-                self.send(cx, self.sequencer, ViewNote::Digests(index, digests));
+                self.unsent_digests = Some((index, digests));
             }
             _ => unreachable!("the store answered another question"),
         }
-        None
     }
 }
 

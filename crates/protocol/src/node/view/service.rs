@@ -262,7 +262,7 @@ pub(in crate::node) fn answer_caller(
         Answer::Read(pieces) if pieces.iter().any(Piece::is_lost) => {
             let lost = pieces.iter().filter(|piece| piece.is_lost()).map(Piece::extent);
             match view {
-                Some(view) => view.mend_for(cx, Some(caller), volume, lost.collect()),
+                Some(view) => view.mend_for(cx, caller, (volume, lost.collect())),
                 None => cx.reply(caller, Reply::Retry),
             }
         }

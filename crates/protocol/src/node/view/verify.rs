@@ -1,142 +1,245 @@
 //! Comparing the members' images online, for `group verify` and for the background scrub.
 //!
 //! The sequencer puts each step into the log, and every member fingerprints the same blocks as that
-//! entry settles. So all look at the same moment, and live writes raise no false alarms. A member
-//! that finds a bad checksum mends it.
+//! entry settles. So all look at the same moment, and live writes raise no false alarms.
+//!
+//! A member that finds bad checksums answers only when it has tried to repair them, so a pass never
+//! runs ahead of its repairs. The sequencer then has those blocks compared a second time, and counts
+//! a block as repaired only if every copy of it is good by then.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::OpenView;
+use crate::extent::BLOCK;
 use crate::ids::{NodeId, VolumeId};
 use crate::log::{Entry, Index};
-use crate::node::Step;
+use crate::message::ViewNote;
 use crate::node::host::Cx;
-use crate::status::VerifyStatus;
+use crate::scrub::ScrubState;
 use crate::store::{Digests, Query};
-use crate::time::LEASE;
+use crate::time::{Instant, LEASE};
 
-/// Short enough not to hold reads up for long.
+/// How many blocks of data one step reads. It is few enough not to hold reads up for long.
+const STEP_BLOCKS: u32 = 256;
+
 pub(super) fn digest_query(volume: VolumeId, from: u64) -> Query {
-    Query::Digest { volume, from, limit: 256 }
+    Query::Digest { volume, from, limit: STEP_BLOCKS }
 }
 
-/// One walk over all of a shard's volumes.
-#[derive(Clone, Copy, Default)]
-struct Sweep {
-    next: (VolumeId, u64),
-    findings: VerifyStatus,
-}
-
+/// A step whose answers the sequencer is collecting.
 struct Comparison {
     index: Index,
     volume: VolumeId,
     digests: BTreeMap<NodeId, Digests>,
 }
 
-#[derive(Default)]
-pub(in crate::node) struct Verifier {
-    requested: Option<Sweep>,
-    scrub: Sweep,
-    scrubbed: Option<VerifyStatus>,
+/// When the steps of a background pass are taken. Each step is followed by a pause that is the same
+/// share of the period as the step was of the shard's size.
+#[derive(Clone, Copy)]
+struct Schedule {
+    period: Duration,
+    shard_bytes: u64,
+    due: Instant,
+}
+
+impl Schedule {
+    fn pause_for(&self, bytes: u64) -> Duration {
+        self.period.mul_f64((bytes as f64 / self.shard_bytes.max(1) as f64).min(1.0))
+    }
+}
+
+/// The sequencer's side of the scrub, in one view.
+pub(super) struct Verifier {
+    /// The state in the log, with the changes that have yet to be committed.
+    state: Box<ScrubState>,
     comparison: Option<Comparison>,
+    /// Blocks at or after the cursor that some member has tried to repair. They are compared again.
+    damaged: BTreeSet<(VolumeId, u64)>,
+    schedule: Option<Schedule>,
 }
 
 impl Verifier {
-    pub(in crate::node) fn status(&self) -> Option<VerifyStatus> {
-        self.requested.as_ref().map(|sweep| sweep.findings)
+    pub(super) fn new(state: &ScrubState) -> Verifier {
+        let state = Box::new(*state);
+        Verifier { state, comparison: None, damaged: BTreeSet::new(), schedule: None }
     }
 
-    pub(in crate::node) fn scrubbed(&self) -> Option<VerifyStatus> {
-        self.scrubbed
+    /// Adds a step to the findings, as far as the first block that has to be compared again.
+    fn tally(&mut self, Comparison { volume, digests, .. }: Comparison) {
+        let mut blocks = BTreeMap::<u64, Vec<_>>::new();
+        for (block, fingerprint) in digests.values().flat_map(|digests| &digests.blocks) {
+            blocks.entry(*block).or_default().push(*fingerprint);
+        }
+        let mut end = digests.values().map(|digests| digests.next).min().unwrap_or(0);
+        for (block, _) in blocks.iter().filter(|(_, listed)| listed.contains(&None)) {
+            if self.damaged.insert((volume, *block)) {
+                end = end.min(*block);
+            }
+        }
+        let findings = &mut self.state.findings;
+        let mut still_damaged = 0;
+        for (_, listed) in blocks.range(..end) {
+            let good: Vec<_> = listed.iter().flatten().collect();
+            // A copy that does not list a block holds zeros there.
+            let zeros = digests.len() - listed.len();
+            let differs = good.iter().any(|other| *other != good[0] || zeros > 0);
+            let (damaged, lost) = (good.len() < listed.len(), good.is_empty() && zeros == 0);
+            findings.blocks_compared += 1;
+            findings.blocks_different += u64::from(differs);
+            findings.blocks_lost += u64::from(lost);
+            findings.blocks_unrepaired += u64::from(damaged && !lost);
+            still_damaged += u64::from(damaged);
+        }
+        let compared_again = self.damaged.extract_if((volume, 0)..(volume, end), |_| true).count();
+        findings.blocks_repaired += compared_again as u64 - still_damaged;
+        self.state.cursor = (volume, end);
     }
+}
 
-    /// The view has ended, so the step under way is taken again.
-    pub(in crate::node) fn interrupt(&mut self) {
-        self.comparison = None;
-    }
-
-    pub(in crate::node) fn hear(&mut self, from: NodeId, index: Index, digests: Digests) {
-        if let Some(comparison) = self.comparison.as_mut().filter(|it| it.index == index) {
+impl OpenView {
+    /// Takes a member's answer to a step.
+    pub(super) fn hear_digests(&mut self, from: NodeId, index: Index, digests: Digests) {
+        if let Some(comparison) = self.verifier.comparison.as_mut().filter(|it| it.index == index) {
             comparison.digests.insert(from, digests);
         }
     }
 
-    pub(in crate::node) fn advance(&mut self, cx: &mut Cx, view: &mut OpenView, may_serve: bool) {
-        let running = self.requested.as_mut().filter(|sweep| !sweep.findings.done);
-        if let Some(comparison) = self.comparison.take_if(|it| it.digests.len() > view.others.len())
-        {
-            running.unwrap_or(&mut self.scrub).tally(&comparison);
+    /// Answers the last step once its repairs are over and, as the sequencer, takes the pass on.
+    pub(in crate::node) fn verify(&mut self, cx: &mut Cx, may_serve: bool) {
+        let repairing = self.is_mending_unasked();
+        if let Some((index, digests)) = self.unsent_digests.take_if(|_| !repairing) {
+            match self.sequencer == cx.host.id {
+                true => self.hear_digests(cx.host.id, index, digests),
+                false => self.send(cx, self.sequencer, ViewNote::Digests(index, digests)),
+            }
         }
-        let request = cx.copy.layout.verify;
-        if request <= cx.copy.verified || view.sequencer != cx.host.id {
+        if self.sequencer != cx.host.id {
             return;
         }
-        if self.comparison.is_some() || !may_serve {
-            return cx.wake_at(cx.now + LEASE);
+        let copies = self.others.len() + 1;
+        if let Some(step) = self.verifier.comparison.take_if(|it| it.digests.len() == copies) {
+            self.finish_step(cx, step);
         }
-        self.requested.take_if(|sweep| sweep.findings.request != request);
-        let sweep = self.requested.get_or_insert_default();
-        sweep.findings.request = request;
-        self.comparison = sweep.step(cx, view);
-        if self.comparison.is_none() {
-            sweep.findings.done = true;
-            self.scrubbed = Some(sweep.findings);
-            // A scrub that is under way holds older findings, so it ends with these instead.
-            if self.scrub.next != Sweep::default().next {
-                self.scrub = *sweep;
+        let Verifier { state, comparison: None, damaged, .. } = &mut self.verifier else { return };
+        if state.accept_request(cx.copy.layout.verify) {
+            damaged.clear();
+        }
+        if state.is_requested() || !damaged.is_empty() {
+            match may_serve {
+                true => self.begin_step(cx),
+                false => cx.wake_at(cx.now + LEASE),
             }
-            cx.record(Step::Verified(request));
         }
     }
 
-    /// Takes one step of the scrub, and says whether there are more.
-    pub(in crate::node) fn scrub(&mut self, cx: &mut Cx, view: &mut OpenView) -> bool {
-        if view.sequencer != cx.host.id || cx.copy.layout.verify > cx.copy.verified {
-            return false;
+    /// As the sequencer, plans the background pass anew if the period or the shard's size is new.
+    pub(super) fn schedule_scrub(&mut self, cx: &mut Cx) {
+        let wanted = cx.copy.layout.volumes.iter().filter(|it| it.shard == cx.copy.seat.shard);
+        let wanted_bytes = wanted.fold(0, |sum, volume| volume.size.saturating_add(sum));
+        let shard_bytes = wanted_bytes.max(cx.copy.log.size());
+        let period = cx.copy.layout.scrub_period;
+        let is_current = |it: Schedule| (it.period, it.shard_bytes) == (period, shard_bytes);
+        if self.verifier.schedule.is_some_and(is_current) {
+            return;
         }
-        if self.comparison.is_none() {
-            self.comparison = self.scrub.step(cx, view);
+        // The time of the last step is not kept. A random share of a pause gives the right rate on
+        // average however often views end, and keeps the groups of a node from starting together.
+        let mut schedule = Schedule { period, shard_bytes, due: cx.now };
+        let share = f64::from(cx.host.dice.narrow()) / f64::from(u32::MAX);
+        schedule.due = cx.now + schedule.pause_for(u64::from(STEP_BLOCKS) * BLOCK).mul_f64(share);
+        self.set_schedule(cx, schedule);
+    }
+
+    /// Takes the step of the background pass that has come due.
+    pub(in crate::node) fn scrub(&mut self, cx: &mut Cx, may_serve: bool) {
+        if !may_serve {
+            cx.host.scrubs.set(cx.group, cx.now + LEASE);
+        } else if self.verifier.comparison.is_none() {
+            self.begin_step(cx);
         }
-        if self.comparison.is_none() {
-            self.scrubbed =
-                Some(VerifyStatus { done: true, ..std::mem::take(&mut self.scrub).findings });
+    }
+
+    /// How far the background pass is behind its schedule.
+    pub(in crate::node) fn scrub_lag(&self, now: Instant) -> Duration {
+        self.verifier.schedule.map_or(Duration::ZERO, |schedule| now.since(schedule.due))
+    }
+
+    fn set_schedule(&mut self, cx: &mut Cx, schedule: Schedule) {
+        self.verifier.schedule = Some(schedule);
+        cx.host.scrubs.cancel(cx.group);
+        cx.host.scrubs.set(cx.group, schedule.due);
+    }
+
+    fn begin_step(&mut self, cx: &mut Cx) {
+        let Verifier { state, damaged, .. } = &mut self.verifier;
+        let copies = self.others.len() as u32 + 1;
+        let fewest = &mut state.findings.copies;
+        *fewest = if *fewest == 0 { copies } else { copies.min(*fewest) };
+        let next = state.next_step(cx.copy.log.volumes());
+        // Blocks of any other volume were in one that has been deleted since.
+        damaged.retain(|(volume, _)| next.is_some_and(|next| next.0 == *volume));
+        let Some((volume, from)) = next else {
+            // The volumes that were left have been deleted, or there never were any.
+            let is_empty = cx.copy.log.volumes().is_empty();
+            return self.save_progress(cx, if is_empty { u64::MAX } else { 0 });
+        };
+        let index = self.append(cx, Entry::Compare { volume, from }, None);
+        self.verifier.comparison = Some(Comparison { index, volume, digests: BTreeMap::new() });
+    }
+
+    fn finish_step(&mut self, cx: &mut Cx, step: Comparison) {
+        let before = self.verifier.state.scrubbed_bytes(cx.copy.log.volumes());
+        self.verifier.tally(step);
+        let after = self.verifier.state.scrubbed_bytes(cx.copy.log.volumes());
+        self.save_progress(cx, after.saturating_sub(before));
+    }
+
+    /// Logs the state after a step that covered `bytes` of the shard, and schedules the next step.
+    fn save_progress(&mut self, cx: &mut Cx, bytes: u64) {
+        let Verifier { state, schedule, .. } = &mut self.verifier;
+        let schedule = schedule.map(|schedule| {
+            let start = if state.is_requested() { cx.now } else { schedule.due };
+            Schedule { due: start + schedule.pause_for(bytes), ..schedule }
+        });
+        if state.next_step(cx.copy.log.volumes()).is_none() {
+            state.finish_pass();
         }
-        self.comparison.is_some()
+        let entry = Entry::Scrubbed(state.clone());
+        self.append(cx, entry, None);
+        if let Some(schedule) = schedule {
+            self.set_schedule(cx, schedule);
+        }
     }
 }
 
-impl Sweep {
-    fn step(&mut self, cx: &mut Cx, view: &mut OpenView) -> Option<Comparison> {
-        let copies = view.others.len() as u32 + 1;
-        self.findings.copies =
-            if self.findings.copies == 0 { copies } else { copies.min(self.findings.copies) };
-        let (last, from) = self.next;
-        let mut later = cx.copy.log.volumes().range(last..).map(|(volume, _)| *volume);
-        let volume = later.find(|volume| *volume > last || from != Digests::END)?;
-        let from = if volume == last { from } else { 0 };
-        let index = view.append(cx, Entry::Compare { volume, from }, None);
-        Some(Comparison { index, volume, digests: BTreeMap::new() })
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VOLUME: VolumeId = VolumeId(1);
+    const GOOD: Option<[u8; 16]> = Some([1; 16]);
+
+    /// Gives the verifier each copy's fingerprints of the volume's blocks from its cursor on.
+    fn compare(verifier: &mut Verifier, copies: [[Option<[u8; 16]>; 4]; 2]) {
+        let from = verifier.state.cursor.1 as usize;
+        let digests =
+            |all: [_; 4]| Digests { blocks: (0..).zip(all).skip(from).collect(), next: 4 };
+        let digests = (0..).map(NodeId).zip(copies.map(digests)).collect();
+        verifier.tally(Comparison { index: Index(1), volume: VOLUME, digests });
     }
 
-    fn tally(&mut self, comparison: &Comparison) {
-        let copies = comparison.digests.len();
-        let next = comparison.digests.values().map(|digests| digests.next).min().unwrap_or(0);
-        let mut blocks = BTreeMap::<u64, Vec<_>>::new();
-        for (block, fingerprint) in comparison.digests.values().flat_map(|digests| &digests.blocks)
-        {
-            blocks.entry(*block).or_default().push(*fingerprint);
-        }
-        for (_, listed) in blocks.range(..next) {
-            let good: Vec<_> = listed.iter().flatten().collect();
-            // A copy that does not list a block holds zeros there.
-            let zeros = copies - listed.len();
-            let differs = good.iter().any(|other| *other != good[0] || zeros > 0);
-            let lost = good.is_empty() && zeros == 0;
-            self.findings.blocks_compared += 1;
-            self.findings.blocks_different += u64::from(differs);
-            self.findings.blocks_lost += u64::from(lost);
-            self.findings.blocks_damaged += u64::from(!lost && good.len() < listed.len());
-        }
-        self.next = (comparison.volume, next);
+    #[test]
+    fn a_block_counts_as_repaired_only_if_a_second_comparison_finds_it_good() {
+        let mut verifier = Verifier::new(&ScrubState::default());
+        compare(&mut verifier, [[GOOD, GOOD, GOOD, None], [GOOD, None, None, None]]);
+        assert_eq!(verifier.state.cursor, (VOLUME, 1));
+        assert_eq!(verifier.state.findings.blocks_repaired, 0);
+
+        compare(&mut verifier, [[GOOD, GOOD, GOOD, None], [GOOD, GOOD, None, None]]);
+        let found = verifier.state.findings;
+        assert_eq!(verifier.state.cursor, (VOLUME, 4));
+        assert_eq!(found.blocks_compared, 4);
+        assert_eq!((found.blocks_repaired, found.blocks_unrepaired, found.blocks_lost), (1, 1, 1));
     }
 }

@@ -6,6 +6,8 @@ mod promote;
 mod show;
 mod verify;
 
+use std::time::Duration;
+
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use twinsite_api::Name;
@@ -56,6 +58,9 @@ enum Command {
         /// Groups with a higher one resync first. A new group has 0.
         #[arg(long, value_name = "N", allow_negative_numbers = true, group = "change")]
         priority: Option<i32>,
+        /// How long one pass of the background scrub takes, such as 7d. A new group has 14d.
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, group = "change")]
+        scrub_period: Option<Duration>,
     },
     /// Delete a group that has no volumes.
     Delete {
@@ -73,7 +78,8 @@ enum Command {
         #[arg(long, value_name = "a|b")]
         site: Site,
     },
-    /// Compare a group's copies, online, and mend blocks that fail their checksum.
+    /// Compare a group's copies, online, and repair blocks that fail their checksum. Fails if any
+    /// block is still damaged afterwards.
     Verify { name: Name },
 }
 
@@ -92,8 +98,10 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         }
         Command::List { state } => list(client, &state, format),
         Command::Show { name } => show::run(client, &name, format),
-        Command::Set { name, prefer, priority } => {
-            set(client, &name, SetGroup { prefer, priority, ..SetGroup::default() }, format)
+        Command::Set { name, prefer, priority, scrub_period } => {
+            let scrub_period_seconds = scrub_period.map(|period| period.as_secs());
+            let request = SetGroup { prefer, priority, scrub_period_seconds, resync_paused: None };
+            set(client, &name, request, format)
         }
         Command::GivenUp(args) => given_up::run(client, args, format),
         Command::Delete { name, consent } => delete(client, &name, consent, format),
@@ -117,7 +125,9 @@ fn list(client: &Client, states: &[GroupState], format: Format) -> anyhow::Resul
 fn set(client: &Client, name: &Name, request: SetGroup, format: Format) -> anyhow::Result<()> {
     let prefer = request.prefer.map(|site| format!("prefers site {site}"));
     let priority = request.priority.map(|priority| format!("has priority {priority}"));
-    let changes = Vec::from_iter(prefer.into_iter().chain(priority)).join(" and ");
+    let scrub =
+        request.scrub_period_seconds.map(|it| format!("is scrubbed every {}", show::span(it)));
+    let changes = Vec::from_iter(prefer.into_iter().chain(priority).chain(scrub)).join(" and ");
     format.print(&client.set_group(name, request)?, |ordered| {
         format!("Group {name} {changes}.{}", resync::unheard(ordered))
     })

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use twinsite_api::Name;
 use twinsite_api::admin::{
-    Client, Condition, CopyView, Event, GroupState, GroupView, ResumeMode, Status,
+    Client, Condition, CopyView, Event, GroupState, GroupView, ResumeMode, ScrubProgress, Status,
 };
 use twinsite_protocol::layout::WhenStale;
 
@@ -55,6 +55,7 @@ fn describe(Report { group, advice, events }: &Report, status: &Status) -> Strin
     let witness = if group.witness_ready { "ready" } else { "none could arbitrate now" };
     sheet.field("witness", [witness.to_owned()]);
     sheet.field("volumes", [format!("{}, of {}", group.volumes, size::show(group.size_bytes))]);
+    sheet.field("scrub", [scrub(group)]);
     sheet.field("policy", [policy(group)]);
     let copies = table(["NODE", "SITE", "SHARD", "CONDITION"], group.copies.iter().map(row));
     [sheet.lines().join("\n"), copies, events::listing(events)].join("\n\n")
@@ -68,6 +69,18 @@ fn meaning(state: GroupState) -> &'static str {
         GroupState::SingleSite => "only one site is current",
         GroupState::Unavailable => "some or all of its volumes are not known to be served",
     }
+}
+
+fn scrub(group: &GroupView) -> String {
+    let ScrubProgress { period_seconds, scrubbed_bytes, lag_seconds, passes } = group.scrub;
+    let percent = u128::from(scrubbed_bytes) * 100 / u128::from(group.size_bytes.max(1));
+    let lag =
+        if lag_seconds > 0 { format!("; {} behind", span(lag_seconds)) } else { String::new() };
+    format!("every {}; {percent}% of pass {} done{lag}", span(period_seconds), passes + 1)
+}
+
+pub(super) fn span(seconds: u64) -> String {
+    humantime::format_duration(std::time::Duration::from_secs(seconds)).to_string()
 }
 
 fn policy(group: &GroupView) -> String {

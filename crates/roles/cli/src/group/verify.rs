@@ -24,11 +24,12 @@ fn so_far(found: &Verification) -> String {
 
 fn findings(found: &Verification) -> String {
     format!(
-        "Compared {} on {} of {} copies: {} damaged and mended, {} lost, {} different.",
+        "Compared {} on {} of {} copies: {} repaired, {} unrepaired, {} lost, {} different.",
         count(found.blocks_compared, "block"),
         found.copies_compared,
         found.copies_wanted,
-        found.blocks_damaged,
+        found.blocks_repaired,
+        found.blocks_unrepaired,
         found.blocks_lost,
         found.blocks_different
     )
@@ -44,6 +45,12 @@ fn judge(name: &Name, found: &Verification) -> anyhow::Result<()> {
         found.blocks_lost == 0,
         "group {name} has {} with no good copy in reach; restore from a backup, or write them again",
         count(found.blocks_lost, "block")
+    );
+    ensure!(
+        found.blocks_unrepaired == 0,
+        "group {name} has {} still damaged at some copy after the repair; repeat this, and \
+         check the disks if it fails again",
+        count(found.blocks_unrepaired, "block")
     );
     ensure!(
         found.copies_compared >= found.copies_wanted,
@@ -62,7 +69,8 @@ mod tests {
         let clean = Verification { copies_compared: 2, copies_wanted: 2, ..Default::default() };
         for (found, passes) in [
             (clean, true),
-            (Verification { blocks_damaged: 3, ..clean }, true),
+            (Verification { blocks_damaged: 3, blocks_repaired: 3, ..clean }, true),
+            (Verification { blocks_damaged: 1, blocks_unrepaired: 1, ..clean }, false),
             (Verification { blocks_lost: 1, ..clean }, false),
             (Verification { blocks_different: 1, ..clean }, false),
             (Verification { copies_compared: 1, ..clean }, false),

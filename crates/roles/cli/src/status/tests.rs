@@ -43,6 +43,7 @@ fn group(number: usize, state: GroupState, conditions: [Condition; 2]) -> GroupV
         given_up_bytes: 0,
         priority: 0,
         resync_paused: false,
+        scrub: Default::default(),
         prefer: Site::A,
         options: Default::default(),
         volumes: 1,

@@ -9,7 +9,6 @@ use std::convert::Infallible;
 use std::mem::ManuallyDrop;
 use std::path::PathBuf;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use anyhow::Context as _;
 use tokio::sync::mpsc;
@@ -32,8 +31,6 @@ use self::space::Space;
 use crate::mailbox::{Courier, Mailbox, mailbox};
 use crate::monitor::Monitor;
 use crate::{Args, process};
-
-const SCRUB_PAUSE: Duration = Duration::from_millis(250);
 
 /// An answer may carry a megabyte, and copying many of those would keep the beats waiting.
 const COMPLETIONS_PER_TURN: usize = 64;
@@ -107,7 +104,6 @@ fn node_options(settings: &NodeSettings) -> NodeOptions {
         id: settings.id,
         witnesses: settings.witnesses.iter().map(|witness| witness.id).collect(),
         seed: rand::random(),
-        scrub_pause: SCRUB_PAUSE,
     }
 }
 

@@ -1,6 +1,7 @@
 //! A group as the operator wants it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
@@ -8,8 +9,12 @@ use twinsite_api::admin::{GroupOptions, ResumeMode};
 use twinsite_identity::group_id_of;
 use twinsite_protocol::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::layout::{Layout, Resume, ResyncPolicy, Seat, VolumeSpec};
+use twinsite_protocol::scrub;
 
 use crate::clock;
+
+/// The scrub periods that can be set: from a second to ten years.
+pub(crate) const SCRUB_SECONDS: std::ops::RangeInclusive<u64> = 1..=10 * 366 * 24 * 3600;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Group {
@@ -35,6 +40,9 @@ pub(crate) struct Group {
     pub priority: i32,
     #[serde(default)]
     pub resync_paused: bool,
+    /// How long a pass of the scrub takes, if the operator has said.
+    #[serde(default)]
+    pub scrub_period_seconds: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +83,7 @@ impl Group {
             deleted_volumes: Vec::new(),
             acknowledged: [0; 2],
             verify: 0,
+            scrub_period_seconds: None,
             priority: 0,
             resync_paused: false,
         }
@@ -132,6 +141,11 @@ impl Group {
         }
     }
 
+    pub(crate) fn scrub_period(&self) -> Duration {
+        let in_range = |seconds: u64| seconds.clamp(*SCRUB_SECONDS.start(), *SCRUB_SECONDS.end());
+        self.scrub_period_seconds.map(in_range).map_or(scrub::DEFAULT_PERIOD, Duration::from_secs)
+    }
+
     pub(crate) fn layout(&self) -> Layout {
         let (deleting, kept): (Vec<_>, Vec<_>) =
             self.volumes.iter().partition(|volume| volume.deleted_in.is_some());
@@ -148,6 +162,7 @@ impl Group {
             volumes: kept.iter().map(|volume| volume.spec).collect(),
             deleted_volumes: deleted.chain(deleting.iter().map(|volume| volume.spec.id)).collect(),
             verify: self.verify,
+            scrub_period: self.scrub_period(),
             resync: ResyncPolicy { priority: self.priority, paused: self.resync_paused },
             vacating: self.vacating.clone(),
         }

@@ -25,16 +25,18 @@ pub(crate) enum Finding {
     /// In blocks.
     Lost(u64),
     Different(u64),
+    Unrepaired(u64),
     GivenUp(Era),
 }
 
 impl Finding {
     pub(crate) fn of(copy: &CopyStatus) -> impl Iterator<Item = Finding> + use<> {
-        let scrub = copy.scrub.unwrap_or_default();
+        let scrub = copy.scrub.and_then(|scrub| scrub.last_pass).unwrap_or_default();
         let findings = [
             copy.unvouched.then_some(Finding::Unvouched),
             (scrub.blocks_lost > 0).then_some(Finding::Lost(scrub.blocks_lost)),
             (scrub.blocks_different > 0).then_some(Finding::Different(scrub.blocks_different)),
+            (scrub.blocks_unrepaired > 0).then_some(Finding::Unrepaired(scrub.blocks_unrepaired)),
         ];
         findings.into_iter().flatten()
     }

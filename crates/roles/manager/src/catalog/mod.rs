@@ -10,7 +10,7 @@ mod tests;
 
 pub(crate) use embedded::Embedded;
 pub(crate) use etcd::{Bookmark, Etcd, OFFICE};
-pub(crate) use group::{Group, Tombstone, Volume};
+pub(crate) use group::{Group, SCRUB_SECONDS, Tombstone, Volume};
 pub(crate) use memory::{Finding, Memory};
 pub(crate) use node::Node;
 use serde::{Deserialize, Serialize};

@@ -76,6 +76,7 @@ fn status_of(error: &Error) -> StatusCode {
         | RepeatedRow(_)
         | MixedPreference { .. }
         | CapTooLow
+        | BadScrubPeriod
         | LossNotAccepted => StatusCode::BAD_REQUEST,
         NoSuchGroup(_) | NoSuchVolume(_) | NoSuchNode(_) | NotAttached { .. } => {
             StatusCode::NOT_FOUND

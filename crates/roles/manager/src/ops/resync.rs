@@ -5,7 +5,7 @@ use twinsite_api::admin::{ControlResync, GroupResync, GroupState, Ordered, Resyn
 use twinsite_protocol::ids::NodeId;
 
 use super::{reason, record};
-use crate::catalog::{Edit, Record};
+use crate::catalog::{Edit, Record, SCRUB_SECONDS};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::Evidence;
@@ -54,20 +54,25 @@ pub(crate) async fn set_group(
     name: Name,
     request: SetGroup,
 ) -> Result<Ordered, Error> {
+    if request.scrub_period_seconds.is_some_and(|seconds| !SCRUB_SECONDS.contains(&seconds)) {
+        return Err(Error::BadScrubPeriod);
+    }
     let planned = name.clone();
     let change = move |state: &State| {
         let mut group = state.wanted.founded_group(&planned)?.revised();
         group.prefer = request.prefer.unwrap_or(group.prefer);
         group.priority = request.priority.unwrap_or(group.priority);
         group.resync_paused = request.resync_paused.unwrap_or(group.resync_paused);
+        group.scrub_period_seconds = request.scrub_period_seconds.or(group.scrub_period_seconds);
         let nodes = group.holders().map(|seat| seat.node).collect();
         Ok((vec![group.into()], nodes))
     };
     let nodes = manager.edit(change).await?;
     let priority = request.priority.map(|priority| format!("priority set to {priority}"));
     let prefer = request.prefer.map(|site| format!("preference set to site {site}"));
+    let scrub = request.scrub_period_seconds.map(|it| format!("scrub period set to {it} s"));
     for message in
-        [prefer, priority, request.resync_paused.map(pause_message)].into_iter().flatten()
+        [prefer, priority, scrub, request.resync_paused.map(pause_message)].into_iter().flatten()
     {
         record(&manager, Some(&name), message);
     }

@@ -70,7 +70,9 @@ fn progress(state: &State, group: &Group, request: u64) -> Progress {
         done &= furthest.done;
         sum.copies_compared = sum.copies_compared.min(furthest.copies);
         sum.blocks_compared += furthest.blocks_compared;
-        sum.blocks_damaged += furthest.blocks_damaged;
+        sum.blocks_damaged += furthest.blocks_repaired + furthest.blocks_unrepaired;
+        sum.blocks_repaired += furthest.blocks_repaired;
+        sum.blocks_unrepaired += furthest.blocks_unrepaired;
         sum.blocks_lost += furthest.blocks_lost;
         sum.blocks_different += furthest.blocks_different;
     }
@@ -79,11 +81,12 @@ fn progress(state: &State, group: &Group, request: u64) -> Progress {
 
 fn describe(sum: Verification) -> String {
     format!(
-        "verified {} block(s) on {} of {} copies: {} mended, {} lost, {} different",
+        "verified {} block(s) on {} of {} copies: {} repaired, {} unrepaired, {} lost, {} different",
         sum.blocks_compared,
         sum.copies_compared,
         sum.copies_wanted,
-        sum.blocks_damaged,
+        sum.blocks_repaired,
+        sum.blocks_unrepaired,
         sum.blocks_lost,
         sum.blocks_different
     )

@@ -46,6 +46,9 @@ pub(crate) struct Totals {
     pub without_witness: usize,
     pub volumes: usize,
     pub size_bytes: u64,
+    pub scrubbed_bytes: u64,
+    /// Of the group whose scrub is furthest behind.
+    pub scrub_lag_seconds: u64,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -128,6 +131,8 @@ impl Totals {
         self.without_witness += usize::from(!group.witness_ready);
         self.volumes += group.volumes;
         grow(&mut self.size_bytes, group.size_bytes);
+        grow(&mut self.scrubbed_bytes, group.scrub.scrubbed_bytes);
+        self.scrub_lag_seconds = self.scrub_lag_seconds.max(group.scrub.lag_seconds);
         if let Some(at_risk) = &group.at_risk {
             let risk = &mut self.at_risk[at_risk.site.index()];
             risk.groups += 1;

@@ -31,6 +31,13 @@ fn groups(page: &mut Page, totals: &Totals) {
         .set(&[], totals.without_witness as f64);
     page.gauge("volumes", "How many there are.").set(&[], totals.volumes as f64);
     page.gauge("provisioned_bytes", "The sizes of all volumes.").set(&[], totals.size_bytes as f64);
+    page.gauge(
+        "scrubbed_bytes",
+        "How much of the volumes the scrub's current passes have covered.",
+    )
+    .set(&[], totals.scrubbed_bytes as f64);
+    page.gauge("scrub_lag_seconds", "How far the slowest group's scrub is behind its schedule.")
+        .set(&[], totals.scrub_lag_seconds as f64);
 }
 
 fn exposure(page: &mut Page, totals: &Totals) {

@@ -49,7 +49,7 @@ fn orders_outlive_the_manager_and_reach_a_node_that_was_away() {
     assert!(lab.world().limits[&A0].paused);
     for (priority, resync_paused) in [(Some(-3), None), (None, Some(true))] {
         lab.client
-            .set_group(&name("g"), SetGroup { prefer: None, priority, resync_paused })
+            .set_group(&name("g"), SetGroup { priority, resync_paused, ..SetGroup::default() })
             .unwrap();
     }
 

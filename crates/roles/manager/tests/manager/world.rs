@@ -87,7 +87,7 @@ impl World {
                 resyncs: if serves { group.resyncs.clone() } else { Vec::new() },
                 verify: (group.config.sequencer(seat.shard) == Some(node))
                     .then_some(VerifyStatus { request: layout.verify, ..self.findings }),
-                scrub: self.scrub.filter(|_| serves),
+                scrub: serves.then(|| ScrubStatus { last_pass: self.scrub, ..Default::default() }),
                 unvouched: self.unvouched && serves,
                 repaired_bytes: 0,
             }

@@ -96,7 +96,10 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
 /// A comparison raises no false alarms.
 pub(crate) fn on_copy(evidence: &Evidence, copy: &CopyStatus) -> Verdict {
     let verify = copy.verify.unwrap_or_default();
-    let damage = verify.blocks_damaged + verify.blocks_lost + copy.repaired_bytes;
+    let damage = verify.blocks_repaired
+        + verify.blocks_unrepaired
+        + verify.blocks_lost
+        + copy.repaired_bytes;
     require!(
         verify.blocks_different == 0 && (damage == 0 || !evidence.rot.is_empty()),
         "P9 verify raised an alarm",
@@ -148,6 +151,13 @@ pub(crate) fn is_verified(evidence: &Evidence) -> bool {
             verify.is_some_and(|verify| verify.request == layout.verify && verify.done)
         })
     })
+}
+
+/// A comparison that began after the last fault has repaired every block that had a good copy.
+pub(crate) fn after_verify(evidence: &Evidence) -> Verdict {
+    let unrepaired = |copy: &&CopyStatus| copy.verify.is_some_and(|it| it.blocks_unrepaired > 0);
+    let copy = evidence.copies.iter().flatten().find(unrepaired);
+    unless("P9 verify left damage", copy.map(|copy| format!("{:?} {:?}", copy.seat, copy.verify)))
 }
 
 /// Where each copy stands, for when they have not converged.

@@ -98,7 +98,7 @@ fn facts(copy: &CopyStatus) -> Vec<Mark> {
         ),
         ("Exposed", copy.at_risk.writes > 0),
         ("Repaired", copy.repaired_bytes > 0),
-        ("VerifyFoundDamage", verify.blocks_damaged > 0),
+        ("VerifyFoundDamage", verify.blocks_repaired > 0),
         ("VerifyFoundLoss", verify.blocks_lost > 0),
     ];
     let facts = facts.into_iter().filter(|(_, holds)| *holds);

@@ -62,8 +62,7 @@ impl World {
             self.coverage.count(Mark::new("disk", "JournalDamaged"));
         }
         let witnesses = self.topology.witnesses().collect();
-        let scrub_pause = self.dice.one_of(&[ms(700), ms(5000), ms(3_600_000)]);
-        Node::new(NodeOptions { id, witnesses, seed, scrub_pause }, ledger, last, now)
+        Node::new(NodeOptions { id, witnesses, seed }, ledger, last, now)
     }
 
     pub(super) fn submit(&mut self, node: NodeId, output: NodeOutput) {

@@ -1,7 +1,5 @@
 //! Reading a copy of a node's disk, with no node running on it.
 
-use std::time::Duration;
-
 use twinsite_protocol::extent::{Extent, Piece};
 use twinsite_protocol::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::log::Index;
@@ -33,8 +31,8 @@ impl Salvage {
     /// The groups of which a node would find volumes on the disk.
     pub(crate) fn into_groups(self) -> Vec<GroupId> {
         let Recovered { ledger, last, .. } = self.recovered;
-        let (id, scrub_pause, now) = (self.node, Duration::ZERO, Instant(0));
-        let options = NodeOptions { id, witnesses: Vec::new(), seed: 0, scrub_pause };
+        let (id, now) = (self.node, Instant(0));
+        let options = NodeOptions { id, witnesses: Vec::new(), seed: 0 };
         let copies = Node::new(options, ledger, last, now).status(now);
         copies.iter().filter(|copy| !copy.volumes.is_empty()).map(|copy| copy.group).collect()
     }

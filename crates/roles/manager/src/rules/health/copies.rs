@@ -1,6 +1,6 @@
 //! How each copy of a group is doing, and whom it waits for.
 
-use twinsite_api::admin::{Condition, CopyView, Scrub};
+use twinsite_api::admin::{Condition, CopyView, Scrub, ScrubProgress};
 use twinsite_protocol::ids::NodeId;
 use twinsite_protocol::layout::Seat;
 use twinsite_protocol::status::{CopyState, Wait};
@@ -20,12 +20,27 @@ impl Evidence<'_> {
             leaving: !self.group.wants(seat.node),
             repaired_bytes: copy.map_or(0, |copy| copy.repaired_bytes),
             possible_loss: copy.is_some_and(|copy| copy.unvouched),
-            scrub: copy.and_then(|copy| copy.scrub).map(|found| Scrub {
+            scrub: copy.and_then(|copy| copy.scrub?.last_pass).map(|found| Scrub {
                 blocks_compared: found.blocks_compared,
-                blocks_damaged: found.blocks_damaged,
+                blocks_damaged: found.blocks_repaired.saturating_add(found.blocks_unrepaired),
+                blocks_unrepaired: found.blocks_unrepaired,
                 blocks_lost: found.blocks_lost,
                 blocks_different: found.blocks_different,
             }),
+        }
+    }
+
+    pub(super) fn scrub_progress(&self) -> ScrubProgress {
+        // A former sequencer that has not heard of its removal may still report.
+        let members = || self.copies.iter().filter(|copy| self.is_member(copy.seat.node));
+        let of_shard =
+            |shard| members().filter(|it| it.seat.shard == shard).find_map(|it| it.scrub);
+        let shards = || self.group.shards().map(|shard| of_shard(shard).unwrap_or_default());
+        ScrubProgress {
+            period_seconds: self.group.scrub_period().as_secs(),
+            scrubbed_bytes: shards().fold(0, |sum, shard| shard.scrubbed_bytes.saturating_add(sum)),
+            lag_seconds: shards().map(|shard| shard.lag_seconds).max().unwrap_or(0),
+            passes: shards().map(|shard| shard.passes).min().unwrap_or(0),
         }
     }
 

@@ -111,6 +111,7 @@ impl<'a> Evidence<'a> {
             given_up_bytes: self.given_up_bytes(),
             priority: group.priority,
             resync_paused: group.resync_paused,
+            scrub: self.scrub_progress(),
             prefer: group.prefer,
             options: group.options,
             volumes: group.volumes.len(),

@@ -1,0 +1,70 @@
+//! `group verify` and the background scrub repair what they find, and say how far they have got.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use crate::harness::{Expect, Lab, MIB, eventually, noise};
+
+/// Stops b-node-0 with all its data in its store, lets `harm` change its files, and starts it again.
+fn harm_site_b(lab: &Lab, harm: impl FnOnce(&Path)) {
+    // Recovery ends with a checkpoint, after which the journal can restore nothing.
+    lab.control("kill b-node-0").succeeds();
+    lab.control("start b-node-0").succeeds();
+    lab.wait_in_sync();
+    lab.control("kill b-node-0").succeeds();
+    harm(&lab.path("lab/b-node-0"));
+    lab.control("start b-node-0").succeeds();
+    lab.wait_in_sync();
+}
+
+/// A page of the index takes the holes between its blocks with it, so this is a repair of 1 GiB.
+#[test]
+fn verify_repairs_all_that_a_rotten_index_has_lost() {
+    let lab = Lab::with_volume("1GiB");
+    let offsets = || (0..250).map(|block| block * 1021 * 4096);
+    let mut host = lab.connect("a", "v");
+    offsets().for_each(|offset| host.write(offset, &noise(offset, 4096)).unwrap());
+    harm_site_b(&lab, |folder| {
+        let index = fs::File::options().write(true).open(folder.join("index.0")).unwrap();
+        index.write_all_at(&vec![1; index.metadata().unwrap().len() as usize], 0).unwrap();
+    });
+
+    let found = lab.report("group verify g");
+    assert!(found["blocks_repaired"].as_u64().unwrap() > 1 << 17, "{found}");
+    lab.control("kill a-node-0").succeeds();
+    lab.wait_alone_at("g", "b");
+    let mut host = lab.connect("b", "v");
+    eventually("site b serves", || host.read(1023 * MIB, 4096).is_ok());
+    for offset in offsets() {
+        assert!(host.read(offset, 4096).is_ok_and(|read| read == noise(offset, 4096)), "{offset}");
+    }
+}
+
+#[test]
+fn the_scrub_follows_its_period_and_keeps_its_place_when_its_node_is_lost() {
+    let lab = Lab::with_volume("64MiB");
+    let data = lab.fill("a", "v", 0, 64 * MIB);
+    let scrub = |field: &str| lab.group("g")["scrub"][field].as_u64().unwrap();
+    assert_eq!(scrub("period_seconds"), 14 * 24 * 3600);
+    assert!(!lab.admin("group set g --scrub-period 0s").output().unwrap().status.success());
+
+    lab.admin("group set g --scrub-period 2m").succeeds();
+    eventually("the scrub has begun", || scrub("scrubbed_bytes") >= 2 * MIB);
+    lab.admin("group set g --scrub-period 5years").succeeds();
+    let (reached, passes) = (scrub("scrubbed_bytes"), scrub("passes"));
+    lab.control("kill a-node-0").succeeds();
+    lab.wait_alone_at("g", "b");
+    eventually("site b has the scrub's place", || scrub("scrubbed_bytes") >= reached);
+    lab.control("start a-node-0").succeeds();
+    lab.wait_in_sync();
+    assert!(scrub("scrubbed_bytes") >= reached);
+
+    harm_site_b(&lab, |folder| fs::remove_file(folder.join("data.0")).unwrap());
+    lab.admin("group set g --scrub-period 2s").succeeds();
+    eventually("a whole pass has ended", || scrub("passes") > passes + 1);
+    assert!(lab.admin("group show g").succeeds().contains("every 2s"));
+    lab.control("kill a-node-0").succeeds();
+    lab.wait_alone_at("g", "b");
+    lab.expect_contents("b", "v", &data);
+}
