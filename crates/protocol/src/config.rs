@@ -12,15 +12,45 @@ use crate::log::Index;
 use crate::tables::Few;
 use crate::time::WallTime;
 
-/// One witness's spell as a group's arbiter. The nonce tells apart two runs of a witness that
-/// remember nothing of each other.
+/// Who proposes configurations in a [`Term`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ProposerId {
+    Witness(WitnessId),
+    /// One of the group's own members, while no witness can be reached.
+    Member(NodeId),
+}
+
+impl Default for ProposerId {
+    fn default() -> ProposerId {
+        ProposerId::Witness(WitnessId::default())
+    }
+}
+
+impl ProposerId {
+    pub fn witness(self) -> Option<WitnessId> {
+        match self {
+            ProposerId::Witness(witness) => Some(witness),
+            ProposerId::Member(_) => None,
+        }
+    }
+}
+
+/// One proposer's time in charge of a group, like a ballot in Paxos. The nonce tells apart two runs of
+/// a proposer that remember nothing of each other.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Term {
     pub counter: u32,
-    pub witness: WitnessId,
+    pub proposer: ProposerId,
     pub nonce: u32,
+}
+
+impl Term {
+    /// Whether its proposer is a member and not a witness.
+    pub fn is_a_members(self) -> bool {
+        self.proposer.witness().is_none()
+    }
 }
 
 /// Names a configuration, and orders it among the group's others.

@@ -72,6 +72,12 @@ pub enum Note {
     Progress(Progress),
     Ruling(Box<Ruling>),
 
+    // Between a copy and the member that it reports to, beside `Report` and `Ruling`.
+    /// The copy now reports elsewhere.
+    Withdraw,
+    /// The node holds no copy of the group, so it cannot act as its proposer.
+    Decline,
+
     // Between the copies of a shard.
     /// `asks` for the receiver's in return.
     Standing {

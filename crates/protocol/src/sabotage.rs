@@ -29,7 +29,7 @@ pub enum Bug {
     JoinerClaims,
     /// A restarted node takes its own disk on trust.
     TrustOwnDisk,
-    /// A new term decides with the oaths of only some members.
+    /// A new term decides with too few oaths.
     SkipOaths,
     /// A joiner is sealed before the other members have been asked for what it was sent as lost.
     SealInDoubt,
@@ -39,10 +39,18 @@ pub enum Bug {
     TrustOldHeir,
     /// A member has room to repair only one block in each step of the scrub, and drops the rest.
     DropRepairs,
+    /// One of four members goes on alone, although a new term may do without any one of them.
+    LoneSurvivorOfFour,
+    /// A member's term does without a member that has not left the witness's term.
+    SkipTakeover,
+    /// A member's term may remove any members, and so decide between the sites.
+    MembersDecideSplit,
+    /// A restarted member with no sibling believes its own disk while the other site is silent.
+    TrustLoneDisk,
 }
 
 impl Bug {
-    pub const ALL: [Bug; 17] = [
+    pub const ALL: &[Bug] = &[
         Bug::AckBeforeSync,
         Bug::CommitAlone,
         Bug::SkipLeaseWait,

@@ -27,7 +27,8 @@ struct Pair {
 impl Pair {
     fn with_blank_copy() -> Pair {
         let now = Instant(0);
-        let options = NodeOptions { id: NODE, witnesses: vec![WITNESS], seed: 1 };
+        let options =
+            NodeOptions { id: NODE, witnesses: vec![WITNESS], seed: 1, wall: Default::default() };
         let mut node = Node::new(options, Ledger::default(), Lsn(0), now);
         let mut witness = Witness::new(WITNESS, 2, Vec::new(), now);
         node.handle(now, Event::Connected(Peer::Witness(WITNESS)));

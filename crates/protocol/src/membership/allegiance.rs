@@ -11,6 +11,8 @@ use crate::ids::NodeId;
 pub struct Allegiance {
     pub node: NodeId,
     pub sworn: Option<Term>,
+    /// The last witness's term that it swore to. It differs from `sworn` in a member's term.
+    pub witness_term: Option<Term>,
     /// The newest configuration known to have come into force.
     pub in_force: Option<Config>,
     /// A newer one, which may or may not have.
@@ -45,7 +47,15 @@ impl Allegiance {
 
     pub fn blank(node: NodeId) -> Allegiance {
         let image = Image::Blank;
-        Allegiance { node, sworn: None, in_force: None, adopted: None, image, seal: None }
+        Allegiance {
+            node,
+            sworn: None,
+            witness_term: None,
+            in_force: None,
+            adopted: None,
+            image,
+            seal: None,
+        }
     }
 
     /// The configuration in force, if this copy is a member of it.
@@ -53,10 +63,12 @@ impl Allegiance {
         self.in_force.as_ref().filter(|_| self.image == Image::Current)
     }
 
-    /// Swearing to a witness that cannot hear every member would only disarm the one we have.
+    /// Swearing to a witness that cannot hear every member would only disarm the one we have. The
+    /// caller passes a member's ruling on only while it can reach no witness.
     pub fn swear(&self, ruling: &Ruling) -> Option<Pledge> {
         let worthwhile = ruling.hears_all
-            || self.sworn.is_none_or(|sworn| sworn.witness == ruling.term.witness)
+            || ruling.term.is_a_members()
+            || self.witness_term.is_none_or(|last| last.proposer == ruling.term.proposer)
             || ruling.grant.as_ref().is_some_and(|grant| self.is_promotion(grant));
         (Some(ruling.term) > self.sworn && worthwhile).then_some(Pledge::Swear(ruling.term))
     }
@@ -99,7 +111,12 @@ impl Allegiance {
 
     pub fn apply(&mut self, pledge: &Pledge) {
         match pledge {
-            Pledge::Swear(term) => self.sworn = Some(*term),
+            Pledge::Swear(term) => {
+                self.sworn = Some(*term);
+                if !term.is_a_members() {
+                    self.witness_term = Some(*term);
+                }
+            }
             Pledge::Adopt(config) => self.adopted = Some(config.clone()),
             Pledge::InForce(config) => self.come_under(config),
             Pledge::Resign => self.image = Image::Stale,

@@ -4,10 +4,13 @@
 //! from serving under the old one. When all have, the witness records that it is **in force**, and
 //! only then is it used. Until that moment the witness may drop a grant for another.
 //!
-//! A witness works in a **term**, and decides nothing until every member has **sworn** to it and so
-//! stopped adopting the grants of older terms. Each new configuration keeps a member of the last,
-//! so those oaths reveal anything that an older term could have put in force. The witness's own
-//! disk is only a lower bound: a restart, an old disk, an empty disk and a standby are one case.
+//! A witness works in a **term**, and decides nothing until a [quorum] of members has **sworn** to it
+//! and so stopped adopting the grants of older terms. Each new configuration keeps one of any such
+//! quorum, so those oaths reveal anything that an older term could have put in force. The witness's
+//! own disk is only a lower bound: a restart, an old disk, an empty disk and a standby are one case.
+//!
+//! While no witness can be reached, a group with two copies in a site has one of its members take the
+//! witness's part, with stricter quorums.
 //!
 //! [`Allegiance`] is a copy's side and [`Case`] is the witness's. Neither knows of time, logs or
 //! connections, so that `tests/membership_model` can explore them exhaustively.
@@ -15,6 +18,7 @@
 mod allegiance;
 mod case;
 mod convoy;
+mod quorum;
 mod rearrange;
 
 use serde::{Deserialize, Serialize};
@@ -22,6 +26,7 @@ use serde::{Deserialize, Serialize};
 pub use self::allegiance::{Allegiance, Image, Pledge};
 pub use self::case::{Case, Circumstances, Patience, Promotion, PromotionRefused, Vouchers};
 pub use self::convoy::{Backlog, Convoy};
+pub use self::quorum::Takeover;
 pub use self::rearrange::Wish;
 use crate::config::{Config, ConfigId, Reach, Seal, Term};
 use crate::ids::{Boot, NodeId, newtype};
@@ -40,6 +45,7 @@ pub struct Report {
     pub seat: Seat,
     pub boot: Boot,
     pub sworn: Option<Term>,
+    pub takeover: Takeover,
     pub in_force: Option<Config>,
     pub adopted: Option<Config>,
     pub fitness: Fitness,

@@ -11,6 +11,8 @@ mod host;
 mod interface;
 mod ledger;
 mod mates;
+mod member_proposer;
+mod other_shards;
 mod petition;
 mod replica;
 mod resync;
@@ -169,6 +171,9 @@ impl Node {
             }
             (Peer::Gateway(_), Note::Request(id, _)) if !known => {
                 self.host.sessions.send(peer, group, Note::Reply(id, Reply::Retry));
+            }
+            (Peer::Node(_), Note::Report(..)) if !known => {
+                self.host.sessions.send(peer, group, Note::Decline);
             }
             (Peer::Node(_), Note::Probe) => self.host.sessions.send(peer, group, Note::Receipt),
             (Peer::Node(node), Note::Receipt) => self.host.resync.handle_receipt(now, node),

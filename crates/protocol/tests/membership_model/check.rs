@@ -1,6 +1,6 @@
 //! What must hold in every state, and what should happen in some.
 
-use twinsite_protocol::config::Config;
+use twinsite_protocol::config::{Config, ProposerId};
 use twinsite_protocol::ids::NodeId;
 use twinsite_protocol::membership::Image;
 use twinsite_protocol::status::Rule;
@@ -98,7 +98,7 @@ pub(crate) fn landmarks(
     let wrote = action == Action::Write;
     let joined = |config: &Config| config.admissions.iter().any(|(node, _)| config.has(*node));
     let others = [
-        (Landmark::StandbyRules, newest.id.term.witness.0 == 1),
+        (Landmark::StandbyRules, newest.id.term.proposer != ProposerId::default()),
         (Landmark::RivalGrants, has_rival_grants(after)),
         (Landmark::GrantVoided, voided),
         (Landmark::ThawedTooSoon, matches!(action, Action::Thaw(_)) && admitting),

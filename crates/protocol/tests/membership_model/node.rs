@@ -191,6 +191,7 @@ impl Node {
             seat: self.seat,
             boot: self.run.boot,
             sworn,
+            takeover: Default::default(),
             in_force,
             adopted,
             fitness: match image {

@@ -4,7 +4,7 @@ use std::fmt::Write as _;
 
 use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashSet};
-use twinsite_protocol::config::{Config, Roster};
+use twinsite_protocol::config::{Config, Roster, Term};
 use twinsite_protocol::ids::{NodeId, WitnessId};
 
 use crate::action::{self, Action, Pace, Sequel};
@@ -139,25 +139,26 @@ fn trace(visited: &Visited, actions: &[Action], end: usize) -> String {
 
 /// A configuration is shown as term.epoch[members], and a term as its counter and witness.
 fn describe(world: &World) -> String {
+    let proposer = |term: Term| term.proposer.witness().unwrap_or_default().0;
     let name = |config: Option<&Config>| {
         config.map_or("-".to_owned(), |config| {
             let Roster { id, members, .. } = &**config;
             let members: Vec<_> = members.iter().map(|seat| seat.node.0).collect();
-            format!("{}w{}.{}{members:?}", id.term.counter, id.term.witness.0, id.epoch)
+            format!("{}w{}.{}{members:?}", id.term.counter, proposer(id.term), id.epoch)
         })
     };
     let nodes = world.nodes().map(|node| {
         let it = node.allegiance();
         let sworn = it.sworn.unwrap_or_default();
         let (in_force, adopted) = (name(it.in_force.as_ref()), name(it.adopted.as_ref()));
-        let (id, term, witness) = (node.id().0, sworn.counter, sworn.witness.0);
+        let (id, term, witness) = (node.id().0, sworn.counter, proposer(sworn));
         let trust = if node.is_trusted() { " trusted" } else { "" };
         let data = if node.is_complete() { "" } else { " incomplete" };
         format!("n{id} sworn {term}w{witness} in {in_force} adopted {adopted}{trust}{data}")
     });
     let witnesses = world.witnesses.iter().filter_map(|it| it.ruling(NodeId(0))).map(|ruling| {
         let (in_force, grant) = (name(ruling.in_force.as_ref()), name(ruling.grant.as_ref()));
-        let (term, witness) = (ruling.term.counter, ruling.term.witness.0);
+        let (term, witness) = (ruling.term.counter, proposer(ruling.term));
         format!("{term}w{witness} has {in_force} grants {grant}")
     });
     nodes.chain(witnesses).collect::<Vec<_>>().join(" | ")

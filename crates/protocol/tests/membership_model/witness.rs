@@ -1,6 +1,6 @@
 //! A witness: the real [`Case`], and its connections.
 
-use twinsite_protocol::config::Config;
+use twinsite_protocol::config::{Config, ProposerId};
 use twinsite_protocol::ids::{NodeId, WitnessId};
 use twinsite_protocol::membership::{Case, Circumstances, Patience, Report, Ruling};
 use twinsite_protocol::status::Rule;
@@ -60,7 +60,7 @@ impl Witness {
         let rule;
         (self.case, rule) = memo((self.clone(), wait), |(witness, wait)| {
             let circumstances = Circumstances {
-                witness: witness.id,
+                proposer: ProposerId::Witness(witness.id),
                 nonce: witness.nonce.into(),
                 wall: WallTime::default(),
                 connected: &|node| witness.is_connected(node),

@@ -56,7 +56,7 @@ fn parse_bug(name: &str) -> Result<Bug, String> {
     if !cfg!(debug_assertions) {
         return Err("this build has no deliberate bugs; use --profile sim".into());
     }
-    let bug = Bug::ALL.into_iter().find(|bug| format!("{bug:?}").eq_ignore_ascii_case(name));
+    let bug = Bug::ALL.iter().copied().find(|bug| format!("{bug:?}").eq_ignore_ascii_case(name));
     bug.ok_or_else(|| format!("the bugs are {:?}", Bug::ALL))
 }
 

@@ -38,10 +38,11 @@ impl Trace {
 }
 
 /// Patterns in derived `Debug` output, and what to write instead. Each `#` stands for a word.
-const SHORTHAND: [(&str, &str); 16] = [
+const SHORTHAND: &[(&str, &str)] = &[
     ("Seat { shard: ShardIndex(#), site: A, node: NodeId(#) }", "s#:n#a"),
     ("Seat { shard: ShardIndex(#), site: B, node: NodeId(#) }", "s#:n#b"),
-    ("Term { counter: #, witness: WitnessId(#), nonce: # }", "t#w#"),
+    ("Term { counter: #, proposer: Witness(WitnessId(#)), nonce: # }", "t#w#"),
+    ("Term { counter: #, proposer: Member(NodeId(#)), nonce: # }", "t#n#"),
     ("Era { promotions: #, term: # }", "era#"),
     ("ConfigId { era: #, term: #, epoch: # }", "#.#.e#"),
     ("Extent { offset: #, len: # }", "#+#"),

@@ -77,6 +77,6 @@ fn every_deliberate_bug_is_caught() {
         let mut seeds = summary.failures.values().flat_map(|seeds| seeds.keys());
         seeds.any(|seed| twinsite_sim::run(*seed, sound).violation.is_none())
     };
-    let missed: Vec<Bug> = Bug::ALL.into_iter().filter(|bug| !is_caught(bug)).collect();
+    let missed: Vec<Bug> = Bug::ALL.iter().copied().filter(|bug| !is_caught(bug)).collect();
     assert!(missed.is_empty(), "no checker caught {missed:?}");
 }

@@ -25,6 +25,7 @@ impl Case {
         };
         let next = match sealed.is_empty() {
             false => Some((base.admitting(&sealed), Rule::Admission)),
+            true if circumstances.proposer.witness().is_none() => None,
             true => self.rearrangement(base),
         };
         if let Some((config, rule)) = next {

@@ -1,10 +1,11 @@
 //! Which copies a new configuration should name. Any choice made here is safe, provided that each
-//! shard keeps a trusted member.
+//! shard keeps a trusted member, and that the members kept are a quorum.
 
 use crate::config::{Config, Seal};
 use crate::ids::{NodeId, Site};
 use crate::layout::Seat;
 use crate::membership::{Fitness, Report};
+use crate::sabotage::{self, Bug};
 use crate::status::Rule;
 
 pub(super) struct Choice {
@@ -27,7 +28,22 @@ pub(super) fn choose<'a>(
     let staying: Vec<_> = able.iter().copied().filter(|(_, report)| !report.departing).collect();
     let handover =
         (staying.len() < able.len()).then(|| pick_winner(config, &staying, Rule::Handover));
-    handover.flatten().or_else(|| pick_winner(config, &able, lesser_rule))
+    let mut choice = handover.flatten().or_else(|| pick_winner(config, &able, lesser_rule))?;
+
+    // No later term relies on a member that knows itself to be out, so it counts towards the quorum.
+    let is_quorum = |members: &[Seat]| {
+        let is_kept = |node| members.iter().any(|seat| seat.node == node);
+        sabotage::active(Bug::LoneSurvivorOfFour)
+            || config
+                .could_go_on_with(|node| is_kept(node) || answer(node).is_some_and(Report::is_out))
+    };
+    // If one member is too few, a second stays for now. The next change can then remove it.
+    if !is_quorum(&choice.members) {
+        let others = able.iter().map(|(seat, _)| *seat).filter(|it| !choice.members.contains(it));
+        let nearest = others.min_by_key(|seat| seat.site != choice.members[0].site)?;
+        choice.members.push(nearest);
+    }
+    Some(choice)
 }
 
 fn pick_winner(config: &Config, able: &[(Seat, &Report)], lesser_rule: Rule) -> Option<Choice> {

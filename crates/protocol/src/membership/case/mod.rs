@@ -3,7 +3,7 @@
 //! A [`Case`] keeps each copy's latest [`Report`], and moves between four phases as they change:
 //!
 //! ```text
-//!            every member has sworn          a member complains
+//!            a quorum has sworn              a member complains
 //! Swearing ────────────────────────> Calm ──────────────────────> Polling
 //!                                    │  ^                          │  ^
 //!                a joiner is sealed, │  │ all have adopted it,     │  │ it does not
@@ -26,8 +26,8 @@ mod term;
 
 pub use self::promotion::{Promotion, PromotionRefused};
 use super::{Poll, Report, Ruling};
-use crate::config::{Config, Reach, Term};
-use crate::ids::{Boot, NodeId, WitnessId};
+use crate::config::{Config, ProposerId, Reach, Term};
+use crate::ids::{Boot, NodeId};
 use crate::status::Rule;
 use crate::tables::{Few, FewMap};
 use crate::time::WallTime;
@@ -40,7 +40,7 @@ pub type Vouchers<'a> = &'a dyn Fn(NodeId) -> Option<Reach>;
 
 /// What the witness knows beyond the reports.
 pub struct Circumstances<'a> {
-    pub witness: WitnessId,
+    pub proposer: ProposerId,
     /// Fresh, in case a term has to be started.
     pub nonce: u32,
     pub wall: WallTime,
@@ -83,6 +83,10 @@ pub struct Case {
     /// Whether this witness has ever been able to decide for the group.
     familiar: bool,
     term: Option<Term>,
+    /// Whether the present term has ever had its quorum.
+    has_decided: bool,
+    /// The term of this run that came just before, if that had its quorum.
+    previous_term: Option<Term>,
     phase: Phase,
     admissions_held: bool,
     /// Whether a member has gone to another witness, and none has turned to this one since.
@@ -136,7 +140,7 @@ impl Case {
     /// with us had better follow it.
     pub fn overhear_oath(&mut self, node: NodeId, sworn: Option<Term>) {
         let (Some(ours), Some(theirs)) = (self.term, sworn) else { return };
-        if theirs > ours && theirs.witness != ours.witness {
+        if theirs > ours && theirs.proposer != ours.proposer && !theirs.is_a_members() {
             self.lose(node);
             self.deposed = true;
         }
@@ -160,6 +164,12 @@ impl Case {
             adopted.share_with(Some(grant));
         }
         self.deposed &= !self.in_force.as_ref().is_some_and(|config| config.has(node));
+        // A new run may have a disk from before some decision. A member has no record to check that
+        // against, so it needs oaths that were all given after the run began.
+        let is_new_run = self.testimonies.get(node).is_none_or(|it| it.report.boot != report.boot);
+        if is_new_run && self.term.is_some_and(Term::is_a_members) {
+            (self.term, self.phase) = (None, Phase::Swearing);
+        }
         let old = self.testimonies.get_mut(node);
         let mut oaths = old.map(|old| std::mem::take(&mut old.oaths)).unwrap_or_default();
         if report.sworn.is_some() && report.sworn == self.term && !oaths.contains(&report.boot) {

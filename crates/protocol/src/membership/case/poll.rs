@@ -80,6 +80,9 @@ impl Case {
     pub(super) fn choose(&self, counts: impl Fn(&Report) -> bool) -> Option<Choice> {
         let in_force = self.in_force.as_ref()?;
         let current = |report: &&Report| report.in_force_id() == Some(in_force.id);
-        choice::choose(in_force, |node| self.present(node).filter(current).filter(|r| counts(r)))
+        let answer = |node| self.present(node).filter(current).filter(|report| counts(report));
+        let is_witness = !self.term?.is_a_members();
+        choice::choose(in_force, answer)
+            .filter(|choice| is_witness || in_force.member_may_keep(&choice.members))
     }
 }

@@ -1,14 +1,14 @@
 //! Starting a term, and finding out from the members' oaths what older terms may have done.
 //!
-//! A configuration comes into force only when all its members have adopted it, and one of those was
-//! a member of the one before. So once every member has sworn to adopt nothing more from an older
-//! term, their reports show the only grant that such a term could still have put in force.
+//! A configuration comes into force only when all its members have adopted it. So once enough
+//! members have sworn to adopt nothing more from an older term that the rest could not have gone on by
+//! themselves, their reports show every grant that such a term could still have put in force.
 
 use super::{Case, Circumstances, Phase};
-use crate::config::{Config, Term};
+use crate::config::{Config, ProposerId, Term};
 use crate::ids::NodeId;
 use crate::layout::Seat;
-use crate::membership::{Fitness, Poll, Report};
+use crate::membership::{Fitness, Poll, Report, Takeover};
 use crate::sabotage::{self, Bug};
 use crate::status::Rule;
 
@@ -17,15 +17,33 @@ impl Case {
     pub(super) fn needs_term(&self, circumstances: &Circumstances) -> bool {
         let asked = self.testimonies.values().any(|testimony| testimony.live);
         let outranked = self.term.is_none() || self.highest_term_heard(true) > self.term;
-        asked
-            && outranked
-            && (self.phase == Phase::Swearing || self.hears_all(circumstances.connected))
+        let worthwhile = || match circumstances.proposer {
+            // Each oath that it takes is one less for the witness, should that return.
+            ProposerId::Member(_) => self.is_quorum_for_member(|node| self.live(node)),
+            ProposerId::Witness(_) => {
+                self.phase == Phase::Swearing
+                    || self.hears_all(circumstances.connected)
+                    || self.was_taken_over()
+            }
+        };
+        asked && outranked && worthwhile()
+    }
+
+    /// Whether members have left for a member's term, so that too few are left for this one.
+    fn was_taken_over(&self) -> bool {
+        let Some(in_force) = &self.in_force else { return false };
+        let mut sworn = in_force.members.iter().filter_map(|seat| self.live(seat.node)?.sworn);
+        sworn.any(|term| Some(term) > self.term && term.is_a_members())
+            && !in_force.could_go_on_with(|node| self.present(node).is_some())
     }
 
     pub(super) fn start_term(&mut self, circumstances: &Circumstances) {
         let highest = self.highest_term_heard(false).max(self.term).unwrap_or_default();
-        let (witness, nonce) = (circumstances.witness, circumstances.nonce);
-        self.term = Some(Term { counter: highest.counter.saturating_add(1), witness, nonce });
+        let (proposer, nonce) = (circumstances.proposer, circumstances.nonce);
+        // Only a witness's term is ever returned to.
+        let had_decided = std::mem::take(&mut self.has_decided);
+        self.previous_term = self.term.filter(|term| had_decided && !term.is_a_members());
+        self.term = Some(Term { counter: highest.counter.saturating_add(1), proposer, nonce });
         (self.phase, self.poll, self.epoch) = (Phase::Swearing, Poll(0), 0);
         self.deposed = false;
         for testimony in self.testimonies.values_mut() {
@@ -39,28 +57,69 @@ impl Case {
         testimonies.filter_map(|testimony| testimony.report.sworn).chain(in_force).max()
     }
 
-    /// If all its members adopted the newest grant, an older term may have put it in force, so we
-    /// must. If one did not, it has now sworn never to, and the grant is dead.
+    /// Ends the swearing if it can. If all its members adopted a grant, an older term may have put it
+    /// in force, so this one must.
     pub(super) fn count_oaths(&mut self) -> Option<Rule> {
         let in_force = self.in_force.as_ref()?;
         let skip = sabotage::active(Bug::SkipOaths)
             && in_force.members.iter().any(|seat| self.oath(seat.node).is_some());
-        if self.term.is_none() || !(self.waiting_for().is_empty() || skip) {
+        let has_quorum = match self.term?.proposer {
+            ProposerId::Member(_) => self.is_quorum_for_member(|node| self.oath(node)),
+            ProposerId::Witness(_) => self.has_quorum_for_witness(in_force),
+        };
+        let open = self.newest_open_grant();
+        let inherited = open.filter(|grant| self.is_adopted_by_all(grant)).cloned();
+        if !(skip || has_quorum && open.is_some() == inherited.is_some()) {
             return None;
         }
-        self.familiar = true;
+        (self.familiar, self.has_decided) = (true, true);
         self.phase = Phase::Calm;
-        let inherited = self.newest_adopted().filter(|config| self.is_adopted_by_all(config))?;
-        self.in_force = Some(inherited.clone());
+        self.in_force = Some(inherited?);
         Some(Rule::Inherited)
     }
 
-    /// The nodes whose oaths are missing.
+    /// A witness that lacks some oaths relies on the memories of those that it has. One that has
+    /// a memory of its own may count a node that has restarted, as only one of the two can be old.
+    fn has_quorum_for_witness(&self, in_force: &Config) -> bool {
+        let is_reliable = |report: &Report| {
+            report.fitness == Fitness::Trusted || (self.familiar && !report.is_out())
+        };
+        // These went from this run's last term to a member's, and straight back. So no other witness
+        // has had a quorum meanwhile, and they took part in whatever the members decided.
+        let has_returned = |report: &Report| {
+            report.fitness == Fitness::Trusted
+                && self.previous_term.is_some()
+                && report.takeover == Takeover::Ending(self.previous_term)
+        };
+        in_force.members.iter().all(|seat| self.oath(seat.node).is_some())
+            || !in_force.could_go_on_with(|node| !self.oath(node).is_some_and(is_reliable))
+            || in_force.could_go_on_with(|node| self.oath(node).is_some_and(has_returned))
+    }
+
+    /// A member has no memory of its own, so it counts only the nodes that are trusted. It does
+    /// without a member's oath only if that member has already left the witness's term. Otherwise
+    /// that member, the witness and one old disk could later go on as if nothing had happened.
+    fn is_quorum_for_member<'a>(&'a self, report: impl Fn(NodeId) -> Option<&'a Report>) -> bool {
+        let Some(in_force) = self.in_force.as_ref().filter(|it| it.has_spare_member()) else {
+            return false;
+        };
+        let hears_all = in_force.members.iter().all(|seat| report(seat.node).is_some())
+            || sabotage::active(Bug::SkipTakeover);
+        let is_reliable = |it: &Report| {
+            it.fitness == Fitness::Trusted
+                && (hears_all || matches!(it.takeover, Takeover::Complete(_)))
+        };
+        let is_unreliable = |node| !report(node).is_some_and(is_reliable);
+        in_force.members.iter().filter(|seat| is_unreliable(seat.node)).count() <= 1
+            && !in_force.could_go_on_with(is_unreliable)
+    }
+
+    /// The nodes whose oaths are missing, while too few have sworn.
     pub fn waiting_for(&self) -> Vec<NodeId> {
         if self.decides() {
             return Vec::new();
         }
-        let needed = self.in_force.iter().chain(self.newest_adopted());
+        let needed = self.in_force.iter().chain(self.newest_open_grant());
         let mut nodes: Vec<_> = needed.flat_map(|config| &config.members).map(|s| s.node).collect();
         nodes.retain(|node| self.deposed || self.oath(*node).is_none());
         nodes.sort();
@@ -68,22 +127,33 @@ impl Case {
         nodes
     }
 
-    /// A member's empty disk may have forgotten a configuration that only it knew, so its oath is taken
-    /// only by a witness with a memory of its own.
+    /// A member's empty disk may have forgotten a configuration that only it knew, so a witness takes
+    /// its oath only if it has a memory of its own. A member's term never relies on such an oath.
     pub(super) fn oath(&self, node: NodeId) -> Option<&Report> {
-        let report = &self.testimonies.get(node)?.report;
+        let (report, term) = (&self.testimonies.get(node)?.report, self.term?);
         let member = self.in_force.as_ref().is_some_and(|config| config.has(node));
-        let counts = self.familiar || report.fitness != Fitness::Blank || !member;
-        (report.sworn.is_some() && report.sworn == self.term && counts).then_some(report)
+        let counts =
+            self.familiar || report.fitness != Fitness::Blank || !member || term.is_a_members();
+        (report.sworn == Some(term) && counts).then_some(report)
     }
 
-    /// Only members' adoptions count, because every term is sure to hear of those.
-    fn newest_adopted(&self) -> Option<&Config> {
+    /// The newest grant that an older term may have put in force. Only members' adoptions count,
+    /// because every term is sure to hear of those.
+    fn newest_open_grant(&self) -> Option<&Config> {
         let in_force = self.in_force.as_ref()?;
         let reports = in_force.members.iter().filter_map(|seat| self.oath(seat.node));
         let adopted = reports.filter_map(|report| report.adopted.as_ref());
-        let newer = adopted.filter(|config| config.id > in_force.id);
-        newer.max_by_key(|config| (config.id.term, config.id.epoch))
+        let open = adopted.filter(|grant| grant.id > in_force.id && !self.is_void(grant));
+        open.max_by_key(|grant| (grant.id.term, grant.id.epoch))
+    }
+
+    /// Whether one of its members has sworn without adopting `grant`, and so never will. That member
+    /// may have forgotten. No witness's disk records what a member's term has put in force, so such
+    /// a grant is void only if nobody is left unheard who might be serving under it.
+    fn is_void(&self, grant: &Config) -> bool {
+        let oaths = || grant.members.iter().map(|seat| self.oath(seat.node));
+        oaths().flatten().any(|report| report.adopted_id() != Some(grant.id))
+            && (!grant.id.term.is_a_members() || oaths().all(|oath| oath.is_some()))
     }
 
     pub(super) fn is_adopted_by_all(&self, config: &Config) -> bool {
@@ -92,15 +162,21 @@ impl Case {
     }
 
     /// A node that was rolled back may have forgotten its oath to us and be working with an older
-    /// term. So whoever is removed must have sworn in the run that the winners last worked with.
+    /// term. So those who are removed, and have not sworn in the run that the winners last worked
+    /// with, must be too few to go on by themselves.
     pub(super) fn oaths_cover(&self, winners: &[Seat], answered: impl Fn(&Report) -> bool) -> bool {
-        let kept = |node| winners.iter().any(|seat| seat.node == node);
-        let reports = winners.iter().filter_map(|seat| self.present(seat.node));
+        let Some(in_force) = &self.in_force else { return false };
+        let reports = || winners.iter().filter_map(|seat| self.present(seat.node));
+        let may_be_unsworn = |node| {
+            let oaths = self.testimonies.get(node).map_or(&[][..], |it| &it.oaths);
+            let mut runs_met = reports().flat_map(|it| &it.met).filter(|(met, _)| *met == node);
+            winners.iter().all(|seat| seat.node != node)
+                && !self.present(node).is_some_and(&answered)
+                && runs_met.any(|(_, boot)| !oaths.contains(boot))
+        };
+        let returned = |it: &Report| it.takeover == Takeover::Ending(self.previous_term);
         sabotage::active(Bug::SkipOaths)
-            || reports.flat_map(|report| &report.met).all(|(node, boot)| {
-                kept(*node)
-                    || self.present(*node).is_some_and(&answered)
-                    || self.testimonies.get(*node).is_some_and(|t| t.oaths.contains(boot))
-            })
+            || !in_force.could_go_on_with(may_be_unsworn)
+            || (self.previous_term.is_some() && reports().all(returned))
     }
 }

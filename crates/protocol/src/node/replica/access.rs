@@ -39,9 +39,9 @@ impl Replica {
     /// Members that all lie in one site also need a lease from the witness or the other site.
     fn is_seen_from_outside(&self, config: &Config, behind: impl Fn(Peer) -> bool) -> bool {
         let Some(site) = config.sole_site() else { return true };
-        let ruling = self.petition.ruling_on(config);
+        let witness = self.petition.ruling_on(config).and_then(|it| it.term.proposer.witness());
         let mut outsiders = self.mates.iter().filter(|mate| mate.seat.site != site);
-        ruling.is_some_and(|ruling| behind(Peer::Witness(ruling.term.witness)))
+        witness.is_some_and(|witness| behind(Peer::Witness(witness)))
             || outsiders.any(|mate| mate.stance(config) == Some(Stance::Out) && behind(mate.peer()))
             || sabotage::active(Bug::ServeIsolated)
     }
@@ -62,9 +62,11 @@ impl Replica {
         let up = |peer| cx.host.sessions.is_up(peer);
         let backed = self.is_backed(config, up);
         let leads = config.lead(cx.copy.seat.shard, cx.copy.seat.site) == Some(cx.host.id);
-        let hopeful = cx.host.witnesses.iter().any(|witness| up(Peer::Witness(*witness)))
+        // A member that acts as the proposer can remove one other.
+        let removable = usize::from(self.petition.ruling_on(config).is_some());
+        let hopeful = cx.host.reaches_a_witness()
             || (self.petition.is_confirmed()
-                && self.mates.members(config).all(|mate| up(mate.peer()))
+                && self.mates.unreachable(cx, config).len() <= removable
                 && self.is_seen_from_outside(config, up));
         if backed || hopeful {
             self.isolated_since = None;

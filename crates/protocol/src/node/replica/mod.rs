@@ -8,11 +8,13 @@ mod trust;
 use super::host::{Caller, Cx, Host};
 use super::ledger::Copy;
 use super::mates::{Mate, Mates};
+use super::member_proposer::MemberProposer;
+use super::other_shards::OtherShards;
 use super::petition::Petition;
 use super::resync::{Joiner, SourceQuery, Sources};
 use super::view::{Damage, OpenView, ViewQuery};
 use crate::class::Class;
-use crate::config::{Config, ConfigId};
+use crate::config::{Config, ConfigId, ProposerId};
 use crate::ids::{Lsn, NodeId, Peer, VolumeId};
 use crate::log::View;
 use crate::membership::Fitness;
@@ -37,7 +39,9 @@ pub(super) struct Replica {
     /// A report waits for this record to be durable.
     report_due: Option<Lsn>,
     mates: Mates,
+    other_shards: OtherShards,
     petition: Petition,
+    proposer: Option<Box<MemberProposer>>,
     /// As a member: [`Fitness::Unvouched`], [`Fitness::Doubtful`] or [`Fitness::Trusted`].
     trust: Fitness,
     /// Whether that trust rests on nothing but its own disk.
@@ -75,7 +79,9 @@ impl Replica {
             stirred: true,
             report_due: None,
             mates: Mates::default(),
+            other_shards: OtherShards::default(),
             petition: Petition::new(),
+            proposer: None,
             trust: Fitness::Unvouched,
             self_vouched: false,
             ticket: host.new_ticket(),
@@ -128,6 +134,8 @@ impl Replica {
 
     /// Works out afresh where the copy stands, and tells whoever needs to know.
     fn reconsider(&mut self, cx: &mut Cx) {
+        self.other_shards.connect(cx, self.petition.needs_member(cx));
+        self.report_to(cx, self.petition.best_member(cx));
         self.seek_trust(cx);
         self.sources.plan(cx, &self.mates, &self.petition, self.trust == Fitness::Trusted);
         self.leave_view_if_over(cx);
@@ -136,6 +144,7 @@ impl Replica {
         self.open_view_if_newest(cx);
         self.report(cx);
         self.update_routes(cx);
+        self.propose(cx);
     }
 
     fn advance_view(&mut self, cx: &mut Cx) {
@@ -234,6 +243,11 @@ impl Replica {
     pub(super) fn dissolve(&mut self, cx: &mut Cx) {
         self.leave_view(cx);
         self.sources.stop(cx);
+        self.report_to(cx, None);
+        if let Some(proposer) = self.proposer.take() {
+            proposer.decline(cx);
+        }
+        self.other_shards.connect(cx, false);
         self.mates.part_with(cx, |_| true);
         cx.host.announce_routes(cx.group, |_| Route::Closed);
     }
@@ -242,12 +256,20 @@ impl Replica {
     pub(super) fn handle_change(&mut self, cx: &mut Cx, change: Change) -> bool {
         match change {
             Change::Up(Peer::Witness(_)) => self.petition.repeat_progress(),
-            Change::Down(Peer::Witness(witness)) => self.petition.lose(witness),
+            Change::Down(Peer::Witness(witness)) => {
+                self.petition.lose(ProposerId::Witness(witness))
+            }
             Change::Up(Peer::Node(node)) if self.mates.get(node).is_some() => {
                 self.repeat_standing(cx, node);
             }
+            Change::Up(Peer::Node(node)) if self.other_shards.has(node) => {}
             Change::Down(Peer::Node(node)) => {
-                let Some(mate) = self.mates.get_mut(node) else { return false };
+                self.petition.lose(ProposerId::Member(node));
+                let concerned = self.lose_reporter(node) || self.other_shards.has(node);
+                let Some(mate) = self.mates.get_mut(node) else {
+                    self.stirred |= concerned;
+                    return concerned;
+                };
                 mate.lose();
                 self.sources.lose(cx, node);
                 if cx.membership().is_some_and(|config| config.has(node)) {
@@ -272,9 +294,18 @@ impl Replica {
                 }
             }
             (Peer::Witness(witness), Note::Ruling(ruling)) => {
-                if let Some(in_force) = self.petition.hear(cx, witness, *ruling) {
-                    self.learn(cx, &in_force);
-                }
+                self.handle_ruling(cx, ProposerId::Witness(witness), *ruling);
+            }
+            (Peer::Node(node), Note::Ruling(ruling)) => {
+                self.handle_ruling(cx, ProposerId::Member(node), *ruling);
+            }
+            (Peer::Node(node), Note::Report(key, report)) if key == cx.copy.layout.key => {
+                self.proposer.get_or_insert_default().hear(node, *report);
+                self.stir();
+            }
+            (Peer::Node(node), Note::Withdraw) => self.stirred |= self.lose_reporter(node),
+            (Peer::Node(node), Note::Decline) => {
+                self.petition.handle_decline(node);
                 self.stir();
             }
             (Peer::Node(node), note) if self.mates.get(node).is_some() => {

@@ -2,9 +2,9 @@
 
 use super::Replica;
 use super::access::may_leave_harmlessly;
-use crate::config::{Config, Reach};
+use crate::config::{Config, ProposerId, Reach};
 use crate::ids::{NodeId, Peer};
-use crate::membership::{Fitness, Image, Pledge, Report, Wish};
+use crate::membership::{Fitness, Image, Pledge, Report, Ruling, Wish};
 use crate::message::{Credit, Note, Readiness, Stance, Standing};
 use crate::node::host::Cx;
 use crate::sabotage::{self, Bug};
@@ -28,6 +28,37 @@ impl Replica {
         self.mates.turn_over(cx);
         self.petition.pledge(cx, pledge);
         self.meet_mates(cx);
+    }
+
+    pub(super) fn handle_ruling(&mut self, cx: &mut Cx, from: ProposerId, ruling: Ruling) {
+        if let Some(in_force) = self.petition.hear(cx, from, ruling) {
+            self.learn(cx, &in_force);
+        }
+        self.stir();
+    }
+
+    /// Chooses the member that this copy reports to, if any, and tells the one that it replaces.
+    pub(super) fn report_to(&mut self, cx: &mut Cx, member: Option<NodeId>) {
+        match self.petition.turn_to(member) {
+            Some(former) if former == cx.host.id => _ = self.lose_reporter(former),
+            Some(former) => cx.send(former, Note::Withdraw),
+            None => {}
+        }
+    }
+
+    /// The copy on `node` no longer reports here. Says whether this node is acting as a proposer.
+    pub(super) fn lose_reporter(&mut self, node: NodeId) -> bool {
+        let Some(proposer) = &mut self.proposer else { return false };
+        proposer.lose(node);
+        self.proposer.take_if(|proposer| proposer.is_unused());
+        true
+    }
+
+    /// Takes the witness's part for the copies that report here.
+    pub(super) fn propose(&mut self, cx: &mut Cx) {
+        if let Some(own) = self.proposer.as_mut().and_then(|proposer| proposer.advance(cx)) {
+            self.handle_ruling(cx, ProposerId::Member(cx.host.id), own);
+        }
     }
 
     pub(super) fn handle_standing(
@@ -174,6 +205,7 @@ impl Replica {
             seat: cx.copy.seat,
             boot: cx.host.boot,
             sworn: allegiance.sworn,
+            takeover: self.petition.takeover(),
             in_force: allegiance.in_force.clone(),
             adopted: allegiance.adopted.clone(),
             fitness,
@@ -192,6 +224,8 @@ impl Replica {
             harmless: self.departing && may_leave_harmlessly(cx.copy),
             wish: wish.filter(|_| !self.mending),
         };
-        self.petition.report(cx, &report);
+        if self.petition.report(cx, &report) {
+            self.proposer.get_or_insert_default().hear(cx.host.id, report);
+        }
     }
 }

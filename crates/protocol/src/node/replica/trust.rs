@@ -10,10 +10,16 @@
 //! | One is trusted, and no newer                             |                      | Trusted   |
 //! | One is unheard or newer, and none corroborates           |                      | Unvouched |
 //! |                                                          | Short of the voucher | Doubtful  |
-//! | One in the other site is no newer, and meets the voucher |                      | Trusted   |
+//! | One corroborates                                         |                      | Trusted   |
 //! | One in its own site is no newer, and meets the voucher   | Damaged              | Unvouched |
 //! |                                                          | Damaged              | Doubtful  |
 //! |                                                          | Whole                | Trusted   |
+//!
+//! A member **corroborates** if its log is whole, no newer, and meets the voucher. Both disks would
+//! then have had to be rolled back. The disks of one site may have been restored together, so a member
+//! in the same site corroborates only a whole log, against a known voucher, while none is newer.
+//!
+//! A member that acts as the proposer knows no voucher, so under it only the first row applies.
 //!
 //! A log that has once been short of the voucher counts as damaged from then on. Levelling may make
 //! it long enough, but it is then only as good as the log that it was levelled from.
@@ -34,7 +40,7 @@ use crate::sabotage::{self, Bug};
 enum Evidence {
     /// It is as new as a trusted member's.
     Vouched,
-    /// It is as new as one in the other site, which would not have been rolled back with it.
+    /// It is as new as another that looks whole, and that was hardly rolled back with it.
     Corroborated,
     /// It is the newest, but the others prove nothing. `alone` if all are out, damaged or rolled back.
     Unrivalled {
@@ -48,8 +54,12 @@ impl Replica {
         let wanting = self.trust != Fitness::Trusted && self.petition.is_confirmed();
         let Some(config) = cx.membership().filter(|_| wanting) else { return };
         let era = config.id.era;
-        let Some(voucher) = self.petition.voucher(era) else { return };
+        let known = self.petition.voucher(era);
+        let voucher = known.flatten();
         let evidence = self.evidence(cx, config, voucher);
+        if known.is_none() && evidence != Evidence::Vouched {
+            return;
+        }
         let long_enough = Some(cx.copy.log.end().index) >= voucher;
         if !long_enough && !cx.copy.damage.exists() {
             cx.record(Step::FellShort);
@@ -76,6 +86,7 @@ impl Replica {
     /// member's that has not been rolled back.
     fn evidence(&self, cx: &Cx, config: &Config, voucher: Option<Index>) -> Evidence {
         let (mut corroborated, mut unrivalled, mut alone) = (false, true, true);
+        let mut outdone = false;
         for mate in self.mates.members(config) {
             match mate.stance(config) {
                 Some(Stance::Out) => {}
@@ -90,9 +101,13 @@ impl Replica {
                         Credit::Damaged => {}
                     }
                 }
-                _ => unrivalled = false,
+                Some(Stance::Member { .. }) => (unrivalled, outdone) = (false, true),
+                Some(Stance::Unconfirmed) | None => unrivalled = false,
             }
         }
+        let has_sibling = !alone || sabotage::active(Bug::TrustLoneDisk);
+        let is_whole = !cx.copy.damage.exists() && voucher.is_some();
+        corroborated |= has_sibling && is_whole && !outdone && !unrivalled;
         match (corroborated, unrivalled) {
             (true, _) => Evidence::Corroborated,
             (false, true) => Evidence::Unrivalled { alone },

@@ -104,6 +104,7 @@ fn node_options(settings: &NodeSettings) -> NodeOptions {
         id: settings.id,
         witnesses: settings.witnesses.iter().map(|witness| witness.id).collect(),
         seed: rand::random(),
+        wall: clock::wall_time(),
     }
 }
 

@@ -61,6 +61,10 @@ struct Batch {
 }
 
 impl World {
+    pub(super) fn wall_time(&self) -> WallTime {
+        WallTime(self.wall_origin.0 + self.now.as_millis() as u64)
+    }
+
     pub(super) fn process(&mut self, peer: Peer) -> &mut Process {
         &mut self.processes[self.topology.index(peer)]
     }
@@ -164,7 +168,7 @@ impl World {
         match peer {
             Peer::Node(node) => self.watch_drive(node),
             Peer::Witness(_) => {
-                let wall = WallTime(self.wall_origin.0 + self.now.as_millis() as u64);
+                let wall = self.wall_time();
                 let now = self.now;
                 let process = self.process(peer);
                 if let Some(program) = &mut process.program {

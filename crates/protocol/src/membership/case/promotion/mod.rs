@@ -48,7 +48,10 @@ impl Case {
         let can_go_on = |site| {
             let at_site = base.members.iter().copied().filter(|seat| seat.site == site);
             let winners: Vec<_> = at_site.filter(|seat| trusted(*seat)).collect();
-            base.is_covered_by(&winners, |_| true) && self.oaths_cover(&winners, |_| true)
+            // Any other member that is present makes up the quorum, even if it is then removed.
+            base.is_covered_by(&winners, |_| true)
+                && base.could_go_on_with(|node| self.present(node).is_some())
+                && self.oaths_cover(&winners, |_| true)
         };
         let needless = self.decides() && Site::BOTH.into_iter().any(can_go_on);
         let wrong_site = !base.has_site(site) && base.is_covered_by(&base.members, current);

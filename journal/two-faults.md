@@ -1,0 +1,62 @@
+# Two ordinary faults, with two copies a site
+
+## The problem
+With two copies a site, version 0.2 stopped in four cases in which three copies, or two and the witness, were healthy. Each was reproduced on a lab.
+
+1. A node died while the witness restarted. A new term needed the promise of every member, because the witness's disk might be old.
+2. A node restarted while the witness was down. Only a witness could confirm that the node's disk was not old.
+3. A node died while the witness was down. Only a witness could remove it.
+4. Both sites lost power and one returned. A restarted node believed only a copy at the other site.
+
+All four follow from one rule that we keep: **one old disk, at a node or at the witness, must never give a wrong answer.**
+
+## The design
+The four members are a0, a1, b0 and b1, and W is the witness. A decision is safe if every later quorum contains somebody who truly remembers it.
+Any one disk may forget, so a later quorum must share two voters with the decision, or one that has not restarted.
+
+| Who decides | Who knows of the decision | What a later term must hear |
+|---|---|---|
+| W | W and at least two members | Three members and W's own disk, or three members that are trusted |
+| A member, while no witness can be reached | At least three members, and all four have left W's term | The same |
+
+- **A change keeps two of four.** A new term can then do without any one member, which cures case 1. A group of several shards always keeps a member of
+  each, so one whole shard is a quorum there.
+- **A member runs the witness's own code** when no witness can be reached. It removes at most one member at a time, keeps every shard in both sites, confirms a
+  restarted node through a trusted peer, and admits copies. It never decides between the sites, so P7 stands. This cures cases 2 and 3.
+- **The members take over as soon as they lose the witness**, and not when a node fails. All four promise the new term, which takes two round trips and
+  stalls nothing. Counterexample C shows why.
+- **Two siblings vouch for each other** if both logs are whole and reach the witness's commit watermark. The witness must still be in the term that they last
+  promised, which proves that neither it nor the members decided anything else. This cures case 4.
+- **A witness that never restarted takes its groups back** from a single site, if that site's nodes have not restarted either. Without this rule, the takeover would have turned
+  "the witness is cut off, a site is lost, the witness returns" into an outage, which it was not in 0.2.
+
+## What cannot be had
+In each pair below, the two histories look the same to everybody who is within reach. Going on in the first gives a wrong answer in the second, so the group waits.
+
+**A. One of four members going on alone, and a restarted witness doing without one.** First history: W restarts and b0 dies. Second: W gives the group to b0 alone,
+b0 takes writes, W returns on an old disk, and b0 is cut off. Only one of the two abilities is safe. Version 0.2 had the first, and we chose the second: a
+witness that restarts as a node fails is two faults, and three nodes that fail within one second are three. Three nodes that fail one after another still leave the fourth serving,
+and so do three that return with empty disks.
+
+**B. One copy a site.** First history: both sites lose power, and a returns. Second: W is cut off, a's disk is copied, both sites take writes, both lose power, and a returns on the copy.
+W is not on the write path, so its watermark cannot tell the two apart. Likewise, with W down, a cannot tell a peer that merely restarted from one that went on alone and was then rolled back.
+
+**C. The witness and a node failing in the same moment, and both staying down.** First history: both sites lose power, and a0 and a1 return. Second: W is cut off just as a0 dies, the other three go on and take
+writes, site b goes dark, and a0 and a1 return, a1 on a disk from before the decision. So the members may remove a0 only if a0's disk already records that it has left W's term. That takes a few
+milliseconds after the witness's process ends, and about 0.8 s after it falls silent. In the other order, the witness needs about 1.1 s to remove the node. If both fail inside that window, the group
+waits until either returns.
+
+## Options that were not built
+- **Plain majorities of five voters.** It has no window, and is simpler. But it gives the wrong answer of C, unless case 4 is given up.
+- **Trusting the witness's disk after a restart.** It cures case 1 with one line, and forks the group in the second history of A.
+- **A standby witness process in each data site.** It needs no change to the protocol, but such a witness could decide a split in favour of its own site, and operators would have two more processes to run.
+- **Recording the takeover in the configuration.** The proof is shorter, but every group would stall for a view change whenever the witness came or went.
+
+## What it costs
+Case 4 adds one rollback that cannot be detected: both disks of one site restored together, to a point that the witness does not know to be old, while the other site is down.
+
+## Wrong guesses
+- We first let a term inherit only the newest grant that it heard of, as before. With a member unheard, two terms could then disagree about an older grant that all its members had
+  adopted. A term now takes the newest grant that is not provably void.
+- We first called a grant void as soon as one of its members had promised without adopting it. For a grant made by a member, no witness's disk backs that up, so one old disk could
+  hide a configuration that another shard was already serving under.
