@@ -75,6 +75,11 @@ pub(crate) enum Error {
     #[error("{name} is node {id} of site {site}; a new node needs a name and an id of its own")]
     NodeExists { name: String, id: u32, site: Site },
     #[error(
+        "the certificate of {name} says site {certified}, not site {listed}; run `twinsite node add \
+         {name} --id {id} --site {certified}`, or issue the node a certificate for site {listed}"
+    )]
+    WrongSite { name: String, id: u32, listed: Site, certified: Site },
+    #[error(
         "{node} cannot be drained: group {group} needs {needed} other node(s) in site {site}; \
          add a node first"
     )]

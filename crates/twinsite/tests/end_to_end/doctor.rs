@@ -98,3 +98,29 @@ fn a_survivor_needs_the_witness_only_while_the_sites_are_out_of_touch() {
     lab.control("cut a b").succeeds();
     eventually("it stops", || lab.connect("a", "v").write(0, &[1; 512]).is_err());
 }
+
+#[test]
+fn a_node_that_is_listed_in_the_wrong_site_is_found_and_given_no_copy() {
+    let lab = Lab::up("--nodes-per-site 2");
+    let add = |site: &str| lab.admin(&format!("node add a-node-1 --id 1001 --site {site}"));
+    add("b").fails_saying("says site a, not site b");
+
+    // While the node is down, the manager cannot know what its certificate says.
+    for step in ["kill a-node-1", "kill manager", "start manager"] {
+        lab.control(step).succeeds();
+    }
+    add("b").succeeds();
+    lab.control("start a-node-1").succeeds();
+    let found = finding(&expect_failures(&lab, &["reporting", "certificates"]), "certificates");
+    assert!(found.contains("node add a-node-1 --id 1001 --site a"), "{found}");
+
+    lab.admin("node drain b-node-1").succeeds();
+    for group in ["g", "h", "i"] {
+        lab.admin(&format!("group create {group} --prefer a")).succeeds();
+        let copies = lab.group(group)["copies"].to_string();
+        assert!(!copies.contains("a-node-1"), "{copies}");
+    }
+    lab.admin("node add b-node-0 --id 2000 --site a").fails_saying("of site b");
+    add("a").succeeds();
+    expect_failures(&lab, &[]);
+}

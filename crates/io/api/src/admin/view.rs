@@ -56,6 +56,9 @@ pub struct CertificateView {
     /// Of its holder.
     pub name: String,
     pub expires: String,
+    /// Set if the holder is a node that is listed in another site than its certificate says. The
+    /// manager refuses such a node. The text says how to correct it.
+    pub wrong_site: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -62,6 +62,9 @@ pub(super) fn staging_space(nodes: &[NodeView], groups: &[GroupView]) -> Finding
 }
 
 pub(super) fn certificates(all: &[CertificateView]) -> Finding {
+    if let Some(mismatch) = all.iter().find_map(|it| it.wrong_site.as_ref()) {
+        return Failed.because(format!("The manager refuses a node: {mismatch}."));
+    }
     let Some(first) = all.iter().min_by_key(|it| &it.expires) else {
         return Unknown.because("No process has reported its certificate.");
     };

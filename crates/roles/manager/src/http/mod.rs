@@ -91,6 +91,7 @@ fn status_of(error: &Error) -> StatusCode {
         | Shrink { .. }
         | TooFewNodes { .. }
         | NodeExists { .. }
+        | WrongSite { .. }
         | NowhereToGo { .. }
         | NodeNotEmpty { .. }
         | NodeKeepsGivenUp { .. }

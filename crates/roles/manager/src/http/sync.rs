@@ -52,12 +52,13 @@ async fn exchange<R: Role>(
 ) -> Result<Vec<u8>, Error> {
     let mut call: Call<R::Id, R::News> = decode(&body)?;
     caller.must_be(R::PEER(call.id))?;
-    let certificate = Certificate { holder: caller.0, expires: call.certificate_expires };
     let arrived = Instant::now();
     let (id, obeyed, is_greeting) = (call.id, call.obeyed, call.report.is_none());
     let (run, vitals) = (call.run, call.vitals.take());
     let heard = {
         let mut state = manager.state();
+        let (expires, shown_at) = (call.certificate_expires, state.now);
+        let certificate = Certificate { holder: caller.0, expires, shown_at };
         state.reports.certificates.insert(R::PEER(id), certificate);
         let (heard, now) = (R::hear(&mut state, call)?, state.now);
         if let Some(vitals) = vitals {

@@ -8,7 +8,7 @@ use twinsite_api::admin::{
     VitalsView, VolumeView,
 };
 use twinsite_api::sync::Reach;
-use twinsite_identity::{Credential, Identity};
+use twinsite_identity::{Credential, Identity, Role};
 use twinsite_protocol::ids::{Peer, Site};
 use twinsite_protocol::time::{LEASE, with_drift};
 
@@ -65,6 +65,11 @@ pub(crate) fn certificates(state: &State, own: &Credential) -> Vec<CertificateVi
     let view = |holder: &Identity, expires| CertificateView {
         name: holder.name().to_owned(),
         expires: clock::rfc3339(clock::wall_time_of(expires)),
+        wrong_site: match holder.role() {
+            Role::Node(_, id) => state.fleet.get(id).and_then(|node| state.check_site(node).err()),
+            _ => None,
+        }
+        .map(|error| error.to_string()),
     };
     let is_removed = |peer| matches!(peer, Peer::Node(id) if state.fleet.duty(id) == Duty::Removed);
     let others = state.reports.certificates.iter().filter(|(peer, _)| !is_removed(**peer));

@@ -76,7 +76,8 @@ fn presence(state: &State, node: NodeId) -> Presence {
     }
 }
 
-/// Adding a known node again changes its labels, and brings it back if it was removed.
+/// Adding a known node again changes its labels, and brings it back if it was removed. Its site can
+/// change only while it has no seat.
 pub(crate) async fn add(manager: Manager, request: AddNode) -> Result<Nodes, Error> {
     let AddNode { name, id, site, rack, host } = request;
     let node = Node { id, name: name.to_string(), site, rack, host, duty: Duty::InService };
@@ -84,12 +85,14 @@ pub(crate) async fn add(manager: Manager, request: AddNode) -> Result<Nodes, Err
         let alike = state.fleet.nodes().iter().filter(|it| it.id == id || it.name == node.name);
         let mut duty = Duty::InService;
         for known in alike {
-            if (known.id, &known.name, known.site) != (id, &node.name, site) {
+            let misplaces_a_copy = known.site != site && holdings(state).contains_key(&id);
+            if (known.id, &known.name) != (id, &node.name) || misplaces_a_copy {
                 let (name, id, site) = (known.name.clone(), known.id.0, known.site);
                 return Err(Error::NodeExists { name, id, site });
             }
             duty = if known.duty == Duty::Draining { known.duty } else { duty };
         }
+        state.check_site(&node)?;
         Ok(Node { duty, ..node })
     })
     .await

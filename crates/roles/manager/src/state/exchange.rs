@@ -12,6 +12,7 @@ use twinsite_protocol::status::{Arbitration, Rule};
 
 use super::State;
 use super::reports::Visit;
+use crate::catalog::Node;
 use crate::clock;
 use crate::error::Error;
 
@@ -52,13 +53,15 @@ impl Role for Nodes {
     const PEER: fn(NodeId) -> Peer = Peer::Node;
 
     fn hear(state: &mut State, call: Call<NodeId, Self::News>) -> Result<Heard, Error> {
-        if state.fleet.get(call.id).is_none() {
+        let Some(node) = state.fleet.get(call.id) else {
             let message = format!(
                 "node {} is not listed in the manager's settings, and `twinsite node add` has not added it",
                 call.id.0
             );
             return Err(Error::Malformed(message));
-        }
+        };
+        // Only a node that is heard is given seats, so no copy is ever placed in the wrong site.
+        state.check_site(node)?;
         let account = state.reports.nodes.entry(call.id).or_default();
         let Some(report) = call.report else {
             return Ok(Heard::nothing(!account.is_from(call.run)));
@@ -151,6 +154,17 @@ impl Role for Witnesses {
 }
 
 impl State {
+    /// Fails if the node is calling with a certificate for the other site.
+    pub(crate) fn check_site(&self, node: &Node) -> Result<(), Error> {
+        match self.reports.certified_site(node.id, self.now) {
+            Some(certified) if certified != node.site => {
+                let (name, id, listed) = (node.name.clone(), node.id.0, node.site);
+                Err(Error::WrongSite { name, id, listed, certified })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// How far a role has got through the orders of this run.
     pub(crate) fn version_of(&self, cursor: Option<Cursor>) -> u64 {
         cursor.filter(|cursor| cursor.manager == self.run).map_or(0, |cursor| cursor.version)

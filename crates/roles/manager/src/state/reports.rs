@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use twinsite_api::sync::wire::{Changes, Run};
 use twinsite_api::sync::{DiskUse, GivenUpStatus};
 use twinsite_identity::Identity;
-use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
+use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::status::{CopyStatus, GroupStatus};
 use twinsite_protocol::tables::{Few, Map};
 
@@ -34,6 +34,7 @@ pub(crate) struct Reports {
 pub(crate) struct Certificate {
     pub holder: Identity,
     pub expires: SystemTime,
+    pub shown_at: Moment,
 }
 
 /// A gateway's latest call.
@@ -45,6 +46,12 @@ pub(super) struct Visit {
 impl Reports {
     pub(crate) fn hears(&self, node: NodeId, now: Moment) -> bool {
         self.nodes.get(&node).is_some_and(|account| account.is_fresh(now))
+    }
+
+    /// The site in the certificate of a node that is calling, whether or not its calls are accepted.
+    pub(crate) fn certified_site(&self, node: NodeId, now: Moment) -> Option<Site> {
+        let certificate = self.certificates.get(&Peer::Node(node))?;
+        certificate.holder.role().site().filter(|_| is_recent(certificate.shown_at, now))
     }
 
     pub(crate) fn obeyed_by(&self, node: NodeId) -> u64 {
