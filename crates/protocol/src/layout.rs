@@ -1,9 +1,11 @@
 //! What the manager wants a group to be. Nodes and gateways keep a copy on disk.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::extent::{SECTOR, VOLUME_SIZE_MAX};
 use crate::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 
 /// The place of one copy. A node holds at most one copy in a group, so the node names the copy.
@@ -87,7 +89,56 @@ pub enum Resume {
     },
 }
 
+/// Why no node could carry out a layout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidLayout {
+    #[error("shard {} has no copy in site {site}", shard.0)]
+    MissingCopy { shard: ShardIndex, site: Site },
+    #[error("node {} is given more than one copy", .0.0)]
+    RepeatedNode(NodeId),
+    #[error("volume {:x} is listed twice, or both as wanted and as deleted", .0.0)]
+    RepeatedVolume(VolumeId),
+    #[error("volume {:x} is in shard {}, which does not exist", .0.id.0, .0.shard.0)]
+    NoSuchShard(VolumeSpec),
+    #[error("volume {:x} cannot have {} bytes", .0.id.0, .0.size)]
+    BadSize(VolumeSpec),
+}
+
+impl VolumeSpec {
+    pub fn is_valid_size(size: u64) -> bool {
+        (1..=VOLUME_SIZE_MAX).contains(&size) && size.is_multiple_of(SECTOR)
+    }
+}
+
 impl Layout {
+    /// Checks what the rest of the code assumes of every layout.
+    pub fn check(&self) -> Result<(), InvalidLayout> {
+        let last_shard = self.seats.iter().map(|seat| seat.shard).max().unwrap_or_default();
+        for shard in (0..=last_shard.0).map(ShardIndex) {
+            let is_missing = |site: &Site| self.seats_in(shard).all(|seat| seat.site != *site);
+            if let Some(site) = Site::BOTH.into_iter().find(is_missing) {
+                return Err(InvalidLayout::MissingCopy { shard, site });
+            }
+        }
+        let mut nodes = BTreeSet::new();
+        if let Some(seat) =
+            self.seats.iter().chain(&self.vacating).find(|it| !nodes.insert(it.node))
+        {
+            return Err(InvalidLayout::RepeatedNode(seat.node));
+        }
+        let mut ids = BTreeSet::from_iter(&self.deleted_volumes);
+        for volume in &self.volumes {
+            if !ids.insert(&volume.id) {
+                return Err(InvalidLayout::RepeatedVolume(volume.id));
+            } else if volume.shard > last_shard {
+                return Err(InvalidLayout::NoSuchShard(*volume));
+            } else if !VolumeSpec::is_valid_size(volume.size) {
+                return Err(InvalidLayout::BadSize(*volume));
+            }
+        }
+        Ok(())
+    }
+
     pub fn seat_of(&self, node: NodeId) -> Option<Seat> {
         self.seats.iter().chain(&self.vacating).copied().find(|seat| seat.node == node)
     }

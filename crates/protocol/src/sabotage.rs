@@ -29,6 +29,10 @@ pub enum Bug {
     JoinerClaims,
     /// A restarted node takes its own disk on trust.
     TrustOwnDisk,
+    /// A node follows a layout without checking it.
+    FollowInvalidLayout,
+    /// A node deletes a group that has volumes which the order does not name.
+    DeleteLiveGroup,
     /// A new term decides with too few oaths.
     SkipOaths,
     /// A joiner is sealed before the other members have been asked for what it was sent as lost.
@@ -63,6 +67,8 @@ impl Bug {
         Bug::ForgetRedirtied,
         Bug::JoinerClaims,
         Bug::TrustOwnDisk,
+        Bug::FollowInvalidLayout,
+        Bug::DeleteLiveGroup,
         Bug::SkipOaths,
         Bug::SealInDoubt,
         Bug::UnsavedProgress,

@@ -1,8 +1,8 @@
 //! What passes between a node and the process that drives it.
 
 use super::{GivenUp, Record};
-use crate::ids::{GroupId, Lsn, NodeId, WitnessId, newtype};
-use crate::layout::{Layout, ResyncLimit};
+use crate::ids::{GroupId, Lsn, NodeId, VolumeId, WitnessId, newtype};
+use crate::layout::{InvalidLayout, Layout, ResyncLimit};
 use crate::store::{Answer, QueryId, StoreOp};
 use crate::time::WallTime;
 
@@ -25,7 +25,8 @@ newtype! {
 pub enum NodeInput {
     /// From the manager. Repeats are harmless. The node journals it, so it outlives a restart.
     Layout(Layout),
-    DeleteGroup(GroupId),
+    /// From the manager, with every volume of the group that the operator has deleted.
+    DeleteGroup(GroupId, Vec<VolumeId>),
     /// The records up to this one are durable.
     Synced(Lsn),
     Answer(QueryId, Answer),
@@ -54,4 +55,17 @@ pub enum NodeOutput {
     Store(StoreOp),
     /// Keep these blocks for the operator. The same block may come twice.
     GiveUp(GiveUpId, GivenUp),
+    /// The order to delete this group was accepted, so the blocks kept from it can go too.
+    GroupDeleted(GroupId),
+    /// An order about this group has been ignored.
+    Refused(GroupId, OrderRefused),
+}
+
+/// Why a node will not carry out an order of the manager.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OrderRefused {
+    #[error("the layout is invalid: {0}")]
+    InvalidLayout(#[from] InvalidLayout),
+    #[error("the group cannot be deleted, because its volume {:x} has not been", .0.0)]
+    GroupNotEmpty(VolumeId),
 }

@@ -22,14 +22,15 @@ use std::time::Duration;
 
 use self::departure::Departure;
 use self::host::{Cx, Host};
-pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput};
+pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
 pub use self::ledger::{Ledger, Record, Step};
 use self::replica::Replica;
 pub use self::resync::{DirtyMap, GivenUp, Handover, MissedStep, StagingStep};
-use crate::ids::{GroupId, Lsn, Peer};
+use crate::ids::{GroupId, Lsn, Peer, VolumeId};
 use crate::layout::{Layout, ResyncLimit};
 use crate::machine::GROUPS_PER_POLL;
 use crate::message::{Note, Reply, ResyncNote, Route};
+use crate::sabotage::{self, Bug};
 use crate::session::{Change, Heard};
 use crate::status::{Changes, CopyState, CopyStatus, ResyncState};
 use crate::tables::{Map, Set};
@@ -202,12 +203,18 @@ impl Node {
 
     fn handle_input(&mut self, now: Instant, input: NodeInput) {
         match input {
-            NodeInput::Layout(layout) => self.follow(now, layout),
-            NodeInput::DeleteGroup(group) => {
-                if self.with(now, group, Replica::dissolve).is_some() {
-                    self.replicas.swap_remove(&group);
-                    self.record(Record::DeleteGroup(group));
+            NodeInput::Layout(layout) => match layout.check() {
+                Err(invalid) if !sabotage::active(Bug::FollowInvalidLayout) => {
+                    self.host.outputs.push(NodeOutput::Refused(layout.group, invalid.into()));
                 }
+                _ => self.follow(now, layout),
+            },
+            NodeInput::DeleteGroup(group, deleted) => {
+                let outcome = match self.delete_group(now, group, deleted) {
+                    Ok(()) => NodeOutput::GroupDeleted(group),
+                    Err(refusal) => NodeOutput::Refused(group, refusal),
+                };
+                self.host.outputs.push(outcome);
             }
             NodeInput::Synced(lsn) => self.host.handle_synced(lsn),
             NodeInput::Answer(id, answer) => {
@@ -241,6 +248,29 @@ impl Node {
             self.wake(now, group);
             self.with(now, group, Replica::handle_layout);
         }
+    }
+
+    /// The manager's catalog may be older than some of the group's volumes, so the order counts
+    /// only if it names every volume that this node knows of.
+    fn delete_group(
+        &mut self,
+        now: Instant,
+        group: GroupId,
+        deleted: Vec<VolumeId>,
+    ) -> Result<(), OrderRefused> {
+        let Some(copy) = self.ledger.copy(group) else { return Ok(()) };
+        let deleted = Set::from_iter(deleted);
+        let wanted = copy.layout.volumes.iter().map(|volume| &volume.id);
+        if let Some(live) =
+            copy.log.volumes().keys().chain(wanted).find(|id| !deleted.contains(*id))
+            && !sabotage::active(Bug::DeleteLiveGroup)
+        {
+            return Err(OrderRefused::GroupNotEmpty(*live));
+        }
+        self.with(now, group, Replica::dissolve);
+        self.replicas.swap_remove(&group);
+        self.record(Record::DeleteGroup(group));
+        Ok(())
     }
 
     fn advance(&mut self, now: Instant, group: GroupId) {

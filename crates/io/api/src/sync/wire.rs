@@ -103,7 +103,8 @@ pub enum Notice {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeOrder {
     Layout(Layout),
-    DeleteGroup(GroupId),
+    /// With the group's deleted volumes. A node that knows of any other volume refuses.
+    DeleteGroup(GroupId, Vec<VolumeId>),
     ResyncLimit(ResyncLimit),
     /// To be answered through a [`super::Porter`].
     ReadGivenUp {

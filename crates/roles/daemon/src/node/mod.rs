@@ -151,9 +151,8 @@ fn follow_manager(
     };
     let obey = move |order| match order {
         NodeOrder::Layout(layout) => courier.order(NodeInput::Layout(layout)),
-        NodeOrder::DeleteGroup(group) => {
-            courier.order(NodeInput::DeleteGroup(group));
-            keeper.discard(group);
+        NodeOrder::DeleteGroup(group, volumes) => {
+            courier.order(NodeInput::DeleteGroup(group, volumes));
         }
         NodeOrder::ResyncLimit(limit) => courier.order(NodeInput::ResyncLimit(limit)),
         NodeOrder::ReadGivenUp { errand, parcel, from } => keeper.read(errand, parcel, from),
@@ -212,6 +211,10 @@ impl Host<Node> for NodeHost {
                 self.records.push((lsn, record));
             }
             NodeOutput::GiveUp(id, given_up) => self.keeper.save(id, given_up),
+            NodeOutput::GroupDeleted(group) => self.keeper.discard(group),
+            NodeOutput::Refused(group, refusal) => {
+                tracing::error!(group = group.0, "refused an order of the manager: {refusal}");
+            }
             NodeOutput::Store(op) => self.ops.push(op),
         }
     }

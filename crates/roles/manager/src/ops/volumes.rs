@@ -2,8 +2,8 @@
 
 use twinsite_api::Name;
 use twinsite_api::admin::{CreateVolume, VolumeView};
-use twinsite_protocol::extent::{SECTOR, VOLUME_SIZE_MAX};
 use twinsite_protocol::ids::GroupId;
+use twinsite_protocol::layout::VolumeSpec;
 
 use super::{await_service, growth, inspect, reason, record};
 use crate::catalog::{Group, Volume};
@@ -106,7 +106,7 @@ fn volumes_of<'a>(
 }
 
 fn check_size(name: &Name, size: u64) -> Result<(), Error> {
-    if size == 0 || size > VOLUME_SIZE_MAX || !size.is_multiple_of(SECTOR) {
+    if !VolumeSpec::is_valid_size(size) {
         return Err(Error::BadSize { volume: name.clone(), size });
     }
     Ok(())

@@ -26,6 +26,8 @@ pub(crate) struct Orders {
     pub(super) gateways: Feed<VolumeId, GatewayOrder>,
     /// An order that names no witness is for them all.
     pub(super) witnesses: Feed<GroupId, (Option<WitnessId>, WitnessOrder)>,
+    /// The deleted groups, each with the volumes that were deleted from it.
+    deleted: HashMap<GroupId, Vec<VolumeId>>,
     /// The promotions under way, each with the witness's answer once there is one.
     promotions: HashMap<GroupId, Option<Result<(), PromotionRefused>>>,
     /// The errands under way, each with the excerpt that it fetched once there is one.
@@ -57,9 +59,11 @@ impl Orders {
 
     pub(super) fn bury(&mut self, tombstone: &Tombstone, others: Vec<NodeId>) {
         let group = tombstone.id;
+        let volumes = Vec::from_iter(tombstone.deleted_volumes.iter().map(|(id, _)| *id));
         for node in tombstone.seats.iter().map(|seat| seat.node).chain(others) {
-            self.tell(node, Subject::Group(group), NodeOrder::DeleteGroup(group));
+            self.tell(node, Subject::Group(group), NodeOrder::DeleteGroup(group, volumes.clone()));
         }
+        self.deleted.insert(group, volumes);
         self.withdraw(&tombstone.deleted_volumes);
         self.promotions.remove(&group);
         self.witnesses.set(group, (None, WitnessOrder::DeleteGroup(group)));
@@ -73,7 +77,12 @@ impl Orders {
     }
 
     pub(crate) fn is_buried(&self, group: GroupId) -> bool {
-        matches!(self.witnesses.get(&group), Some((_, WitnessOrder::DeleteGroup(_))))
+        self.deleted.contains_key(&group)
+    }
+
+    /// The volumes that a deleted group's tombstone names. None if the group has no tombstone.
+    pub(crate) fn deleted_volumes(&self, group: GroupId) -> Option<&[VolumeId]> {
+        self.deleted.get(&group).map(Vec::as_slice)
     }
 
     pub(crate) fn directory_version(&self) -> u64 {

@@ -50,8 +50,10 @@ impl State {
         let order = match self.wanted.get(id) {
             Some(group) if group.holders().any(|seat| seat.node == node) => return,
             Some(group) => NodeOrder::Layout(group.layout()),
-            None if self.orders.is_buried(id) => NodeOrder::DeleteGroup(id),
-            None => return,
+            None => match self.orders.deleted_volumes(id) {
+                Some(volumes) => NodeOrder::DeleteGroup(id, volumes.to_vec()),
+                None => return,
+            },
         };
         self.orders.tell(node, Subject::Group(id), order);
     }

@@ -44,7 +44,7 @@ impl World {
     pub(crate) fn obey(&mut self, node: NodeId, order: NodeOrder) {
         let layouts = self.layouts.entry(node).or_default();
         match order {
-            NodeOrder::DeleteGroup(group) => drop(layouts.remove(&group)),
+            NodeOrder::DeleteGroup(group, _) => drop(layouts.remove(&group)),
             NodeOrder::ResyncLimit(limit) => drop(self.limits.insert(node, limit)),
             NodeOrder::ReadGivenUp { .. } | NodeOrder::DiscardGivenUp(_) => {
                 panic!("these nodes give nothing up");

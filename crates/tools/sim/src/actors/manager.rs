@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use twinsite_protocol::extent::{BLOCK, SECTOR};
 use twinsite_protocol::gateway::{GatewayInput, VolumeAddress};
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, VolumeId, WitnessId};
-use twinsite_protocol::layout::{Resume, ResyncLimit, VolumeSpec};
+use twinsite_protocol::layout::{Layout, Resume, ResyncLimit, VolumeSpec};
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::status::CopyStatus;
 use twinsite_protocol::witness::WitnessInput;
@@ -64,9 +64,13 @@ impl Manager {
                 }
                 for layout in &evidence.layouts {
                     world.tell(Peer::Node(node), Input::Node(NodeInput::Layout(layout.clone())));
+                    send_bad_orders(world, node, layout);
                 }
                 for group in evidence.deleted_groups() {
-                    world.tell(Peer::Node(node), Input::Node(NodeInput::DeleteGroup(group)));
+                    let volumes = evidence.history.volumes.iter().map(|volume| volume.address);
+                    let deleted = volumes.filter(|it| it.group == group).map(|it| it.volume);
+                    let order = NodeInput::DeleteGroup(group, deleted.collect());
+                    world.tell(Peer::Node(node), Input::Node(order));
                 }
             }
             Some(Task::Bury(witness, group)) => {
@@ -237,6 +241,19 @@ impl Manager {
         let delay =
             world.dice.spread(if out_of_reach { ms(500)..=ms(4000) } else { ms(5)..=ms(100) });
         self.agenda.add(world.now + delay, Task::Brief(node));
+    }
+}
+
+/// Sends what a manager with a damaged or old catalog might. A node that has just been sent
+/// `layout` must refuse both orders.
+fn send_bad_orders(world: &mut World, node: NodeId, layout: &Layout) {
+    let Some(volume) = layout.volumes.first() else { return };
+    let both_wanted_and_deleted = Layout { deleted_volumes: vec![volume.id], ..layout.clone() };
+    for order in [
+        NodeInput::Layout(both_wanted_and_deleted),
+        NodeInput::DeleteGroup(layout.group, Vec::new()),
+    ] {
+        world.tell(Peer::Node(node), Input::Node(order));
     }
 }
 

@@ -87,6 +87,7 @@ impl World {
                 }
                 engine.perform(op);
             }
+            NodeOutput::GroupDeleted(_) | NodeOutput::Refused(..) => return,
             NodeOutput::GiveUp(id, given_up) => {
                 trace!(self, "disk", "{} keeps {given_up:?}", Name::from(node));
                 self.notices.push_back(Notice::Did(Peer::Node(node), Mark::new("disk", "GivenUp")));
