@@ -61,6 +61,7 @@ written when the decision was made, so its figures are of that day. The present 
 
 ## The manager, and operators
 - [manager-exchange](manager-exchange.md): one call carries a role's reports and its orders.
+- [nodes-outrank-the-catalog](nodes-outrank-the-catalog.md): why an old or edited catalog can undo nothing.
 - [cancelling-moves](cancelling-moves.md): when a node that is being replaced gets its seat back.
 - [catalog-deletes-only-by-tombstone](catalog-deletes-only-by-tombstone.md): why an old catalog harms nothing.
 - [group-keys](group-keys.md): how a witness with an empty disk knows which nodes to believe.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::extent::{SECTOR, VOLUME_SIZE_MAX};
 use crate::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
+use crate::tables::Few;
 
 /// The place of one copy. A node holds at most one copy in a group, so the node names the copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -89,6 +90,20 @@ pub enum Resume {
     },
 }
 
+/// The parts of a layout that each revision replaces outright. Nodes report them, so that a manager
+/// whose catalog is older than their layout can take them back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayoutSettings {
+    pub prefer: Site,
+    pub when_stale: WhenStale,
+    pub resume: Resume,
+    pub seats: Few<Seat, 4>,
+    pub vacating: Few<Seat, 1>,
+    pub verify: u64,
+    pub scrub_period: Duration,
+    pub resync: ResyncPolicy,
+}
+
 /// Why no node could carry out a layout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidLayout {
@@ -137,6 +152,28 @@ impl Layout {
             }
         }
         Ok(())
+    }
+
+    pub fn settings(&self) -> LayoutSettings {
+        // Every field is named, so that a new setting cannot be left out by accident.
+        let Layout {
+            prefer,
+            when_stale,
+            resume,
+            ref seats,
+            ref vacating,
+            verify,
+            scrub_period,
+            resync,
+            group: _,
+            key: _,
+            revision: _,
+            founded: _,
+            volumes: _,
+            deleted_volumes: _,
+        } = *self;
+        let (seats, vacating) = (Few::from_slice(seats), Few::from_slice(vacating));
+        LayoutSettings { prefer, when_stale, resume, seats, vacating, verify, scrub_period, resync }
     }
 
     pub fn seat_of(&self, node: NodeId) -> Option<Seat> {

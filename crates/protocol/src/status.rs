@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
 use crate::ids::{GroupId, GroupKey, NodeId, VolumeId};
-use crate::layout::Seat;
+use crate::layout::{LayoutSettings, Seat};
 use crate::time::WallTime;
 
 /// How a set of statuses, one for each group, has changed.
@@ -37,6 +37,8 @@ pub struct CopyStatus {
     pub key: GroupKey,
     pub seat: Seat,
     pub layout_revision: u64,
+    /// From the layout of that revision.
+    pub settings: LayoutSettings,
     /// The newest configuration that it durably knows to be in force. A blank copy has none.
     pub config: Option<Config>,
     pub state: CopyState,

@@ -121,6 +121,11 @@ pub(crate) enum Error {
     )]
     Unavailable { group: Name, reason: String },
     #[error(
+        "nothing was changed: the manager has not heard the current copies of group {0} since it \
+         started, so its catalog may be out of date; try again once the group serves"
+    )]
+    MembersUnheard(Name),
+    #[error(
         "group {group} has not committed the change to volume {volume} ({reason}); it stays \
          ordered, and takes effect once the group serves"
     )]

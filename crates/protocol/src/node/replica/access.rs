@@ -88,6 +88,7 @@ impl Replica {
             key: copy.layout.key,
             seat: copy.seat,
             layout_revision: copy.layout.revision,
+            settings: copy.layout.settings(),
             config: copy.allegiance.in_force.clone().filter(|_| durable || copy.layout.founded),
             state: self.state(now, copy, host),
             volumes: copy.log.volumes().iter().map(|(volume, size)| (*volume, *size)).collect(),

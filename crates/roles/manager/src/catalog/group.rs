@@ -11,7 +11,8 @@ use twinsite_protocol::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, Volume
 use twinsite_protocol::layout::{Layout, Resume, ResyncPolicy, Seat, VolumeSpec};
 use twinsite_protocol::scrub;
 
-use crate::clock;
+/// A revision lower than that of any layout.
+const RESTORED: u64 = 0;
 
 /// The scrub periods that can be set: from a second to ten years.
 pub(crate) const SCRUB_SECONDS: std::ops::RangeInclusive<u64> = 1..=10 * 366 * 24 * 3600;
@@ -53,6 +54,10 @@ pub(crate) struct Volume {
     pub committed: Option<u64>,
     /// The revision that ordered its deletion.
     pub deleted_in: Option<u64>,
+    /// The record may be older than the volume's last change, so `spec` is only a guess. Nodes and
+    /// gateways are told nothing of the volume until a copy in service reports it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unconfirmed: bool,
     /// Those that it is attached to. Only gateways are told, so a change is no revision.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub hosts: BTreeSet<Name>,
@@ -89,10 +94,17 @@ impl Group {
         }
     }
 
-    /// A copy to make changes in. Its revision is at least the time of day, so that a catalog
-    /// restored from a backup does not give a used revision to different contents.
-    pub(crate) fn revised(&self) -> Group {
-        Group { revision: (self.revision + 1).max(clock::wall_time().0), ..self.clone() }
+    /// The group as it is taken from a backup. A backup may be of any age, so every layout that a
+    /// node holds outranks it, and its volumes are only names until the nodes confirm them.
+    pub(crate) fn into_restored(mut self) -> Group {
+        self.revision = RESTORED;
+        self.volumes.iter_mut().for_each(Volume::mark_unconfirmed);
+        self
+    }
+
+    /// Whether it comes from a backup, and no node has reported its real layout yet.
+    pub(crate) fn is_restored(&self) -> bool {
+        self.revision == RESTORED
     }
 
     pub(crate) fn shards(&self) -> impl Iterator<Item = ShardIndex> + use<> {
@@ -130,6 +142,7 @@ impl Group {
             spec,
             committed: None,
             deleted_in: None,
+            unconfirmed: false,
             hosts: BTreeSet::new(),
         });
     }
@@ -147,8 +160,9 @@ impl Group {
     }
 
     pub(crate) fn layout(&self) -> Layout {
+        let confirmed = self.volumes.iter().filter(|volume| !volume.unconfirmed);
         let (deleting, kept): (Vec<_>, Vec<_>) =
-            self.volumes.iter().partition(|volume| volume.deleted_in.is_some());
+            confirmed.partition(|volume| volume.deleted_in.is_some());
         let deleted = self.deleted_volumes.iter().map(|(id, _)| *id);
         Layout {
             group: self.id,
@@ -174,7 +188,18 @@ impl Group {
     }
 }
 
+impl Tombstone {
+    pub(crate) fn volume_ids(&self) -> Vec<VolumeId> {
+        self.deleted_volumes.iter().map(|(id, _)| *id).collect()
+    }
+}
+
 impl Volume {
+    /// Drops whatever was ordered for the volume. The nodes have either done it or never will.
+    pub(crate) fn mark_unconfirmed(&mut self) {
+        (self.unconfirmed, self.committed, self.deleted_in) = (true, None, None);
+    }
+
     /// Whether something has been ordered that is not known to be committed.
     pub(crate) fn is_pending(&self) -> bool {
         self.deleted_in.is_some() || self.committed != Some(self.spec.size)

@@ -1,5 +1,6 @@
 //! What the manager keeps on disk: a small set of records that is read whole at start.
 
+mod check;
 mod embedded;
 mod etcd;
 mod group;

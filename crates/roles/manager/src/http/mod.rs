@@ -104,6 +104,7 @@ fn status_of(error: &Error) -> StatusCode {
         CannotFound { .. }
         | Unavailable { .. }
         | Uncommitted { .. }
+        | MembersUnheard(_)
         | Stranded
         | CatalogDown
         | NoWitness(_)

@@ -1,17 +1,19 @@
 //! Copies the catalog out, and brings back what it has lost.
 //!
 //! A restore only adds. It leaves alone whatever the catalog has or knows to have been deleted, so
-//! the wrong backup does no harm, and backups can be restored in any order.
+//! backups can be restored in any order. It brings back names, and orders no change: seats, sizes
+//! and settings are taken from the nodes, as [`crate::rules::revisions`] explains.
 
 use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
-use twinsite_api::admin::Restored;
-use twinsite_identity::group_id_of;
-use twinsite_protocol::ids::GroupId;
+use twinsite_api::Name;
+use twinsite_api::admin::{Duty, Restored, ResyncControl};
+use twinsite_protocol::ids::{GroupId, ShardIndex};
 
 use super::record;
-use crate::catalog::{Edit, Group, Memory, Record, Volume};
+use super::resync::CAP_MIN;
+use crate::catalog::{Edit, Group, Memory, Node, Record, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::state::{SILENCE, State};
@@ -33,12 +35,21 @@ pub(crate) async fn back_up(manager: Manager) -> Result<Backup, Error> {
 
 pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored, Error> {
     let records = parse(&file)?;
+    check(&records).map_err(refusal)?;
+    let _hurry = manager.hurry();
     let present = manager.records().await?.iter().map(|it| it.key().to_string()).collect();
     let (restored, memories) = manager.edit(move |state| plan(state, records, &present)).await?;
     manager.update(|state| memories.into_iter().for_each(|(id, memory)| state.recall(id, memory)));
     let Restored { groups, volumes } = restored;
     record(&manager, None, format!("restored {groups} group(s) and {volumes} volume(s)"));
 
+    // Those of a group that does not serve stay unconfirmed, and do not hold up the reply for long.
+    let all_confirmed = |state: &State| {
+        let is_confirmed =
+            |it: &Group| !it.is_restored() && it.volumes.iter().all(|it| !it.unconfirmed);
+        state.wanted.groups().all(is_confirmed).then_some(())
+    };
+    manager.until(SILENCE, all_confirmed).await;
     let version = manager.state().orders.directory_version();
     manager
         .until(SILENCE, |state| state.reports.gateways_have(version, state.now).then_some(()))
@@ -47,13 +58,53 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
 }
 
 fn parse(file: &[u8]) -> Result<Vec<Record>, Error> {
-    let bad = |reason| Error::Malformed(format!("nothing was restored: {reason}"));
     let backup: Backup = serde_json::from_slice(file)
-        .map_err(|error| bad(format!("that is not a whole backup of a catalog ({error})")))?;
+        .map_err(|error| refusal(format!("that is not a whole backup of a catalog ({error})")))?;
     match backup.twinsite_catalog_format {
         FORMAT => Ok(backup.records),
-        other => Err(bad(format!("the backup has format {other}, and only {FORMAT} is known"))),
+        other => Err(refusal(format!("the backup has format {other}, and only {FORMAT} is known"))),
     }
+}
+
+/// Applies the checks that the commands which wrote the records would have applied.
+fn check(records: &[Record]) -> Result<(), String> {
+    let (mut keys, mut group_names) = (HashSet::new(), HashSet::new());
+    let (mut volume_names, mut volume_ids) = (HashSet::new(), HashSet::new());
+    for record in records {
+        if !keys.insert(record.key().to_string()) {
+            return Err(format!("it has the record {} twice", record.key()));
+        }
+        match record {
+            Record::Group(group) => {
+                group.check().map_err(|why| format!("group {} is invalid: {why}", group.name))?;
+                if group.founded && !group_names.insert(&group.name) {
+                    return Err(format!("it has two groups called {}", group.name));
+                }
+                for Volume { name, spec, .. } in &group.volumes {
+                    if !volume_names.insert(name) || !volume_ids.insert(spec.id) {
+                        return Err(format!("it has volume {name} in two groups"));
+                    }
+                }
+            }
+            Record::Memory(group, Memory { config, .. }) => {
+                if config.members.is_empty() || config.seats().any(|it| it.shard.0 == u16::MAX) {
+                    return Err(format!("the members of group {:016x} are invalid", group.0));
+                }
+            }
+            Record::ResyncControl(ResyncControl {
+                cap_bytes_per_second: Some(..CAP_MIN), ..
+            }) => {
+                return Err("its cap on resync is too low".to_owned());
+            }
+            Record::Node(node) => drop(node.name.parse::<Name>().map_err(|why| why.to_string())?),
+            Record::ResyncControl(_) | Record::Tombstone(_) | Record::Event(..) => {}
+        }
+    }
+    Ok(())
+}
+
+fn refusal(reason: String) -> Error {
+    Error::Malformed(format!("nothing was restored: {reason}"))
 }
 
 type Recalled = HashMap<GroupId, Option<Memory>>;
@@ -67,22 +118,17 @@ fn plan(
     let (mut recalled, mut memories) = (Recalled::new(), HashMap::new());
     for record in records {
         match record {
-            Record::Group(saved) if !saved.founded || state.orders.is_buried(saved.id) => {}
-            // Its nodes would show this key to the witness, which would then drop their connections.
-            Record::Group(saved) if group_id_of(saved.key) != saved.id => {
-                let reason = format!("the key of group {} does not match its id", saved.name);
-                return Err(Error::Malformed(format!("nothing was restored: {reason}")));
-            }
+            Record::Group(saved) if !saved.founded || state.is_deleted(saved.id) => {}
             Record::Group(saved) => {
-                let current = state.wanted.get(saved.id);
+                let (current, saved) = (state.wanted.get(saved.id), saved.into_restored());
                 let volumes = lost_volumes(state, &saved, current)?;
                 restored.volumes += volumes.len();
                 match current {
                     Some(_) if volumes.is_empty() => {}
+                    // The layout leaves these volumes out for now, so it needs no new revision.
                     Some(current) => {
-                        let mut group = current.revised();
-                        group.volumes.extend(volumes);
-                        edits.push(group.into());
+                        let volumes = [current.volumes.clone(), volumes].concat();
+                        edits.push(Group { volumes, ..current.clone() }.into());
                     }
                     None if state.wanted.find(&saved.name).is_some() => {
                         return Err(Error::NameTaken { kind: "group", name: saved.name });
@@ -97,7 +143,21 @@ fn plan(
             Record::Memory(group, memory) => drop(memories.insert(group, memory)),
             Record::Event(..) => {}
             other if present.contains(&other.key().to_string()) => {}
-            other => edits.push(Edit::Put(other)),
+            Record::Tombstone(tombstone) => {
+                if state.reports.has_live_volume(tombstone.id, &tombstone.volume_ids()) {
+                    let id = tombstone.id.0;
+                    return Err(refusal(format!(
+                        "it would delete group {id:016x}, which is in use"
+                    )));
+                }
+                edits.push(tombstone.into());
+            }
+            // A pause may have been ended since, and would leave groups on one site.
+            Record::ResyncControl(control) => {
+                let control = ResyncControl { paused: false, ..control };
+                edits.push(Edit::Put(Record::ResyncControl(control)));
+            }
+            Record::Node(saved) => edits.push(Edit::Put(Record::Node(node(state, saved)?))),
         }
     }
     recalled.iter_mut().for_each(|(group, memory)| *memory = memories.remove(group));
@@ -112,10 +172,31 @@ fn lost_volumes(
     let listed = current.iter().flat_map(|group| &group.volumes).map(|volume| volume.spec.id);
     let deleted = current.iter().flat_map(|group| &group.deleted_volumes).map(|(id, _)| *id);
     let known: HashSet<_> = listed.chain(deleted).collect();
+    let last_shard = ShardIndex(current.unwrap_or(saved).options.shards - 1);
     let lost = saved.volumes.iter().filter(|volume| !known.contains(&volume.spec.id));
-    lost.map(|volume| match state.wanted.volume(&volume.name) {
-        Ok(_) => Err(Error::NameTaken { kind: "volume", name: volume.name.clone() }),
-        Err(_) => Ok(volume.clone()),
+    lost.map(|volume| {
+        if state.wanted.volume(&volume.name).is_ok() {
+            return Err(Error::NameTaken { kind: "volume", name: volume.name.clone() });
+        }
+        // The catalog may not know of its shard yet. The copy that confirms it corrects this.
+        let mut volume = volume.clone();
+        volume.spec.shard = volume.spec.shard.min(last_shard);
+        Ok(volume)
     })
     .collect()
+}
+
+/// A drain may have been undone since the backup, and a removed node may have been added again.
+fn node(state: &State, saved: Node) -> Result<Node, Error> {
+    let alike = state.fleet.nodes().iter().filter(|it| it.id == saved.id || it.name == saved.name);
+    for Node { id, name, site, .. } in alike {
+        if (*id, name, *site) != (saved.id, &saved.name, saved.site) {
+            let (other, id) = (&saved.name, id.0);
+            return Err(refusal(format!(
+                "its node {other} conflicts with {name}, which is node {id} of site {site}"
+            )));
+        }
+    }
+    let stays_removed = saved.duty == Duty::Removed && !state.reports.is_a_member(saved.id);
+    Ok(Node { duty: if stays_removed { Duty::Removed } else { Duty::InService }, ..saved })
 }

@@ -1,17 +1,16 @@
 //! Creates and deletes groups.
 
-use std::collections::HashSet;
-
 use twinsite_api::Name;
 use twinsite_api::admin::{CreateGroup, GroupView};
 
 use super::founding::{self, Newcomer};
-use super::{inspect, record};
+use super::{await_service, inspect, record};
 use crate::catalog::Group;
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::Evidence;
 use crate::rules::placement::shape::Bulk;
+use crate::rules::revisions;
 use crate::state::{SILENCE, State};
 
 pub(crate) async fn create(manager: Manager, request: CreateGroup) -> Result<GroupView, Error> {
@@ -34,28 +33,34 @@ pub(crate) async fn create(manager: Manager, request: CreateGroup) -> Result<Gro
     inspect::group(&manager.state(), &name)
 }
 
+/// Only copies in service can show that a group is empty, because the catalog may be old.
 pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
+    // A group that is known not to be empty is refused without waiting.
+    require_no_listed_volume(manager.state().wanted.founded_group(&name)?)?;
+    let _hurry = manager.hurry();
+    await_service(&manager, &name).await?;
     let planned = name.clone();
-    manager
-        .edit(move |state| {
-            let group = state.wanted.founded_group(&planned)?;
-            let volumes = group.volumes.len();
-            if volumes > 0 {
-                return Err(Error::GroupNotEmpty { group: planned, volumes });
-            }
-            if has_unlisted_volumes(state, group) {
-                return Err(Error::UnlistedVolumes(planned));
-            }
-            Ok((vec![group.tombstone().into()], ()))
-        })
-        .await?;
+    let plan = move |state: &State| {
+        let group = revisions::current(state, state.wanted.founded_group(&planned)?)?;
+        require_no_listed_volume(&group)?;
+        let evidence = Evidence::of(state, &group);
+        if !evidence.serves() {
+            return Err(Error::Unavailable { group: planned, reason: evidence.reason() });
+        }
+        let tombstone = group.tombstone();
+        if state.reports.has_live_volume(group.id, &tombstone.volume_ids()) {
+            return Err(Error::UnlistedVolumes(planned));
+        }
+        Ok((vec![tombstone.into()], ()))
+    };
+    manager.edit(plan).await?;
     record(&manager, Some(&name), "deleted".to_owned());
     Ok(())
 }
 
-/// Whether the nodes of a group that the catalog shows as empty know better.
-fn has_unlisted_volumes(state: &State, group: &Group) -> bool {
-    let deleted: HashSet<_> = group.deleted_volumes.iter().map(|(id, _)| id).collect();
-    let mut held = state.reports.copies(group).flat_map(|copy| &copy.status.volumes);
-    held.any(|(id, _)| !deleted.contains(id))
+fn require_no_listed_volume(group: &Group) -> Result<(), Error> {
+    match group.volumes.len() {
+        0 => Ok(()),
+        volumes => Err(Error::GroupNotEmpty { group: group.name.clone(), volumes }),
+    }
 }

@@ -10,7 +10,7 @@ use crate::manager::Manager;
 use crate::rules::health::Evidence;
 use crate::rules::placement::Placer;
 use crate::rules::placement::shape::Bulk;
-use crate::rules::seating;
+use crate::rules::{revisions, seating};
 use crate::state::State;
 
 /// Takes what is about to be added to each group. Shards that are slow to come into force hold
@@ -47,9 +47,10 @@ fn grow(state: &State, group: &Group, more: Bulk, placer: &mut Option<Placer>) -
     if wanted <= had || !is_twinned || !Evidence::of(state, group).serves() {
         return None;
     }
+    let group = revisions::next(state, group).ok().filter(|next| next.seats == group.seats)?;
     let holders = group.holders().map(|seat| seat.node);
-    let taken: Vec<_> = holders.chain(state.reports.former(group)).collect();
+    let taken: Vec<_> = holders.chain(state.reports.former(&group)).collect();
     let placer = placer.get_or_insert_with(|| seating::placer(state));
     let new = placer.place((had..wanted).map(ShardIndex), copies, bulk.weight_per(wanted), &taken);
-    (!new.is_empty()).then(|| Group { seats: [&group.seats[..], &new].concat(), ..group.revised() })
+    (!new.is_empty()).then(|| Group { seats: [&group.seats[..], &new].concat(), ..group })
 }

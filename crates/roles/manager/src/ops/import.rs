@@ -1,5 +1,6 @@
 //! Creates many volumes, and the groups that they lack, in a few durable steps.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::placement::shape::{Bulk, lightest_shard};
+use crate::rules::revisions;
 use crate::state::State;
 
 pub(crate) async fn import(manager: Manager, request: Import) -> Result<Imported, Error> {
@@ -76,7 +78,10 @@ fn plan(state: &State, rows: &[ImportRow]) -> Result<(Vec<Edit>, Vec<GroupId>), 
         // Another command may have taken the name while the groups were being founded.
         volumes::check_new(state, &row.volume, row.size_bytes)?;
         let group = state.wanted.founded_group(&row.group)?;
-        let revised = groups.entry(group.id).or_insert_with(|| group.revised());
+        let revised = match groups.entry(group.id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(revisions::next(state, group)?),
+        };
         revised.add_volume(row.volume.clone(), lightest_shard(revised), row.size_bytes);
     }
     Ok(groups.into_iter().map(|(id, group)| (Edit::from(group), id)).unzip())

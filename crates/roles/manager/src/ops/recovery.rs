@@ -11,6 +11,7 @@ use super::{inspect, reason, record};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::{self, Evidence};
+use crate::rules::revisions;
 use crate::state::State;
 
 /// The witness takes a moment to miss a survivor that has just been switched off, and to hear from
@@ -148,7 +149,7 @@ pub(crate) async fn resume(manager: Manager, name: Name, site: Site) -> Result<G
     let _hurry = manager.hurry();
     let planned = name.clone();
     let acknowledge = move |state: &State| {
-        let mut group = state.wanted.founded_group(&planned)?.revised();
+        let mut group = revisions::next(state, state.wanted.founded_group(&planned)?)?;
         if group.options.resume == ResumeMode::Auto {
             return Err(Error::ResumesByItself(planned));
         }

@@ -9,6 +9,7 @@ use crate::catalog::{Edit, Record, SCRUB_SECONDS};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::Evidence;
+use crate::rules::revisions;
 use crate::state::State;
 
 /// Below this a cap is surely a slip, such as a missing unit.
@@ -59,7 +60,7 @@ pub(crate) async fn set_group(
     }
     let planned = name.clone();
     let change = move |state: &State| {
-        let mut group = state.wanted.founded_group(&planned)?.revised();
+        let mut group = revisions::next(state, state.wanted.founded_group(&planned)?)?;
         group.prefer = request.prefer.unwrap_or(group.prefer);
         group.priority = request.priority.unwrap_or(group.priority);
         group.resync_paused = request.resync_paused.unwrap_or(group.resync_paused);

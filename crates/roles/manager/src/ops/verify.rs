@@ -8,6 +8,7 @@ use super::{await_service, reason, record};
 use crate::catalog::Group;
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::rules::revisions;
 use crate::state::State;
 
 /// How far the shards have got.
@@ -21,7 +22,7 @@ pub(crate) async fn verify(manager: Manager, name: Name) -> Result<Verification,
     await_service(&manager, &name).await?;
     let planned = name.clone();
     let raise = move |state: &State| {
-        let mut group = state.wanted.founded_group(&planned)?.revised();
+        let mut group = revisions::next(state, state.wanted.founded_group(&planned)?)?;
         // Requests then rise as revisions do, whatever has become of the catalog.
         group.verify = group.revision;
         let (id, request) = (group.id, group.verify);

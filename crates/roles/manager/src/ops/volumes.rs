@@ -10,6 +10,7 @@ use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::placement::shape::{Bulk, lightest_shard};
+use crate::rules::revisions;
 use crate::state::State;
 
 pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<VolumeView, Error> {
@@ -17,7 +18,7 @@ pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<Vo
     let (volume, owner) = (name.clone(), group.clone());
     let plan = move |state: &State| {
         check_new(state, &volume, size_bytes)?;
-        let mut group = state.wanted.founded_group(&owner)?.revised();
+        let mut group = revisions::next(state, state.wanted.founded_group(&owner)?)?;
         group.add_volume(volume.clone(), lightest_shard(&group), size_bytes);
         Ok(group)
     };
@@ -118,9 +119,13 @@ fn revise(
     name: &Name,
     change: impl FnOnce(&mut Volume, u64) -> Result<(), Error>,
 ) -> Result<Group, Error> {
-    let mut group = state.wanted.volume(name)?.0.revised();
+    let mut group = revisions::next(state, state.wanted.volume(name)?.0)?;
     let volume = group.volumes.iter_mut().find(|volume| volume.name == *name);
-    change(volume.expect("it was found in this group"), group.revision)?;
+    let volume = volume.ok_or_else(|| Error::NoSuchVolume(name.clone()))?;
+    if volume.unconfirmed {
+        return Err(Error::MembersUnheard(group.name));
+    }
+    change(volume, group.revision)?;
     Ok(group)
 }
 

@@ -4,5 +4,7 @@ pub(crate) mod given_up;
 pub(crate) mod health;
 pub(crate) mod placement;
 pub(crate) mod reconcile;
+pub(crate) mod revisions;
 pub(crate) mod seating;
+mod volumes;
 pub(crate) mod warnings;

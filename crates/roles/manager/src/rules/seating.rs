@@ -11,6 +11,7 @@ use twinsite_protocol::layout::Seat;
 use super::health::Evidence;
 use super::placement::moves::{Motive, Move};
 use super::placement::{Offer, Placer};
+use super::revisions;
 use crate::catalog::Group;
 use crate::state::State;
 
@@ -42,21 +43,18 @@ pub(crate) fn placer(state: &State) -> Placer {
 
 /// The next revision, if the newest configuration calls for one.
 pub(crate) fn follow(group: &Group, config: &Config) -> Option<Group> {
-    // A catalog that was restored from a backup may lack whole shards.
-    let unlisted = config.seats().filter(|seat| seat.shard.0 >= group.shards_seated());
     let mut seats = group.seats.clone();
-    seats.extend(unlisted.filter(|seat| !group.wants(seat.node)));
     adopt_strangers(&mut seats, group, config);
     let vacating = vacating(&seats, config);
     let in_force = config.members.iter().map(|seat| seat.shard.0 + 1).max();
     let mut options = group.options;
     options.shards = options.shards.max(in_force.unwrap_or_default());
     ((&seats, &vacating, options) != (&group.seats, &group.vacating, group.options))
-        .then(|| Group { seats, vacating, options, ..group.revised() })
+        .then(|| Group { seats, vacating, options, ..revisions::raised(group) })
 }
 
-/// A copy that the group counts on and that the catalog has never heard of shows the catalog to be
-/// old. It keeps its place, and the seat that it once replaced is forgotten.
+/// A copy may be admitted just as its move is cancelled. If the copy that it replaced has then been
+/// retired, the new one keeps the seat.
 fn adopt_strangers(seats: &mut [Seat], group: &Group, config: &Config) {
     for stranger in vacating(seats, config).into_iter().filter(|it| !group.vacating.contains(it)) {
         let is_outdated = |seat: &&mut Seat| is_beside(seat, &stranger) && !is_needed(config, seat);
@@ -101,7 +99,8 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
             (None, _) => placer.relocate(group, seat, motive, &former),
         };
         let Some(step) = step else { continue };
-        let (group, steps) = moved.entry(original.id).or_insert((original.revised(), Vec::new()));
+        let (group, steps) =
+            moved.entry(original.id).or_insert((revisions::raised(original), Vec::new()));
         group.reseat(step.from, step.to);
         let config = state.config(group.id).expect("only a group with members has wishes");
         group.vacating = vacating(&group.seats, config);
@@ -118,7 +117,7 @@ pub(crate) fn cancel_move(state: &State, group: &Group, node: NodeId) -> Option<
     let unfilled = group.seats.iter().filter(|it| is_beside(it, old) && !is_needed(config, it));
     // With two copies a site, the other seat may be a former member's that is only catching up.
     let replacement = unfilled.min_by_key(|seat| config.seats().any(|known| known == **seat))?;
-    let mut group = group.revised();
+    let mut group = revisions::is_current(state, group).then(|| revisions::raised(group))?;
     group.reseat(*replacement, node);
     group.vacating = vacating(&group.seats, config);
     Some(group)
@@ -157,7 +156,7 @@ fn wishes(state: &State) -> Vec<(Motive, &Group, Seat)> {
         let Some(config) = state.config(group.id) else { continue };
         // A copy is rebuilt from one that serves. With none, the lost node may be the only hope.
         let evidence = Evidence::of(state, group);
-        if evidence.serves() {
+        if evidence.serves() && revisions::is_current(state, group) {
             let balance = (state.rebalancing && evidence.is_whole()).then_some(Motive::Balance);
             wishes.extend(group.seats.iter().filter_map(|seat| {
                 let must_go = compulsion(state, config, &evidence, *seat);

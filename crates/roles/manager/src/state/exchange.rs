@@ -139,7 +139,9 @@ impl Role for Witnesses {
         for group in &changed {
             state.remember(*group);
             state.watch_service(*group);
-            state.orders.repeat_burial(*group);
+            if state.is_deleted(*group) {
+                state.orders.repeat_burial(*group);
+            }
         }
         let had_news = !changed.is_empty() || !notices.is_empty();
         state.take_notices(call.id, call.run, notices);

@@ -83,6 +83,7 @@ impl State {
         };
         for record in records {
             match record {
+                Record::Group(group) if !is_usable(&group) => {}
                 Record::Group(group) if !group.founded => state.wanted.abandon(group),
                 Record::Event(number, event) => state.history.restore(number, event),
                 record => state.apply(Edit::Put(record)),
@@ -175,6 +176,8 @@ impl State {
 
     /// Takes up a restored group, whose reports may have come while it was unknown.
     pub(crate) fn recall(&mut self, id: GroupId, memory: Option<Memory>) {
+        // A copy in service knows the configuration better than any backup does.
+        let memory = memory.filter(|_| self.reports.serving_copies(id).next().is_none());
         self.memories.extend(memory.map(|memory| (id, memory)));
         self.remember(id);
     }
@@ -207,6 +210,14 @@ impl State {
             }
         }
     }
+}
+
+/// A damaged record counts as a lost one: the group goes on serving, and a backup can replace it.
+fn is_usable(group: &Group) -> bool {
+    let complain = |invalid: &_| {
+        tracing::error!("the catalog's record of group {} is ignored: {invalid}", group.name);
+    };
+    group.check().inspect_err(complain).is_ok()
 }
 
 /// The copies of one shard count the same writes, and those of different shards different ones.

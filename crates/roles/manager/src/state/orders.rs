@@ -37,6 +37,12 @@ pub(crate) struct Orders {
 impl Orders {
     /// `others` are nodes that may have no seat, but need to know so.
     pub(super) fn publish(&mut self, group: &Group, others: impl Iterator<Item = NodeId>) {
+        if self.deleted.remove(&group.id).is_some() {
+            self.witnesses.remove(&group.id);
+        }
+        if group.is_restored() {
+            return;
+        }
         let (layout, seats) = (group.layout(), Vec::from_iter(group.holders().copied()));
         for node in BTreeSet::from_iter(seats.iter().map(|seat| seat.node).chain(others)) {
             self.tell(node, Subject::Group(group.id), NodeOrder::Layout(layout.clone()));
@@ -59,7 +65,7 @@ impl Orders {
 
     pub(super) fn bury(&mut self, tombstone: &Tombstone, others: Vec<NodeId>) {
         let group = tombstone.id;
-        let volumes = Vec::from_iter(tombstone.deleted_volumes.iter().map(|(id, _)| *id));
+        let volumes = tombstone.volume_ids();
         for node in tombstone.seats.iter().map(|seat| seat.node).chain(others) {
             self.tell(node, Subject::Group(group), NodeOrder::DeleteGroup(group, volumes.clone()));
         }
@@ -71,13 +77,12 @@ impl Orders {
 
     /// A node that was away can teach a witness a deleted group again, so the order is repeated.
     pub(super) fn repeat_burial(&mut self, group: GroupId) {
-        if self.is_buried(group) {
-            self.witnesses.repeat(group);
-        }
+        self.witnesses.repeat(group);
     }
 
-    pub(crate) fn is_buried(&self, group: GroupId) -> bool {
-        self.deleted.contains_key(&group)
+    /// Stops listing a volume to the gateways that have yet to hear of it, and deletes nothing.
+    pub(super) fn unlist(&mut self, volume: VolumeId) {
+        self.gateways.remove(&volume);
     }
 
     /// The volumes that a deleted group's tombstone names. None if the group has no tombstone.

@@ -6,8 +6,8 @@ use std::time::SystemTime;
 use twinsite_api::sync::wire::{Changes, Run};
 use twinsite_api::sync::{DiskUse, GivenUpStatus};
 use twinsite_identity::Identity;
-use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, Site, WitnessId};
-use twinsite_protocol::status::{CopyStatus, GroupStatus};
+use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, Site, VolumeId, WitnessId};
+use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus};
 use twinsite_protocol::tables::{Few, Map};
 
 use super::account::{Account, Dated, Moment, is_recent};
@@ -126,6 +126,24 @@ impl Reports {
     pub(crate) fn all_copies(&self, group: GroupId) -> impl Iterator<Item = (NodeId, &CopyStatus)> {
         let copy = move |node| Some((node, self.nodes.get(&node)?.groups.get(&group)?));
         self.reporters(group).filter_map(copy)
+    }
+
+    /// The copies that were in service when they last reported.
+    pub(crate) fn serving_copies(&self, group: GroupId) -> impl Iterator<Item = &CopyStatus> {
+        let copies = self.all_copies(group).map(|(_, copy)| copy);
+        copies.filter(|copy| copy.state == CopyState::Serving)
+    }
+
+    /// Whether a copy in service holds a volume of the group other than those that are `deleted`.
+    pub(crate) fn has_live_volume(&self, group: GroupId, deleted: &[VolumeId]) -> bool {
+        let mut held = self.serving_copies(group).flat_map(|copy| &copy.volumes);
+        held.any(|(volume, _)| !deleted.contains(volume))
+    }
+
+    /// Whether a witness has the node as a member of any group.
+    pub(crate) fn is_a_member(&self, node: NodeId) -> bool {
+        let mut groups = self.witnesses.values().flat_map(|account| account.groups.values());
+        groups.any(|status| status.config.has(node))
     }
 
     /// The nodes that have no seat, but still held a copy when they last reported.

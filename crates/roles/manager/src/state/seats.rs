@@ -1,5 +1,6 @@
 //! Who may be given seats, and who has to be told that it has none.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use twinsite_api::admin::{Duty, EventKind};
@@ -15,6 +16,12 @@ impl State {
     /// The newest that anybody has reported.
     pub(crate) fn config(&self, group: GroupId) -> Option<&Config> {
         self.memories.get(&group).map(|memory| &memory.config)
+    }
+
+    /// Whether the group has a tombstone, and its nodes do not contradict it.
+    pub(crate) fn is_deleted(&self, group: GroupId) -> bool {
+        let deleted = self.orders.deleted_volumes(group);
+        deleted.is_some_and(|volumes| !self.reports.has_live_volume(group, volumes))
     }
 
     /// Only a node that is heard, so that it is known which copies it still holds.
@@ -39,6 +46,12 @@ impl State {
 
     /// Tells the nodes that have a seat, those that are just losing theirs, and those that had one.
     pub(super) fn publish(&mut self, group: &Group) {
+        let listed = group.volumes.iter().filter(|volume| volume.committed.is_some());
+        let listed: HashSet<_> = listed.map(|volume| volume.spec.id).collect();
+        let old_volumes = self.wanted.get(group.id).into_iter().flat_map(|old| &old.volumes);
+        for volume in old_volumes.filter(|volume| !listed.contains(&volume.spec.id)) {
+            self.orders.unlist(volume.spec.id);
+        }
         let before = self.wanted.get(group.id).into_iter().flat_map(Group::holders);
         let others = before.map(|seat| seat.node).chain(self.reports.former(group));
         self.orders.publish(group, others);
@@ -48,6 +61,7 @@ impl State {
     /// long it was away and whatever disk it has come back on.
     pub(super) fn brief_if_former(&mut self, node: NodeId, id: GroupId) {
         let order = match self.wanted.get(id) {
+            Some(group) if group.is_restored() => return,
             Some(group) if group.holders().any(|seat| seat.node == node) => return,
             Some(group) => NodeOrder::Layout(group.layout()),
             None => match self.orders.deleted_volumes(id) {

@@ -1,7 +1,10 @@
 //! The catalog is lost, restored from a backup, or wanted by somebody else.
 
-use twinsite_api::admin::GroupOptions;
+use serde_json::{Value, json};
+use twinsite_api::admin::{Duty, GroupOptions, GroupState, ResumeMode, SetGroup};
 use twinsite_manager::{PATIENCE, Server};
+use twinsite_protocol::ids::Site;
+use twinsite_protocol::status::Rule;
 
 use crate::deployment::*;
 
@@ -16,6 +19,25 @@ fn restore(lab: &mut Deployment, backup: &[u8]) {
     lab.manager = None;
     std::fs::write(lab.catalog_file(), backup).unwrap();
     lab.restart_manager(PATIENCE);
+}
+
+fn lose_catalog(lab: &mut Deployment, patience: std::time::Duration) {
+    lab.manager = None;
+    std::fs::remove_dir_all(&lab.settings.dir).unwrap();
+    lab.restart_manager(patience);
+}
+
+fn export(lab: &Deployment) -> Value {
+    serde_json::from_slice(&lab.client.back_up_catalog().unwrap()).unwrap()
+}
+
+fn import(lab: &Deployment, backup: &Value) -> Result<(), twinsite_api::admin::Error> {
+    lab.client.restore_catalog(backup.to_string().into_bytes()).map(drop)
+}
+
+fn group_in(backup: &mut Value) -> &mut Value {
+    let records = backup["records"].as_array_mut().unwrap();
+    records.iter_mut().find_map(|record| record.get_mut("group")).unwrap()
 }
 
 /// Stops the manager while it waits for a node to found group `g`, and returns its catalog.
@@ -104,6 +126,146 @@ fn a_catalog_older_than_a_founding_leaves_the_group_alone() {
     lab.create_volume("v", MIB).unwrap();
     assert_eq!(lab.world().copies(), 4);
     assert!(lab.world().layouts[&A0].values().any(|kept| Some(kept) == layout.as_ref()));
+}
+
+#[test]
+fn a_catalog_older_than_a_founding_leaves_a_group_that_has_moved_alone() {
+    let mut lab = Deployment::new(1);
+    let backup = crash_while_founding(&mut lab);
+    // In the history that the backup has missed, the group moved to nodes that are not heard now.
+    lab.world().layouts.clear();
+    restore(&mut lab, &backup);
+    eventually(false, || export(&lab).to_string().contains("\"founded\":false"));
+    assert!(!export(&lab).to_string().contains("tombstone"));
+}
+
+#[test]
+fn nothing_is_changed_or_deleted_until_the_members_have_been_heard() {
+    let mut lab = Deployment::new(1);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    let backup = export(&lab);
+    lab.create_volume("later", MIB).unwrap();
+    lab.nodes.clear();
+    lose_catalog(&mut lab, SHORT);
+    import(&lab, &backup).unwrap();
+
+    assert_refused(lab.client.delete_group(&name("g")), "nothing was changed");
+    let change = SetGroup { priority: Some(1), ..SetGroup::default() };
+    assert_refused(lab.client.set_group(&name("g"), change), "may be out of date");
+
+    [A0, B0].into_iter().for_each(|node| lab.start_node(node));
+    eventually(GroupState::InSync, || lab.group().state);
+    assert_refused(lab.client.delete_group(&name("g")), "catalog is out of date");
+    assert_eq!(lab.world().copies(), 2);
+}
+
+/// Changes all that can be changed after a backup, and has `go_back` return the catalog to it.
+fn check_that_nothing_is_undone(go_back: impl FnOnce(&mut Deployment, &[u8], &Value)) {
+    let mut lab =
+        Deployment::with_volume(GroupOptions { resume: ResumeMode::Manual, ..Default::default() });
+    lab.create_volume("gone", MIB).unwrap();
+    let (file, backup) = (back_up(&mut lab), export(&lab));
+    lab.client.grow_volume(&name("v"), 2 * MIB).unwrap();
+    lab.client.delete_volume(&name("gone")).unwrap();
+    lab.arbitrate(&[Site::A], Rule::Preference);
+    lab.arbitrate(&Site::BOTH, Rule::Admission);
+    eventually(vec![Site::B], || lab.group().held_sites);
+    lab.client.resume(&name("g"), Site::B).unwrap();
+    let config = &mut lab.world().only_group().config.clone();
+    (config.prefer, config.id.epoch) = (Site::B, config.id.epoch + 1);
+    lab.world().only_group().config = config.clone();
+    let change = SetGroup {
+        prefer: Some(Site::B),
+        priority: Some(3),
+        resync_paused: Some(true),
+        scrub_period_seconds: Some(3600),
+    };
+    lab.client.set_group(&name("g"), change).unwrap();
+    let settings = |lab: &Deployment| lab.world().layouts[&A0].values().next().unwrap().settings();
+    let before = settings(&lab);
+
+    lab.gateway = None;
+    go_back(&mut lab, &file, &backup);
+    let volumes = || {
+        let all = lab.client.volumes(None).unwrap().into_iter();
+        Vec::from_iter(all.map(|volume| (volume.name, volume.size_bytes, volume.pending)))
+    };
+    eventually(vec![(name("v"), 2 * MIB, false)], volumes);
+    lab.world().directory = Default::default();
+    lab.start_gateway();
+    lab.create_volume("w", MIB).unwrap();
+    eventually([Some(2 * MIB), None], || ["v", "gone"].map(|name| lab.world().export(name)));
+    assert_eq!(settings(&lab), before);
+    assert_eq!(lab.group().held_sites, []);
+}
+
+#[test]
+fn a_catalog_that_is_rolled_back_undoes_nothing() {
+    check_that_nothing_is_undone(|lab, file, _| restore(lab, file));
+}
+
+#[test]
+fn a_restore_undoes_nothing() {
+    check_that_nothing_is_undone(|lab, _, backup| {
+        lose_catalog(lab, PATIENCE);
+        import(lab, backup).unwrap();
+    });
+}
+
+#[test]
+fn a_backup_is_checked_before_anything_is_restored() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let backup = export(&lab);
+    lose_catalog(&mut lab, PATIENCE);
+    type Edit = fn(&mut Value);
+    let edits: [(Edit, &str); 8] = [
+        (|group| group["volumes"][0]["spec"]["size"] = json!(1u64 << 62), "cannot have"),
+        (|group| group["volumes"][0]["spec"]["shard"] = json!(1), "does not exist"),
+        (|group| group["volumes"][0]["committed"] = json!(2 * MIB), "larger than"),
+        (|group| group["seats"][1]["site"] = json!("a"), "no copy in site b"),
+        (|group| group["seats"][1]["node"] = json!(0), "more than one copy"),
+        (|group| group["options"]["shards"] = json!(0), "numbers of shards"),
+        (|group| group["revision"] = json!(u64::MAX), "out of range"),
+        (
+            |group| group["deleted_volumes"] = json!([[group["volumes"][0]["spec"]["id"], "v"]]),
+            "both as wanted and as deleted",
+        ),
+    ];
+    for (edit, complaint) in edits {
+        let mut edited = backup.clone();
+        edit(group_in(&mut edited));
+        assert_refused(import(&lab, &edited), complaint);
+    }
+    let mut edited = backup.clone();
+    let tombstone = json!({"id": group_in(&mut edited)["id"], "seats": [], "deleted_volumes": []});
+    edited["records"] = json!([{ "tombstone": tombstone }]);
+    assert_refused(import(&lab, &edited), "which is in use");
+    assert_eq!(lab.client.status().unwrap().groups, []);
+}
+
+#[test]
+fn a_valid_backup_that_is_wrong_orders_nothing() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let layout = |lab: &Deployment| lab.world().layouts[&A0].values().next().unwrap().clone();
+    let (mut backup, before) = (export(&lab), layout(&lab));
+    lose_catalog(&mut lab, PATIENCE);
+    let group = group_in(&mut backup);
+    (group["revision"], group["prefer"]) = (json!(1u64 << 62), json!("b"));
+    group["volumes"][0]["spec"]["size"] = json!(4 * MIB);
+    group["volumes"][0]["deleted_in"] = json!(1);
+    backup["records"].as_array_mut().unwrap().extend([
+        json!({"resynccontrol": {"paused": true}}),
+        json!({"node": {"id": 0, "name": "a-node-0", "site": "a", "duty": "removed"}}),
+        json!({"node": {"id": 1, "name": "b-node-0", "site": "b", "duty": "draining"}}),
+    ]);
+    import(&lab, &backup).unwrap();
+
+    lab.create_volume("w", MIB).unwrap();
+    assert_eq!(layout(&lab).settings(), before.settings());
+    assert_eq!(lab.world().only_group().volumes[&before.volumes[0].id], MIB);
+    assert!(!lab.client.status().unwrap().resync.paused);
+    let duties = lab.client.nodes().unwrap().nodes.into_iter().map(|node| node.duty);
+    assert_eq!(Vec::from_iter(duties), [Duty::InService; 2]);
 }
 
 #[test]

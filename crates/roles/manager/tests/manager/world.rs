@@ -59,7 +59,7 @@ impl World {
                     at_risk_by_witness: Exposure::default(),
                     resyncs: Vec::new(),
                 });
-                if layouts.get(&layout.group).is_none_or(|had| had.revision < layout.revision) {
+                if layouts.get(&layout.group).is_none_or(|had| had.revision <= layout.revision) {
                     layouts.insert(layout.group, layout);
                 }
             }
@@ -80,6 +80,7 @@ impl World {
                 key: layout.key,
                 seat,
                 layout_revision: layout.revision,
+                settings: layout.settings(),
                 config: (!is_blank).then(|| group.config.clone()),
                 state: if serves { CopyState::Serving } else { CopyState::Out },
                 volumes: group.volumes.iter().map(|(id, size)| (*id, *size)).collect(),

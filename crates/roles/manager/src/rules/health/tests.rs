@@ -58,6 +58,7 @@ impl Scene {
                 group: self.group.id,
                 seat: self.group.layout().seat_of(node(name)).unwrap(),
                 layout_revision: 1,
+                settings: self.group.layout().settings(),
                 config: Some(self.memory.config.clone()),
                 state: state.clone(),
                 volumes: Vec::new(),

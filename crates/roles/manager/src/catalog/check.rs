@@ -1,0 +1,61 @@
+//! Checks records that this manager may not have written: those of a backup, and those it loads.
+
+use std::collections::HashSet;
+
+use twinsite_api::Name;
+use twinsite_identity::group_id_of;
+use twinsite_protocol::layout::{InvalidLayout, Layout};
+
+use super::{Group, SCRUB_SECONDS};
+
+/// Why no command could have produced a group's record.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum InvalidGroup {
+    #[error("its key does not match its id")]
+    Key,
+    #[error("its copies do not match its numbers of shards and of copies per site")]
+    Shape,
+    #[error("its revision is out of range")]
+    Revision,
+    #[error("its scrub period is out of range")]
+    ScrubPeriod,
+    #[error("it has two volumes called {0}")]
+    RepeatedName(Name),
+    #[error("volume {0} is recorded as larger than it was ever made")]
+    CommittedSize(Name),
+    #[error(transparent)]
+    Layout(#[from] InvalidLayout),
+}
+
+impl Group {
+    pub(crate) fn check(&self) -> Result<(), InvalidGroup> {
+        if group_id_of(self.key) != self.id {
+            return Err(InvalidGroup::Key);
+        }
+        // Revisions are times in milliseconds, and there must always be a higher one.
+        if i64::try_from(self.revision).is_err() {
+            return Err(InvalidGroup::Revision);
+        }
+        if self.scrub_period_seconds.is_some_and(|seconds| !SCRUB_SECONDS.contains(&seconds)) {
+            return Err(InvalidGroup::ScrubPeriod);
+        }
+        let volumes = self.volumes.iter().map(|volume| volume.spec).collect();
+        let deleted_volumes = self.deleted_volumes.iter().map(|(id, _)| *id).collect();
+        Layout { volumes, deleted_volumes, ..self.layout() }.check()?;
+
+        let is_seated = |shard| self.seats.iter().any(|seat| seat.shard.0 == shard);
+        let last_shard = self.options.shards.checked_sub(1);
+        if !(1..=2).contains(&self.options.copies_per_site) || !last_shard.is_some_and(is_seated) {
+            return Err(InvalidGroup::Shape);
+        }
+        let mut names = HashSet::new();
+        for volume in &self.volumes {
+            if !names.insert(&volume.name) {
+                return Err(InvalidGroup::RepeatedName(volume.name.clone()));
+            } else if volume.committed > Some(volume.spec.size) {
+                return Err(InvalidGroup::CommittedSize(volume.name.clone()));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+//! Keeps an old catalog from overriding the nodes.
+//!
+//! The catalog may have been rolled back or restored, and only the nodes can show that. So a group
+//! gets a new revision only from a record that its members have confirmed to be current. A record
+//! that they show to be old is first replaced by what they hold, and keeps only its names.
+
+use twinsite_api::admin::ResumeMode;
+use twinsite_protocol::ids::ShardIndex;
+use twinsite_protocol::layout::{LayoutSettings, Resume};
+use twinsite_protocol::status::{CopyState, CopyStatus};
+
+use super::volumes;
+use crate::catalog::Group;
+use crate::clock;
+use crate::error::Error;
+use crate::state::State;
+
+/// A copy of a founded group for a command to make changes in.
+pub(crate) fn next(state: &State, group: &Group) -> Result<Group, Error> {
+    current(state, group).map(|group| raised(&group))
+}
+
+/// The record of a founded group, with all that its nodes have reported since it was written.
+pub(crate) fn current(state: &State, group: &Group) -> Result<Group, Error> {
+    let group = refreshed(state, group).unwrap_or_else(|| group.clone());
+    if !is_current(state, &group) {
+        return Err(Error::MembersUnheard(group.name));
+    }
+    Ok(volumes::settle(state, &group).unwrap_or(group))
+}
+
+/// Whether a member of every shard has reported since this manager started, and no node has
+/// reported a newer layout.
+pub(super) fn is_current(state: &State, group: &Group) -> bool {
+    let Some(config) = state.config(group.id) else { return false };
+    let has_reported = |shard| {
+        state.reports.all_copies(group.id).any(|(node, copy)| {
+            copy.seat.shard == shard && config.has(node) && copy.state != CopyState::Out
+        })
+    };
+    !group.is_restored()
+        && config.members.iter().all(|member| has_reported(member.shard))
+        && newer_layout(state, group).is_none()
+}
+
+/// A copy with a higher revision. That is at least the time of day, so that it also outranks a
+/// layout that reached only nodes which are not heard.
+pub(super) fn raised(group: &Group) -> Group {
+    Group { revision: (group.revision + 1).max(clock::wall_time().0), ..group.clone() }
+}
+
+/// The group as its nodes have it, if they have a newer layout than the catalog. It takes their
+/// revision and no higher one, so that a node that reports later can still show a newer layout.
+pub(super) fn refreshed(state: &State, group: &Group) -> Option<Group> {
+    let copy = newer_layout(state, group)?;
+    let LayoutSettings {
+        prefer,
+        when_stale,
+        resume,
+        seats,
+        vacating,
+        verify,
+        scrub_period,
+        resync,
+    } = copy.settings.clone();
+    let mut group = Group {
+        revision: copy.layout_revision,
+        prefer,
+        seats: seats.into_vec(),
+        vacating: vacating.into_vec(),
+        verify,
+        priority: resync.priority,
+        resync_paused: resync.paused,
+        ..group.clone()
+    };
+    if group.scrub_period() != scrub_period {
+        group.scrub_period_seconds = Some(scrub_period.as_secs());
+    }
+    group.options.when_stale = when_stale;
+    (group.options.resume, group.acknowledged) = match resume {
+        Resume::Auto => (ResumeMode::Auto, [0; 2]),
+        Resume::Manual { acknowledged } => (ResumeMode::Manual, acknowledged),
+    };
+    let first_shard = group.seats.iter().filter(|seat| seat.shard == ShardIndex(0));
+    group.options.copies_per_site = u8::try_from(first_shard.count() / 2).ok()?;
+    let config = state.config(group.id)?;
+    let in_force = group.seats.iter().map(|seat| seat.shard).filter(|it| config.has_shard(*it));
+    let last_shard = in_force.max()?;
+    group.options.shards = last_shard.0.checked_add(1)?;
+    for volume in &mut group.volumes {
+        volume.mark_unconfirmed();
+        volume.spec.shard = volume.spec.shard.min(last_shard);
+    }
+    group.check().is_ok().then_some(group)
+}
+
+/// The report with the highest revision above the catalog's. Nodes that have lost their seat have
+/// no say.
+fn newer_layout<'a>(state: &'a State, group: &Group) -> Option<&'a CopyStatus> {
+    let has_seat = |node| {
+        group.holders().any(|seat| seat.node == node)
+            || state.config(group.id).is_some_and(|config| config.has(node))
+    };
+    let copies = state.reports.all_copies(group.id);
+    let newer = copies.filter(|(node, it)| it.layout_revision > group.revision && has_seat(*node));
+    newer.map(|(_, copy)| copy).max_by_key(|copy| copy.layout_revision)
+}

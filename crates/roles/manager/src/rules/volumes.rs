@@ -1,0 +1,50 @@
+//! Brings the catalog's volumes into line with the shards' committed volume tables.
+
+use std::collections::{HashMap, HashSet};
+
+use twinsite_protocol::ids::VolumeId;
+use twinsite_protocol::layout::Seat;
+use twinsite_protocol::status::CopyState;
+
+use crate::catalog::{Group, Volume};
+use crate::state::State;
+
+/// Notes the creations, growths and deletions that a serving copy shows to be committed, and
+/// confirms or forgets the volumes of an old record. None if that changes nothing.
+pub(super) fn settle(state: &State, group: &Group) -> Option<Group> {
+    if group.is_restored() || !group.volumes.iter().any(Volume::is_pending) {
+        return None;
+    }
+    let (mut settled, mut shards_seen) = (group.clone(), HashSet::new());
+    let copies = state.reports.copies(group).map(|copy| copy.status);
+    for copy in copies.filter(|copy| copy.state == CopyState::Serving) {
+        let shard = copy.seat.shard;
+        let table: HashMap<VolumeId, u64> = copy.volumes.iter().copied().collect();
+        shards_seen.insert(shard);
+        let deleted = settled.volumes.extract_if(.., |volume| {
+            volume.spec.shard == shard
+                && volume.deleted_in.is_some_and(|revision| copy.layout_revision >= revision)
+                && !table.contains_key(&volume.spec.id)
+        });
+        settled.deleted_volumes.extend(deleted.map(|volume| (volume.spec.id, volume.name)));
+        for volume in &mut settled.volumes {
+            let Some(&size) = table.get(&volume.spec.id) else { continue };
+            if volume.unconfirmed && shard.0 < group.options.shards {
+                (volume.spec.shard, volume.spec.size, volume.unconfirmed) = (shard, size, false);
+            }
+            if volume.spec.shard == shard && !volume.unconfirmed {
+                volume.committed = volume.committed.max(Some(size));
+                volume.spec.size = volume.spec.size.max(size);
+            }
+        }
+    }
+    // A volume that no shard has was deleted after the record was written. It gets no tombstone,
+    // since only an operator's command may delete anything.
+    let members = &state.config(group.id)?.members;
+    let is_accounted_for =
+        |it: &Seat| shards_seen.contains(&it.shard) && it.shard.0 < group.options.shards;
+    if members.iter().all(is_accounted_for) {
+        settled.volumes.retain(|volume| !volume.unconfirmed);
+    }
+    (settled != *group).then_some(settled)
+}
