@@ -38,6 +38,7 @@ written when the decision was made, so its figures are of that day. The present 
 
 ## Resync
 - [blocks-not-regions](blocks-not-regions.md): what the survivor remembers.
+- [zeros-apart-from-data](zeros-apart-from-data.md): why a trim neither holds writes up nor needs room.
 - [staging-not-undo](staging-not-undo.md): keeping a joiner's old image whole.
 - [mirroring-late](mirroring-late.md): when live writes begin to cross again.
 - [milestones](milestones.md): why a count of chunks is not enough to resume from.

@@ -67,8 +67,23 @@ impl DirtyMap {
             };
             if bitmap.is_empty() {
                 self.spans.remove(&(volume, span));
+            } else if bitmap.serialized_size() as u64 > 2 * SPAN / 8 {
+                // Long runs have been cut into so many short ones that plain bits are smaller.
+                bitmap.optimize();
             }
         }
+    }
+
+    /// The runs of blocks in the map among those that `extent` touches.
+    pub(super) fn within(&self, volume: VolumeId, extent: Extent) -> impl Iterator<Item = Extent> {
+        let bitmaps = by_span(extent.blocks()).filter_map(move |(span, blocks)| {
+            Some((span, self.spans.get(&(volume, span))?.range(blocks)))
+        });
+        bitmaps.flat_map(|(span, mut blocks)| {
+            let at = move |block: &u32| span * SPAN + u64::from(*block);
+            let runs = std::iter::from_fn(move || blocks.next_range());
+            runs.map(move |run| Extent::of_blocks(at(run.start())..at(run.end()) + 1))
+        })
     }
 
     pub(super) fn remove_volume(&mut self, volume: VolumeId) {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::dirty::DirtyMap;
+use super::blocks::{BlockKind, DirtyBlocks};
 use super::losses::Losses;
 use crate::extent::{Extent, Piece};
 use crate::ids::VolumeId;
@@ -24,11 +24,12 @@ pub enum MissedStep {
     Compare(StagingId),
     Compared {
         volume: VolumeId,
-        differing: Vec<Extent>,
+        differing: Vec<(BlockKind, Extent)>,
         next: u64,
     },
     Sent {
         id: ChunkId,
+        kind: BlockKind,
         volume: VolumeId,
         extents: Vec<Extent>,
     },
@@ -58,19 +59,19 @@ pub(in crate::node) struct Missed {
     /// Otherwise it is relative to this layer, from the time that it held `staged`.
     pub(super) staging: Option<StagingId>,
     pub(super) staged: Option<Milestone>,
-    pub(super) dirty: DirtyMap,
+    pub(super) dirty: DirtyBlocks,
     in_flight: BTreeMap<ChunkId, InFlight>,
-    in_flight_bytes: u64,
+    /// By [`BlockKind`].
+    in_flight_bytes: [u64; 2],
     pub(in crate::node) losses: Losses,
     /// Whether the map comes from comparing, and the block that each volume has got to.
     pub(super) uncompared: Option<BTreeMap<VolumeId, u64>>,
-    /// Roughly how much of what remains is data, rather than zeros.
-    data: u64,
     pub(super) copied_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct InFlight {
+    kind: BlockKind,
     volume: VolumeId,
     extents: Vec<Extent>,
     bytes: u64,
@@ -98,12 +99,12 @@ impl Missed {
     }
 
     pub(super) fn remaining_bytes(&self) -> u64 {
-        self.dirty.bytes() + self.in_flight_bytes
+        self.dirty.bytes() + self.in_flight_bytes.iter().sum::<u64>()
     }
 
     /// The space that staging the rest will take.
     pub(super) fn data_bytes(&self) -> u64 {
-        self.data.min(self.remaining_bytes())
+        self.dirty.of(BlockKind::Data).bytes() + self.in_flight_bytes[BlockKind::Data as usize]
     }
 
     pub(super) fn next_to_compare(&self) -> Option<(VolumeId, u64)> {
@@ -113,11 +114,8 @@ impl Missed {
     pub(in crate::node) fn note(&mut self, settled: &Settled) {
         match settled {
             Settled::Write(_, write) => {
-                self.dirty.insert(write.volume, write.piece.extent());
+                self.dirty.note_written(write.volume, &write.piece);
                 self.losses.note_written(write.volume, write.piece.extent());
-                let blocks = Extent::of_blocks(write.piece.extent().blocks());
-                let data = if write.piece.payload() > 0 { blocks.len } else { 0 };
-                self.data = (self.data + data).min(self.remaining_bytes());
             }
             // A copy from another history may know this volume already, with other contents.
             Settled::Created(volume) => {
@@ -133,9 +131,9 @@ impl Missed {
 
     /// The absent copy may have been sent these as lost.
     pub(in crate::node) fn note_mended(&mut self, volume: VolumeId, pieces: &[Piece]) {
-        for extent in pieces.iter().map(Piece::extent).filter(|_| self.staging.is_some()) {
-            self.dirty.insert(volume, extent);
-            self.losses.note_written(volume, extent);
+        for piece in pieces.iter().filter(|_| self.staging.is_some()) {
+            self.dirty.note_written(volume, piece);
+            self.losses.note_written(volume, piece.extent());
         }
     }
 
@@ -149,42 +147,44 @@ impl Missed {
             }
             MissedStep::Compared { volume, differing, next } => {
                 self.basis = None;
-                self.mark(*volume, differing);
-                self.data += total(differing);
+                differing.iter().for_each(|(kind, run)| self.dirty.add(*kind, *volume, *run));
                 let uncompared = self.uncompared.get_or_insert_default();
                 if uncompared.remove(volume).is_some() && *next != Digests::END {
                     uncompared.insert(*volume, *next);
                 }
             }
-            MissedStep::Sent { id, volume, extents } => {
+            MissedStep::Sent { id, kind, volume, extents } => {
                 extents.iter().for_each(|extent| self.dirty.remove(*volume, *extent));
-                let (volume, bytes) = (*volume, total(extents));
-                self.in_flight_bytes += bytes;
-                self.in_flight.insert(*id, InFlight { volume, extents: extents.clone(), bytes });
+                let (kind, volume, bytes) = (*kind, *volume, total(extents));
+                self.in_flight_bytes[kind as usize] += bytes;
+                self.in_flight
+                    .insert(*id, InFlight { kind, volume, extents: extents.clone(), bytes });
             }
             MissedStep::Unsent { id, volume, extents } => {
-                self.mark(*volume, extents);
-                self.in_flight.entry(*id).and_modify(|chunk| chunk.bytes -= total(extents));
-                self.in_flight_bytes -= total(extents);
+                let chunk = self.in_flight.get_mut(id).expect("the chunk is in flight");
+                let kind = chunk.kind;
+                chunk.bytes -= total(extents);
+                self.in_flight_bytes[kind as usize] -= total(extents);
+                self.mark(kind, *volume, extents, log);
             }
             MissedStep::Staged { upto, payload } => {
-                self.data = self.data.saturating_sub(*payload);
                 self.copied_bytes += payload;
                 (self.basis, self.staged) = (None, Some(*upto));
                 for (_, chunk) in self.in_flight.extract_if(..=upto.chunk, |_, _| true) {
-                    self.in_flight_bytes -= chunk.bytes;
+                    self.in_flight_bytes[chunk.kind as usize] -= chunk.bytes;
                     if sabotage::active(Bug::ForgetRedirtied) {
                         chunk.extents.iter().for_each(|it| self.dirty.remove(chunk.volume, *it));
                     }
                 }
             }
             MissedStep::Recall => {
-                self.in_flight_bytes = 0;
-                for chunk in std::mem::take(&mut self.in_flight).into_values() {
-                    self.mark(chunk.volume, &chunk.extents);
+                self.in_flight_bytes = [0; 2];
+                // The newest chunk with a block in it knows best what kind of block that is.
+                for chunk in std::mem::take(&mut self.in_flight).into_values().rev() {
+                    self.mark(chunk.kind, chunk.volume, &chunk.extents, log);
                 }
                 for (volume, extents) in std::mem::take(&mut self.losses).into_extents() {
-                    self.mark(volume, &extents);
+                    self.mark(BlockKind::Data, volume, &extents, log);
                 }
             }
             MissedStep::SentLost(volume, extents) => {
@@ -198,7 +198,10 @@ impl Missed {
         }
     }
 
-    fn mark(&mut self, volume: VolumeId, extents: &[Extent]) {
-        extents.iter().for_each(|extent| self.dirty.insert(volume, *extent));
+    /// Makes blocks dirty again, unless their volume has been deleted since.
+    fn mark(&mut self, kind: BlockKind, volume: VolumeId, extents: &[Extent], log: &Log) {
+        for extent in extents.iter().filter(|_| !log.is_deleted(volume)) {
+            self.dirty.add(kind, volume, *extent);
+        }
     }
 }

@@ -15,6 +15,7 @@
 //! A chunk is read in order with the writes that settle, and a later write marks its block again.
 //! So chunks never race with live writes, and the joiner needs no part in commits.
 
+mod blocks;
 mod dirty;
 mod farewell;
 mod freezer;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::time::Instant;
 
-/// A resync that has staged nothing for this long is stuck or queued. Live writes do not wait for
+/// A resync that has staged no data for this long is stuck, queued or sending zeros. Live writes do not wait for
 /// it, and what they add meanwhile is not held against them.
 const MOVING: Duration = Duration::from_secs(1);
 
@@ -46,8 +46,11 @@ impl Pace {
     }
 
     /// A quarter of what is copied lowers the ceiling, or a third in a convoy, and the rest makes
-    /// room for live writes.
+    /// room for live writes. A chunk without data makes them no room, so it must not keep them waiting.
     pub(super) fn note_staged(&mut self, now: Instant, bytes: u64, remaining: u64) {
+        if bytes == 0 {
+            return;
+        }
         let moving = now.since(std::mem::replace(&mut self.last_staged, now)) < MOVING;
         let gained = bytes / if self.in_convoy { 3 } else { 4 };
         self.ceiling = self.ceiling.map(|ceiling| match moving {

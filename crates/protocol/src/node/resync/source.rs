@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::blocks::BlockKind;
 use super::dirty::Address;
 use super::pace::Pace;
 use super::path::Parcel;
@@ -13,7 +14,7 @@ use super::survey::{self, Survey};
 use super::throttle::Urgency;
 use super::{Missed, MissedStep, beyond};
 use crate::config::Seal;
-use crate::extent::{BLOCK, Extent, Piece};
+use crate::extent::{Extent, Piece};
 use crate::ids::{NodeId, VolumeId};
 use crate::membership::{Backlog, Convoy};
 use crate::message::{Attempt, ChunkId, Milestone, Note, PART_MAX, ResyncNote, StagingId, Ticket};
@@ -26,8 +27,10 @@ use crate::store::{Answer, Query};
 use crate::time::Instant;
 use crate::window::cost;
 
-/// Chunks of zeros cost nothing to send, so they grow up to this.
+/// Zeros cross as addresses, so a chunk of them takes this many blocks, and this many runs for each
+/// block that a chunk of data would take.
 const ZERO_CHUNK_BLOCKS: u64 = 1 << 18;
+const ZERO_RUNS_PER_BLOCK: u64 = 64;
 
 /// What a step of a comparison counts for in the window.
 const SURVEY_COST: u64 = PART_MAX;
@@ -54,6 +57,7 @@ enum Phase {
 /// A chunk that is being read, or is on its way.
 struct Flight {
     id: ChunkId,
+    kind: BlockKind,
     volume: VolumeId,
     extents: Vec<Extent>,
     cost: u64,
@@ -83,9 +87,8 @@ pub(super) struct Source {
     /// Set if the joiner can be admitted only together with copies of other shards.
     pub(super) place: Option<Place>,
     last_chunk: ChunkId,
-    cursor: Address,
-    /// How many blocks the next chunk may try, because the last was all zeros.
-    zero_stride: u64,
+    /// A pass sends all the zeros and then all the data, so that no data waits among zeros.
+    cursor: (BlockKind, Address),
     reading: VecDeque<Flight>,
     sent: VecDeque<Flight>,
     survey: Option<Survey>,
@@ -108,8 +111,7 @@ impl Source {
             last_turn: None,
             place: None,
             last_chunk: ChunkId(0),
-            cursor: Address::default(),
-            zero_stride: 0,
+            cursor: Default::default(),
             reading: VecDeque::new(),
             sent: VecDeque::new(),
             survey: None,
@@ -326,31 +328,41 @@ impl Source {
 
     fn end_pass(&mut self, remaining: u64) {
         self.pace.end_pass(remaining);
-        self.cursor = Address::default();
+        self.cursor = Default::default();
     }
 
     fn read_chunk(&mut self, cx: &mut Cx) {
         let blocks = cx.host.resync.path(self.joiner).throttle.chunk_blocks(self.urgency);
         let budget = Extent::of_blocks(0..blocks).len;
         let missed = self.missed(cx);
-        let Some((volume, extents)) = missed.dirty.next(
-            self.cursor,
-            blocks.max(std::mem::take(&mut self.zero_stride)),
-            blocks,
-        ) else {
+        let zeros = |from| {
+            let runs = blocks * ZERO_RUNS_PER_BLOCK;
+            Some((
+                BlockKind::Zeros,
+                missed.dirty.of(BlockKind::Zeros).next(from, ZERO_CHUNK_BLOCKS, runs)?,
+            ))
+        };
+        let data = |from| {
+            Some((BlockKind::Data, missed.dirty.of(BlockKind::Data).next(from, blocks, blocks)?))
+        };
+        let next = match self.cursor {
+            (BlockKind::Zeros, from) => zeros(from).or_else(|| data(Address::default())),
+            (BlockKind::Data, from) => data(from),
+        };
+        let Some((kind, (volume, extents))) = next else {
             match missed.next_to_compare() {
-                Some(_) => self.cursor = Address::default(),
+                Some(_) => self.cursor = Default::default(),
                 None => self.end_pass(missed.data_bytes()),
             }
             return;
         };
         self.last_chunk.0 += 1;
-        self.cursor = (volume, extents.last().map_or(0, |extent| extent.blocks().end));
+        self.cursor = (kind, (volume, extents.last().map_or(0, |extent| extent.blocks().end)));
         let id = self.last_chunk;
         let cost = cost(extents.iter().map(|extent| extent.len).sum::<u64>().min(budget));
         cx.host.resync.window.take(cost);
         cx.host.resync.charge(cost as i64);
-        self.record(cx, MissedStep::Sent { id, volume, extents: extents.clone() });
+        self.record(cx, MissedStep::Sent { id, kind, volume, extents: extents.clone() });
         self.query(
             cx,
             Query::Read { volume, extents: extents.clone(), budget },
@@ -359,6 +371,7 @@ impl Source {
         let began = cx.now;
         self.reading.push_back(Flight {
             id,
+            kind,
             volume,
             extents,
             cost,
@@ -388,7 +401,7 @@ impl Source {
         let pieces = flight.pieces.take().unwrap_or_default();
         let extents = beyond(&std::mem::take(&mut flight.extents), &pieces);
         if let Some(first) = extents.first() {
-            self.cursor = self.cursor.min((volume, first.blocks().start));
+            self.cursor = self.cursor.min((flight.kind, (volume, first.blocks().start)));
             self.record(cx, MissedStep::Unsent { id, volume, extents });
         }
         let lost: Vec<_> = pieces.iter().filter(|it| it.is_lost()).map(Piece::extent).collect();
@@ -396,10 +409,6 @@ impl Source {
             self.record(cx, MissedStep::SentLost(volume, lost));
         }
         flight.payload = pieces.iter().map(Piece::payload).sum();
-        if flight.payload == 0 {
-            let blocks = pieces.iter().map(|piece| piece.extent().len).sum::<u64>() / BLOCK;
-            self.zero_stride = self.zero_stride.max(4 * blocks).min(ZERO_CHUNK_BLOCKS);
-        }
         let bytes = flight.payload + 16 * (1 + pieces.len() as u64);
         cx.host.resync.charge(bytes as i64 - flight.cost as i64);
         let note = self.note(ResyncNote::Chunk { id, volume, pieces, needs: self.room_needed(cx) });

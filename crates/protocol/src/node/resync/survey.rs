@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::MissedStep;
+use super::blocks::BlockKind;
 use crate::extent::{BLOCK, Extent};
 use crate::ids::VolumeId;
 use crate::store::{Digests, Query};
@@ -32,11 +33,13 @@ impl Survey {
                 blocks.remove(block);
             }
         }
-        let mut differing: Vec<Extent> = Vec::new();
-        for block in blocks.range(..next).map(|(block, _)| Extent::of_blocks(*block..block + 1)) {
+        let mut differing: Vec<(BlockKind, Extent)> = Vec::new();
+        for (&block, _) in blocks.range(..next) {
+            let is_listed = ours.blocks.binary_search_by_key(&block, |(block, _)| *block).is_ok();
+            let kind = if is_listed { BlockKind::Data } else { BlockKind::Zeros };
             match differing.last_mut() {
-                Some(run) if run.end() == block.offset => run.len += BLOCK,
-                _ => differing.push(block),
+                Some((of, run)) if *of == kind && run.end() == block * BLOCK => run.len += BLOCK,
+                _ => differing.push((kind, Extent::of_blocks(block..block + 1))),
             }
         }
         Some(MissedStep::Compared { volume: self.volume, differing, next })

@@ -62,7 +62,11 @@ fn the_block() -> Answer {
 fn chunks_that_still_wait_for_the_link_go_with_their_attempt() {
     as_survivor(|cx, _| {
         let ticket = cx.host.new_ticket();
-        cx.copy.missed.get_mut(&OTHER).unwrap().dirty.insert(VOLUME, Extent::of_blocks(0..1));
+        cx.copy.missed.get_mut(&OTHER).unwrap().dirty.add(
+            blocks::BlockKind::Data,
+            VOLUME,
+            Extent::of_blocks(0..1),
+        );
         let mut source = Source::start(cx, OTHER, ticket);
         let begun = ResyncNote::Begun { reached: ChunkId(0), room: u64::MAX, gives_up: false };
         source.handle_note(cx, begun);

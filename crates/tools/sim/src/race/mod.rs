@@ -8,7 +8,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use twinsite_protocol::extent::{BLOCK, Extent};
+use twinsite_protocol::extent::{BLOCK, Content, Extent, Piece};
 use twinsite_protocol::gateway::{Command, GatewayInput, Tag, VolumeAddress};
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId};
 use twinsite_protocol::layout::{Layout, Seat, VolumeSpec};
@@ -57,6 +57,19 @@ struct Race {
 impl Race {
     /// Returns just as the link has been healed.
     fn begin(seed: u64, shards: &[Shard]) -> Race {
+        Race::begin_with(seed, shards, |race, volumes| {
+            for (address, size) in volumes.iter().flat_map(|volume| [*volume; 2]) {
+                race.write(address, size);
+            }
+        })
+    }
+
+    /// The same, but the hosts do only what `during_cut` starts. It gets the volumes and their sizes.
+    fn begin_with(
+        seed: u64,
+        shards: &[Shard],
+        during_cut: impl FnOnce(&mut Race, &[(VolumeAddress, u64)]),
+    ) -> Race {
         let world =
             World::new(TOPOLOGY, Medium::Narrow(LINK), true, Dice::new(seed), Trace::new(false));
         let (layouts, open, resyncs) = Default::default();
@@ -83,9 +96,7 @@ impl Race {
 
         routes_between_sites().for_each(|route| race.world.obstruct(route, Obstacle::Cut));
         race.run_for(ms(3000));
-        for (address, size) in volumes.into_iter().flat_map(|volume| [volume; 2]) {
-            race.write(address, size);
-        }
+        during_cut(&mut race, &volumes);
         race.run_for(ms(2000));
         routes_between_sites().for_each(|route| race.world.clear(route, Obstacle::Cut));
         race
@@ -120,15 +131,24 @@ impl Race {
         self.world.tell(Peer::Node(node), Input::Node(input));
     }
 
+    /// Starts a host that writes to the first `size` bytes of a volume for ever.
     fn write(&mut self, address: VolumeAddress, size: u64) {
-        self.writes += 1;
-        let (tag, offset) = (Tag(self.writes), self.world.dice.below(size / WRITE) * WRITE);
-        let command = Command::Write(sector::fill(tag, Extent { offset, len: WRITE }));
+        let offset = self.world.dice.below(size / WRITE) * WRITE;
+        let data = |tag| sector::fill(tag, Extent { offset, len: WRITE });
+        let tag = self.request(address, data);
         self.open.insert(tag, (address, size));
-        self.world.tell(
-            GATEWAY,
-            Input::Gateway(GatewayInput::Request(tag, address, command, Duration::ZERO)),
-        );
+    }
+
+    fn trim(&mut self, address: VolumeAddress, Extent { offset, len }: Extent) {
+        self.request(address, |_| Piece { offset, content: Content::Zero(len) });
+    }
+
+    fn request(&mut self, address: VolumeAddress, piece: impl FnOnce(Tag) -> Piece) -> Tag {
+        self.writes += 1;
+        let tag = Tag(self.writes);
+        let input = GatewayInput::Request(tag, address, Command::Write(piece(tag)), Duration::ZERO);
+        self.world.tell(GATEWAY, Input::Gateway(input));
+        tag
     }
 
     fn run_for(&mut self, span: Duration) {
@@ -146,8 +166,9 @@ impl Race {
         match notice {
             Notice::Answer { tag, result, .. } => {
                 assert!(result.is_ok(), "a write failed: {result:?}");
-                let (address, size) = self.open.remove(&tag).unwrap();
-                self.write(address, size);
+                if let Some((address, size)) = self.open.remove(&tag) {
+                    self.write(address, size);
+                }
             }
             Notice::Copies(node, copies) => {
                 for CopyStatus { group, resyncs, .. } in copies {

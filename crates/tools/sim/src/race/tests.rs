@@ -1,6 +1,9 @@
 //! The volumes are so small that the hosts keep nearly all of each dirty, so what is left of one
 //! that is not being copied is its size.
 
+use twinsite_protocol::extent::Extent;
+use twinsite_protocol::ids::NodeId;
+use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::status::ResyncState;
 
 use super::{MIB, Race, Shard};
@@ -64,4 +67,32 @@ fn three_groups_in_a_ring_of_nodes_all_end() {
     for seed in SEEDS {
         finish(&mut Race::begin(seed, &shards), &shards, TIMES_MAX);
     }
+}
+
+/// The hosts write to the start of the volume, and the rest of it has been trimmed.
+fn race_after_a_trim(trimmed_mib: u64, written_mib: u64) -> Race {
+    Race::begin_with(0, &[shard(0, 0, written_mib + trimmed_mib)], |race, volumes| {
+        let (address, _) = volumes[0];
+        race.trim(address, Extent { offset: written_mib * MIB, len: trimmed_mib * MIB });
+        (0..2).for_each(|_| race.write(address, written_mib * MIB));
+    })
+}
+
+#[test]
+fn writes_go_on_while_a_large_trim_is_copied() {
+    let mut race = race_after_a_trim(4 << 20, 4);
+    race.run_for(ms(500));
+    for _ in 0..4 {
+        let before = race.writes;
+        race.run_for(ms(2000));
+        assert!(race.writes > before, "no write was answered: {:?}", race.resyncs);
+    }
+    race.finish(0);
+}
+
+#[test]
+fn rewrites_beside_a_trim_need_room_only_once() {
+    let mut race = race_after_a_trim(1024, 1);
+    race.tell(NodeId(1), NodeInput::FreeSpace(2 * MIB));
+    race.finish(0);
 }
