@@ -22,6 +22,7 @@ written when the decision was made, so its figures are of that day. The present 
 - [store-layout](store-layout.md): copied on write, not written in place.
 - [checkpoints-at-scale](checkpoints-at-scale.md): what changes when a node holds terabytes, or fills up.
 - [a-toll-for-small-writes](a-toll-for-small-writes.md): bounding a restart by its work, not its bytes.
+- [trusting-the-disk-less](trusting-the-disk-less.md): one file rolled back or lost, and why a CRC cannot guard a host's blocks.
 - [threads-or-io-uring](threads-or-io-uring.md): why the journal has a thread.
 - [power-loss-as-kill](power-loss-as-kill.md): making a kill lose what was not synced, without root.
 - [repairs-are-checked](repairs-are-checked.md): a scrub that waits for its repairs, and keeps its place in the log.

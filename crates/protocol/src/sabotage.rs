@@ -43,6 +43,14 @@ pub enum Bug {
     TrustOldHeir,
     /// A member has room to repair only one block in each step of the scrub, and drops the rest.
     DropRepairs,
+    /// Each run of the journal takes the last one's salt plus one, and replay accepts batches that overlap.
+    PredictableSalt,
+    /// Recovery takes the first copy of the checkpoint for the current one, without checking.
+    TrustFirstCheckpoint,
+    /// Recovery does not check that the journal and the checkpoint belong together.
+    IgnoreSuperblock,
+    /// Blocks and index pages are guarded by CRC-32C.
+    LinearChecksum,
     /// One of four members goes on alone, although a new term may do without any one of them.
     LoneSurvivorOfFour,
     /// A member's term does without a member that has not left the witness's term.
@@ -74,6 +82,10 @@ impl Bug {
         Bug::UnsavedProgress,
         Bug::TrustOldHeir,
         Bug::DropRepairs,
+        Bug::PredictableSalt,
+        Bug::TrustFirstCheckpoint,
+        Bug::IgnoreSuperblock,
+        Bug::LinearChecksum,
     ];
 }
 

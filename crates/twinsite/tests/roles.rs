@@ -160,7 +160,7 @@ fn each_leaves_a_strange_folder_alone() {
 fn each_refuses_a_folder_of_another_owner_or_format() {
     for setup in ROLES.map(Setup::new) {
         drop(setup.start().unwrap());
-        for marker in ["twinsite format 7 the manager", "twinsite format 99"] {
+        for marker in ["twinsite format 8 the manager", "twinsite format 99"] {
             std::fs::write(setup.dir().join("FORMAT"), marker).unwrap();
             setup.expect_refusal(marker.rsplit(' ').next().unwrap());
         }

@@ -37,7 +37,7 @@ impl Chain {
         }
         Chain::remove_all_but(disk, last)?;
         let slot = last.is_some_and(|last| !last.slot);
-        let empty = Chain { slot, len: 0, sum: checksum::of_bytes(&[]), limit: 0 };
+        let empty = Chain { slot, len: 0, sum: 0, limit: 0 };
         let chain = empty.append(disk, &new.without_map(), new)?;
         Ok(Chain { limit: chain.len + chain.len / 2 + SLACK, ..chain })
     }
@@ -56,7 +56,7 @@ impl Chain {
     fn read(&mut self, disk: &mut impl Disk, file: FileId) -> Result<Option<Vec<u8>>, DiskError> {
         let len = self.len.min(disk.size(file)?.unwrap_or(0));
         let steps = read_in_steps(disk, file, len)?;
-        let good = steps.len() as u64 == self.len && checksum::of_bytes(&steps) == self.sum;
+        let good = steps.len() as u64 == self.len && checksum::extended(0, &steps) == self.sum;
         if !good {
             self.limit = 0;
         }

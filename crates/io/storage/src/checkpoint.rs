@@ -3,15 +3,20 @@
 //! A checkpoint is kept twice, and each copy is replaced atomically, one after the other. Nothing
 //! that the previous checkpoint needs is reused until both are in place. So whichever copy
 //! survives, everything that it needs does too.
+//!
+//! Either copy may have been rolled back, so recovery takes the one that the journal's
+//! [superblock](Superblock) names.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::ids::Lsn;
+use twinsite_protocol::ids::{Lsn, NodeId};
+use twinsite_protocol::sabotage::{self, Bug};
 
 use crate::chain::Chain;
 use crate::checksum;
 use crate::disk::{Disk, DiskError, FileId, read_in_steps, write_in_steps};
-use crate::journal::{Journal, Mark};
+use crate::journal::{Journal, Mark, Superblock};
+use crate::marker::FORMAT;
 use crate::recovery::OpenError;
 use crate::store::{Edition, Sealed, Snapshot, Store};
 
@@ -62,8 +67,10 @@ impl Checkpoint {
         let bare = chain.map(|_| snapshot.without_map());
         let encoded =
             Saved { mark, snapshot: bare.as_ref().unwrap_or(snapshot), state, chain }.encode();
+        Superblock::record_begun(disk, &mark)?;
         write_copy(disk, 0, &encoded)?;
         write_copy(disk, 1, &encoded)?;
+        Superblock::record_completed(disk, &mark)?;
         Chain::remove_all_but(disk, chain)
     }
 
@@ -88,15 +95,21 @@ impl Checkpoint {
 impl Saved<&Snapshot> {
     fn encode(&self) -> Vec<u8> {
         let mut encoded = postcard::to_stdvec(self).expect("a checkpoint can be encoded");
-        encoded.extend(checksum::of_bytes(&encoded).to_le_bytes());
+        encoded.extend(checksum::of_bytes(FORMAT, &encoded).to_le_bytes());
         encoded
     }
 }
 
 impl Saved {
-    /// Loads the newest good copy, with its map.
-    pub(crate) fn load(disk: &mut impl Disk) -> Result<Saved, OpenError> {
-        let mut saved = Saved::choose(disk)?;
+    /// Whether the folder holds a checkpoint that `node` wrote in this format.
+    pub(crate) fn exists_for(disk: &mut impl Disk, node: NodeId) -> Result<bool, DiskError> {
+        let copies = [read_copy(disk, 0)?, read_copy(disk, 1)?];
+        Ok(copies.iter().filter_map(|copy| Saved::decode(copy)).any(|it| it.mark.node == node))
+    }
+
+    /// Loads the best copy, with its map.
+    pub(crate) fn load(disk: &mut impl Disk, superblock: &Superblock) -> Result<Saved, OpenError> {
+        let mut saved = Saved::choose(disk, superblock)?;
         if let Some(chain) = &mut saved.chain {
             let steps = chain.load(disk)?.ok_or(OpenError::RottenCheckpoints)?;
             let whole = saved.snapshot.with_map(&steps).filter(Snapshot::is_sound);
@@ -105,22 +118,28 @@ impl Saved {
         Ok(saved)
     }
 
+    /// Prefers a copy that the superblock names, and then the later. A sequence number alone is not
+    /// enough, because a copy from before the folder was restored or formatted may have a higher one.
+    ///
     /// The other copy is replaced before it can be invalidated, even if it is bad: it may only have
     /// been unreadable for a while.
-    fn choose(disk: &mut impl Disk) -> Result<Saved, OpenError> {
-        let (first, second) = (read_copy(disk, 0)?, read_copy(disk, 1)?);
-        match Saved::decode(&first) {
-            // Copy 0 is always written first, so it is never the older.
-            Some(newest) if first == second => Ok(newest),
-            Some(newest) => Ok(write_copy(disk, 1, &first).map(|()| newest)?),
-            None if intact(&first).or(intact(&second)).is_none() => {
-                Err(OpenError::RottenCheckpoints)
-            }
-            None => {
-                let only = Saved::decode(&second).ok_or(OpenError::NoCheckpoint)?;
-                Ok(write_copy(disk, 0, &second).map(|()| only)?)
-            }
+    fn choose(disk: &mut impl Disk, superblock: &Superblock) -> Result<Saved, OpenError> {
+        let copies = [read_copy(disk, 0)?, read_copy(disk, 1)?];
+        if copies.iter().all(|copy| intact(copy).is_none()) {
+            return Err(OpenError::RottenCheckpoints);
         }
+        let differ = copies[0] != copies[1];
+        let distinct = (0..=u8::from(differ)).zip(&copies);
+        let mut decoded = distinct.filter_map(|(copy, bytes)| Some((copy, Saved::decode(bytes)?)));
+        let best = match sabotage::active(Bug::TrustFirstCheckpoint) {
+            true => decoded.next(),
+            false => decoded.max_by_key(|(_, it)| (superblock.names(&it.mark), it.mark.sequence)),
+        };
+        let (copy, saved) = best.ok_or(OpenError::NoCheckpoint)?;
+        if differ {
+            write_copy(disk, 1 - copy, &copies[usize::from(copy)])?;
+        }
+        Ok(saved)
     }
 
     fn decode(encoded: &[u8]) -> Option<Saved> {
@@ -129,10 +148,10 @@ impl Saved {
     }
 }
 
-/// The body of a copy that passes its checksum.
+/// The body of a copy that passes its checksum, which a copy in another format does not.
 fn intact(encoded: &[u8]) -> Option<&[u8]> {
     let (body, sum) = encoded.split_last_chunk()?;
-    (checksum::of_bytes(body) == u64::from_le_bytes(*sum)).then_some(body)
+    (checksum::of_bytes(FORMAT, body) == u64::from_le_bytes(*sum)).then_some(body)
 }
 
 fn write_copy(disk: &mut impl Disk, copy: u8, encoded: &[u8]) -> Result<(), DiskError> {

@@ -1,28 +1,32 @@
-//! The checksums of the disk format. The tests pin their values.
+//! The checksums of the disk format. All are XXH3, and the tests pin their values.
+//!
+//! A checksum has to tell a block from the one that was in its place before, and hosts choose both.
+//! A CRC cannot do that: it is linear, so all blocks that end in their own CRC have the same one.
 
-use crc_fast::{CrcAlgorithm, checksum_combine, crc32_iscsi, crc64_nvme};
+use twinsite_protocol::extent::BLOCK;
+use twinsite_protocol::sabotage::{self, Bug};
+use twox_hash::XxHash3_64;
 
-/// Guards journal batches and checkpoints.
-pub(crate) fn of_bytes(bytes: &[u8]) -> u64 {
-    crc64_nvme(bytes)
+/// The width of a block's checksum, which is all the room that an entry of the index has for it.
+pub(crate) const BLOCK_SUM_BITS: u32 = 56;
+
+/// Guards journal batches, the superblock and checkpoints. Each `seed` gives a different function.
+pub(crate) fn of_bytes(seed: u64, bytes: &[u8]) -> u64 {
+    XxHash3_64::oneshot_with_seed(seed, bytes)
 }
 
-/// [`of_bytes`] for some bytes whose checksum is `sum`, followed by `more`.
+/// The checksum of a file of whole blocks, after `more` is appended to a part whose checksum is
+/// `sum`. The result does not depend on how the file was divided into appends.
 pub(crate) fn extended(sum: u64, more: &[u8]) -> u64 {
-    checksum_combine(CrcAlgorithm::Crc64Nvme, sum, of_bytes(more), more.len() as u64)
+    more.chunks(BLOCK as usize).fold(sum, of_bytes)
 }
 
 /// Guards a block of data, or a page of the index.
-pub(crate) fn of_block(block: &[u8; 4096]) -> u32 {
-    crc32_iscsi(block)
-}
-
-/// A bijection in which every bit of the input affects every bit of the output.
-pub(crate) fn mix(mut word: u64) -> u64 {
-    for _ in 0..2 {
-        word = (word ^ (word >> 32)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+pub(crate) fn of_block(block: &[u8; BLOCK as usize]) -> u64 {
+    if sabotage::active(Bug::LinearChecksum) {
+        return crc_fast::crc32_iscsi(block).into();
     }
-    word ^ (word >> 32)
+    XxHash3_64::oneshot(block) >> (u64::BITS - BLOCK_SUM_BITS)
 }
 
 #[cfg(test)]
@@ -31,7 +35,8 @@ mod tests {
 
     #[test]
     fn values_never_change() {
-        assert_eq!(of_bytes(b"123456789"), 0xae8b_1486_0a79_9888);
-        assert_eq!(of_block(&[0; _]), 0x98f9_4189);
+        assert_eq!(of_bytes(0, b""), 0x2d06_8005_38d3_94c2);
+        assert_eq!(of_bytes(7, b"123456789"), 0xd445_65a4_7e51_d7cd);
+        assert_eq!(of_block(&[0; _]), 0x93_d76f_e148_c689);
     }
 }

@@ -25,7 +25,7 @@ mod ruins;
 mod store;
 
 pub use checkpoint::Checkpoint;
-pub use disk::{Disk, DiskError, FileDisk, FileId, FileKind, ReadDisk, SimDisk};
+pub use disk::{Disk, DiskError, FileDisk, FileFault, FileId, FileKind, ReadDisk, SimDisk};
 pub use engine::{Engine, EngineOptions};
 pub use folder::{ClaimError, Folder};
 pub use geometry::{Geometry, Shape};

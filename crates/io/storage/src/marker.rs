@@ -1,7 +1,8 @@
-//! The file that says whose folder this is, and in which format: `twinsite format 7 node 3`.
+//! The file that says whose folder this is, and in which format: `twinsite format 8 node 3`.
 //!
 //! Formatting writes a draft of it first and renames the draft last. So a folder with the draft
-//! holds nothing of value, and a folder with neither is never touched unless it is empty.
+//! holds nothing of value, and a folder with neither is never formatted unless it is empty. A node
+//! whose marker is lost writes it again, if a checkpoint shows that the folder is its own.
 
 use std::fmt;
 
@@ -10,8 +11,11 @@ use twinsite_protocol::ids::{GatewayId, NodeId, WitnessId};
 use crate::disk::{Disk, DiskError, FileId};
 use crate::recovery::OpenError;
 
-const PREFIX: &str = "twinsite format 7 ";
-const LEN_MAX: u64 = 128;
+/// Raised with every release that changes what a folder holds.
+pub(crate) const FORMAT: u64 = 8;
+
+/// The length of a marker, with its padding and its newline.
+const LEN: u64 = 65;
 
 /// The process that a folder belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +44,7 @@ pub(crate) fn check_or_format<D: Disk>(
     format: impl FnOnce(&mut D) -> Result<(), DiskError>,
 ) -> Result<(), OpenError> {
     if let Some(len) = disk.size(FileId::Marker)? {
-        let mut text = vec![0; len.min(LEN_MAX) as usize];
+        let mut text = vec![0; len.min(2 * LEN) as usize];
         disk.read_at(FileId::Marker, 0, &mut text)?;
         return check(&String::from_utf8_lossy(&text), owner);
     }
@@ -48,18 +52,41 @@ pub(crate) fn check_or_format<D: Disk>(
         Some(_) => {}
         None => disk.any_name()?.map_or(Ok(()), |name| Err(OpenError::Foreign { name }))?,
     }
+    write_draft(disk, owner)?;
+    format(disk)?;
+    Ok(install_draft(disk)?)
+}
+
+/// Whether the marker is missing or truncated.
+pub(crate) fn is_lost(disk: &mut impl Disk) -> Result<bool, DiskError> {
+    Ok(disk.size(FileId::Marker)?.is_none_or(|len| len < LEN))
+}
+
+/// Writes the marker of a folder that is known to be `owner`'s.
+pub(crate) fn restore(disk: &mut impl Disk, owner: Owner) -> Result<(), DiskError> {
+    write_draft(disk, owner)?;
+    install_draft(disk)
+}
+
+fn write_draft(disk: &mut impl Disk, owner: Owner) -> Result<(), DiskError> {
     // The padding covers whatever an earlier draft said.
-    let text = format!("{:1$}\n", format!("{PREFIX}{owner}"), LEN_MAX as usize / 2);
+    let text = format!("{:1$}\n", format!("{}{owner}", prefix()), LEN as usize - 1);
     disk.write_at(FileId::MarkerDraft, 0, text.as_bytes())?;
     disk.sync(FileId::MarkerDraft)?;
-    disk.sync_folder()?;
-    format(disk)?;
+    disk.sync_folder()
+}
+
+fn install_draft(disk: &mut impl Disk) -> Result<(), DiskError> {
     disk.rename(FileId::MarkerDraft, FileId::Marker)?;
-    Ok(disk.sync_folder()?)
+    disk.sync_folder()
+}
+
+fn prefix() -> String {
+    format!("twinsite format {FORMAT} ")
 }
 
 fn check(text: &str, expected: Owner) -> Result<(), OpenError> {
-    match text.trim_end().strip_prefix(PREFIX) {
+    match text.trim_end().strip_prefix(&prefix()) {
         Some(found) if found == expected.to_string() => Ok(()),
         Some(found) => {
             Err(OpenError::WrongOwner { found: found.escape_debug().collect(), expected })

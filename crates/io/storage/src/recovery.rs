@@ -1,19 +1,27 @@
 //! Starting from whatever a folder holds.
 //!
 //! Recovery ends with a checkpoint that opens a new run of the journal, and until then leaves the
-//! journal untouched. That one atomic step makes all that was replayed durable, records any damage,
-//! and voids every leftover of earlier runs. A crash before it just repeats the same recovery.
+//! journal's batches untouched. That one atomic step makes all that was replayed durable, records any
+//! damage, and voids every leftover of earlier runs. A crash before it just repeats the same recovery.
+//!
+//! Whichever one file has been rolled back, lost or truncated, recovery finds every durable record
+//! or reports damage. It also reports a file of the store that is missing or too short, although it
+//! does not read the store's blocks. The exception is a journal that has lost only its last batches, all written
+//! since the last checkpoint began. The folder is then as it really was at an earlier moment, so
+//! only the witness or another copy can tell.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use twinsite_protocol::extent::BLOCK;
 use twinsite_protocol::ids::{Lsn, NodeId};
 use twinsite_protocol::node::{Ledger, Record};
+use twinsite_protocol::sabotage::{self, Bug};
 use twinsite_protocol::store::Change;
 
 use crate::checkpoint::{Checkpoint, Saved};
 use crate::disk::{Disk, DiskError, FileId};
 use crate::geometry::Geometry;
-use crate::journal::{Journal, Mark, Replay};
+use crate::journal::{Journal, Mark, Replay, Superblock};
 use crate::marker::{self, Owner};
 use crate::store::{Snapshot, Store};
 
@@ -22,7 +30,7 @@ pub struct Recovered<L = Ledger> {
     pub ledger: L,
     /// The last record in the ledger.
     pub last: Lsn,
-    /// Whether durable records were found to be gone. If so, the last record says so.
+    /// Whether durable records or a file of the store are gone, or may be. If so, the last record says so.
     pub damaged: bool,
     pub journal: Journal,
     pub store: Store,
@@ -72,8 +80,8 @@ pub enum OpenError {
     Disk(#[from] DiskError),
 }
 
-/// Formats an empty folder, or replays a used one. `seed` should be unpredictable, so that no
-/// client can write data that passes for a batch of the journal.
+/// Formats an empty folder, or replays a used one. `seed` must be drawn at random for each call, so
+/// that neither a host's data nor a batch of another run can pass for a batch of the new run.
 pub fn recover(
     disk: &mut impl Disk,
     geometry: Geometry,
@@ -91,52 +99,60 @@ pub fn recover_as<L: Fold>(
     seed: u64,
 ) -> Result<Recovered<L>, OpenError> {
     assert!(geometry.is_valid(), "{geometry:?} is not valid");
+    if marker::is_lost(disk)? && Saved::exists_for(disk, node)? {
+        marker::restore(disk, Owner::Node(node))?;
+    }
     marker::check_or_format(disk, Owner::Node(node), |disk| {
-        disk.reserve(FileId::Ring, geometry.journal_bytes)?;
-        disk.sync(FileId::Ring)?;
+        Journal::reserve(disk, geometry)?;
         let mut store = Store::restore(Snapshot::empty(geometry.store), None);
-        open_run(disk, Mark::first(geometry, seed), &mut store, &L::default())
+        open_run(disk, Mark::first(geometry, node, seed), &mut store, &L::default())
     })?;
     // A process that was only killed leaves things that can be read but are not yet durable.
     disk.sync_folder()?;
     disk.sync(FileId::Ring)?;
     disk.sync(FileId::Spill)?;
 
-    let Saved { mark, snapshot, state, chain } = Saved::load(disk)?;
+    let superblock = Superblock::read(disk)?;
+    let Saved { mark, snapshot, state, chain } = Saved::load(disk, &superblock)?;
     let mut ledger: L = postcard::from_bytes(&state)
         .map_err(|reason| OpenError::Undecodable { lsn: mark.lsn, reason })?;
+    let short_files = snapshot.short_files(disk)?;
     let mut store = Store::restore(snapshot, chain);
-    let (last, damaged) = replay(disk, mark, &mut ledger, &mut store)?;
+    let mut replay = Replay::new(mark);
+    while let Some((lsn, encoded)) = replay.next_record(disk)? {
+        let record = postcard::from_bytes(&encoded);
+        let record = record.map_err(|reason| OpenError::Undecodable { lsn, reason })?;
+        apply(&record, &mut ledger, &mut store);
+    }
+    let unchecked = [Bug::IgnoreSuperblock, Bug::TrustFirstCheckpoint].map(sabotage::active);
+    let damaged = !(superblock.names(&mark) || unchecked.contains(&true))
+        || !short_files.is_empty()
+        || replay.stopped_at_damage(disk, &superblock)?;
+    if damaged {
+        apply(&L::damaged(), &mut ledger, &mut store);
+    }
+    let last = Lsn(replay.last().0 + u64::from(damaged));
 
-    let mark = mark.next_run(geometry, last);
-    disk.reserve(FileId::Ring, geometry.journal_bytes)?;
-    disk.sync(FileId::Ring)?;
+    // The files are about to be given their full lengths, so that the damage is reported only once.
+    // If a crash interrupts that, the next recovery must still come to the same verdict.
+    match damaged {
+        true => Superblock::erase(disk)?,
+        false => Superblock::record_completed(disk, &mark)?,
+    }
+    Journal::reserve(disk, geometry)?;
+    for (file, last_block) in short_files {
+        disk.write_at(file, last_block, &[0; BLOCK as usize])?;
+        disk.sync(file)?;
+    }
+    let mark = mark.next_run(geometry, last, seed);
     open_run(disk, mark, &mut store, &ledger)?;
     Ok(Recovered { ledger, last, damaged, journal: Journal::start(disk, mark)?, store })
 }
 
-/// Returns the last record applied, and whether the journal was damaged.
-fn replay<L: Fold, D: Disk>(
-    disk: &mut D,
-    mark: Mark,
-    ledger: &mut L,
-    store: &mut Store,
-) -> Result<(Lsn, bool), OpenError> {
+fn apply<L: Fold>(record: &L::Record, ledger: &mut L, store: &mut Store) {
     let mut changes = Vec::new();
-    let mut apply = |record: L::Record| {
-        ledger.apply(&record, &mut changes);
-        changes.drain(..).for_each(|change| store.apply(change));
-    };
-    let mut replay = Replay::new(mark);
-    while let Some((lsn, encoded)) = replay.next_record(disk)? {
-        let record = postcard::from_bytes(&encoded);
-        apply(record.map_err(|reason| OpenError::Undecodable { lsn, reason })?);
-    }
-    let damaged = replay.stopped_at_damage(disk)?;
-    if damaged {
-        apply(L::damaged());
-    }
-    Ok((Lsn(replay.last().0 + u64::from(damaged)), damaged))
+    ledger.apply(record, &mut changes);
+    changes.into_iter().for_each(|change| store.apply(change));
 }
 
 fn open_run(

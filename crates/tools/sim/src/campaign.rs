@@ -29,6 +29,8 @@ pub struct Options {
     pub decay: bool,
     /// Two nodes lose touch for up to a second, which must split nothing.
     pub blips: bool,
+    /// Single files of the nodes' folders go bad, among many restarts.
+    pub bad_files: bool,
     /// It has an effect only in a build with debug assertions.
     pub bug: Option<Bug>,
 }
@@ -66,6 +68,7 @@ pub fn run(seed: u64, options: Options) -> Run {
     let scenario = match options {
         Options { decay: true, .. } => Scenario::decay,
         Options { blips: true, .. } => Scenario::blip,
+        Options { bad_files: true, .. } => Scenario::bad_files,
         _ => Scenario::draw,
     };
     let mut simulation = Simulation::new(seed, scenario, Trace::new(options.trace));

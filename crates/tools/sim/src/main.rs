@@ -47,6 +47,9 @@ struct Arguments {
     /// Have two nodes lose touch for up to a second, which must split nothing.
     #[arg(long, conflicts_with = "decay")]
     blips: bool,
+    /// Run only scenarios in which single files are rolled back, lost or miswritten.
+    #[arg(long, conflicts_with_all = ["decay", "blips"])]
+    bad_files: bool,
     /// Plant a deliberate bug, such as AckBeforeSync.
     #[arg(long, value_parser = parse_bug)]
     bug: Option<Bug>,
@@ -62,8 +65,8 @@ fn parse_bug(name: &str) -> Result<Bug, String> {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let Arguments { trace, beats, decay, blips, bug, .. } = arguments;
-    let options = Options { trace, beats, decay, blips, bug };
+    let Arguments { trace, beats, decay, blips, bad_files, bug, .. } = arguments;
+    let options = Options { trace, beats, decay, blips, bad_files, bug };
     let (text, passed) = match arguments.seed {
         Some(seed) if arguments.trace => {
             let run = twinsite_sim::run(seed, options);

@@ -11,6 +11,7 @@ use twinsite_protocol::layout::{Layout, Resume, Seat, WhenStale};
 use crate::actors::draw_first_seats;
 use crate::agenda::{Time, ms};
 use crate::dice::Dice;
+use crate::evidence::sector::Pattern;
 use crate::topology::Topology;
 use crate::world::Medium;
 
@@ -27,6 +28,8 @@ pub(crate) struct Scenario {
     /// When faults may begin, and when they all end.
     pub(crate) storm: std::ops::Range<Time>,
     pub(crate) load: Load,
+    /// What all the hosts' sectors look like. With `None`, each write draws its own.
+    pub(crate) pattern: Option<Pattern>,
     pub(crate) medium: Medium,
 }
 
@@ -86,6 +89,10 @@ pub(crate) enum Fault {
     BitRot,
     /// Much of a running node's data rots.
     Decay,
+    /// One of a node's files is rolled back, lost or truncated, or a write to it goes astray.
+    BadFile,
+    /// The same for the marker or one copy of the checkpoint or map, which must lose nothing.
+    BadRedundantFile,
     OldNodeDisk,
     EmptyNodeDisk,
     OldWitnessDisk,
@@ -100,7 +107,7 @@ impl Fault {
     const CLEAN: [Fault; 5] =
         [Fault::LinkCut, Fault::OneWayCut, Fault::SiteLoss, Fault::NodeKill, Fault::Departure];
     const BENIGN: [Fault; 3] = [Fault::Lag, Fault::SlowDisk, Fault::WitnessKill];
-    const OTHERS: [Fault; 22] = [
+    const OTHERS: [Fault; 24] = [
         Fault::PairCut,
         Fault::WitnessCut,
         Fault::Isolation,
@@ -117,6 +124,8 @@ impl Fault {
         Fault::FullDisk,
         Fault::FailedSync,
         Fault::BitRot,
+        Fault::BadFile,
+        Fault::BadRedundantFile,
         Fault::OldNodeDisk,
         Fault::EmptyNodeDisk,
         Fault::OldWitnessDisk,
@@ -164,7 +173,9 @@ impl Scenario {
         for layout in layouts.iter_mut().filter(|_| moves) {
             layout.seats = draw_first_seats(dice, &layout.seats);
         }
-        Scenario { topology, layouts, seats, moves, weather, storm: start..end, load, medium }
+        let pattern = dice.chance(0.7).then(|| dice.one_of(&Pattern::ALL));
+        let storm = start..end;
+        Scenario { topology, layouts, seats, moves, weather, storm, load, pattern, medium }
     }
 
     /// Rot is mended at the first read, so it meets a resync only if there is much of both.
@@ -185,6 +196,29 @@ impl Scenario {
             weather: Weather::Stormy { faults, gap, ambush },
             storm: ms(3000)..dice.within(ms(8000)..=ms(20_000)),
             load: dice.one_of(&[Load::Small, Load::Large]),
+            pattern: None,
+            medium: Medium::Values,
+        }
+    }
+
+    /// Files go bad again and again, among many restarts, and mostly under data that has its own CRC.
+    pub(crate) fn bad_files(dice: &mut Dice) -> Scenario {
+        let topology = Topology { nodes: dice.one_of(&[2, 2, 4]), gateways: 2, witnesses: 1 };
+        let layout = draw_layout(dice, 0, topology, 1);
+        let others =
+            [Fault::BadRedundantFile, Fault::OldNodeDisk, Fault::EmptyNodeDisk, Fault::Blackout];
+        let others = Fault::CLEAN.into_iter().chain(others).filter(|_| dice.chance(0.2));
+        let faults = others.chain([Fault::BadFile, Fault::BadFile, Fault::PowerLoss]).collect();
+        let (gap, ambush) = (dice.spread(ms(1500)..=ms(4000)), dice.one_of(&[0.0, 0.02, 0.06]));
+        Scenario {
+            topology,
+            seats: vec![layout.seats.clone()],
+            layouts: vec![layout],
+            moves: false,
+            weather: Weather::Stormy { faults, gap, ambush },
+            storm: ms(3000)..dice.within(ms(20_000)..=ms(45_000)),
+            load: dice.one_of(&[Load::Small, Load::Large]),
+            pattern: dice.chance(0.6).then_some(Pattern::OwnCrc),
             medium: Medium::Values,
         }
     }
@@ -201,6 +235,7 @@ impl Scenario {
             weather: Weather::Benign(Fault::Blip),
             storm: ms(3000)..ms(7000),
             load: Load::Small,
+            pattern: None,
             medium: Medium::Values,
         }
     }

@@ -184,6 +184,9 @@ impl Simulation {
             Notice::Paused(peer) => referee.on_pause(peer),
             Notice::Resumed(peer) => referee.on_resume(world, peer),
             Notice::Aborted(node) => self.nemesis.on_abort(world, Peer::Node(node)),
+            Notice::Recovered { node, before, last, damaged } => {
+                p9_recovery::on_recovery(node, &before, last, damaged)?
+            }
             Notice::Did(peer, mark) => self.mark(peer, mark),
             Notice::Copies(node, copies) => self.take_copies(node, copies)?,
             Notice::Admitted(node, group) => {

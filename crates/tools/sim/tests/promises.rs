@@ -37,6 +37,13 @@ fn every_promise_holds() {
         "disk CrashInsideStep",
         "disk JournalDamaged",
         "disk Stalled",
+        "fault BadFile",
+        "fault BadRedundantFile",
+        "file RolledBack",
+        "file Lost",
+        "file Truncated",
+        "file DroppedWrite",
+        "file MisplacedWrite",
     ] {
         assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
     }
@@ -47,6 +54,16 @@ fn resync_spreads_no_rot_and_ends_despite_it() {
     let summary = sweep(0..SEEDS / 3, Options { decay: true, ..Options::default() }, cores(), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
     for state in ["copy Repaired", "admission WithLostSectors"] {
+        assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
+    }
+}
+
+#[test]
+fn a_bad_file_never_gives_a_wrong_answer() {
+    let options = Options { bad_files: true, ..Options::default() };
+    let summary = sweep(0..SEEDS / 3, options, cores(), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    for state in ["copy Repaired", "disk JournalDamaged"] {
         assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
     }
 }
@@ -69,6 +86,7 @@ fn every_deliberate_bug_is_caught() {
     let is_caught = |bug: &Bug| {
         let sound = Options {
             decay: matches!(bug, Bug::SealInDoubt | Bug::DropRepairs),
+            bad_files: matches!(bug, Bug::PredictableSalt | Bug::LinearChecksum),
             ..Options::default()
         };
         let summary = sweep(0..SEEDS_MAX, Options { bug: Some(*bug), ..sound }, cores(), 1);

@@ -9,7 +9,7 @@ use std::fmt;
 pub(crate) use file::DIRECT_ALIGN;
 pub use file::FileDisk;
 pub(crate) use health::Health;
-pub use sim::SimDisk;
+pub use sim::{FileFault, SimDisk};
 
 /// Every file is endless and reads as zeros where it was never written, even if it is missing.
 pub trait ReadDisk {

@@ -107,7 +107,7 @@ mod tests {
 
     use bytes::Bytes;
     use twinsite_protocol::extent::{Content, Extent, Piece};
-    use twinsite_protocol::ids::VolumeId;
+    use twinsite_protocol::ids::{NodeId, VolumeId};
     use twinsite_protocol::store::{Answer, Change, Query};
 
     use super::super::threads::Threads;
@@ -131,7 +131,7 @@ mod tests {
         let begin = |byte| {
             let mut store = lock(&store);
             store.apply(Change::Write { volume, piece: piece(byte) });
-            to_marks.send(Mark::first(Geometry::TINY, 0)).unwrap();
+            to_marks.send(Mark::first(Geometry::TINY, NodeId(0), 0)).unwrap();
             to_saver.send((store.begin_checkpoint(), Unencoded::new(Bytes::new))).unwrap();
         };
         let is_finish = |job| matches!(job, JournalJob::FinishCheckpoint);

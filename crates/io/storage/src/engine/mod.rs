@@ -145,7 +145,7 @@ impl Engine {
         if damaged {
             tracing::error!(
                 kept = last.0 - 1,
-                "the journal is damaged and its later records are lost"
+                "a file is damaged, missing or old, so data may be lost; run `group verify` on this node's groups"
             );
         }
 

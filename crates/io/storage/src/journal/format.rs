@@ -3,13 +3,18 @@
 //! A batch is a [`Header`], then records that each follow their 4-byte length, then padding. It
 //! lies at the [`Cursor`] where the one before it ended: in the ring, or else in the spill file.
 //! The header names that cursor and is checksummed with the run's salt, so neither an earlier lap
-//! nor an earlier run can pass for it.
+//! nor another run can pass for it. Each run draws its salt at random. A salt that followed from the
+//! checkpoint would be used again if the checkpoint were rolled back.
+//!
+//! The ring follows the [superblock](super::superblock) in its file.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::ids::Lsn;
+use twinsite_protocol::ids::{Lsn, NodeId};
+use twinsite_protocol::sabotage::{self, Bug};
 
+use super::superblock::{SUPERBLOCK_LEN, Stamp};
 use crate::checksum;
 use crate::disk::FileId;
 use crate::geometry::Geometry;
@@ -34,7 +39,8 @@ pub(super) enum Place {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Run {
     pub(super) geometry: Geometry,
-    salt: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub(super) salt: u64,
 }
 
 /// The journal's part of a checkpoint: the records after `lsn` are found from `cursor` on.
@@ -43,6 +49,9 @@ pub(crate) struct Mark {
     pub(super) run: Run,
     pub(super) cursor: Cursor,
     pub(crate) lsn: Lsn,
+    /// How many checkpoints came before this one.
+    pub(crate) sequence: u64,
+    pub(crate) node: NodeId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,18 +64,29 @@ pub(super) struct Header {
 }
 
 impl Mark {
-    pub(crate) fn first(geometry: Geometry, salt: u64) -> Mark {
-        Mark { run: Run { geometry, salt }, cursor: Cursor::default(), lsn: Lsn(0) }
+    pub(crate) fn first(geometry: Geometry, node: NodeId, salt: u64) -> Mark {
+        let run = Run { geometry, salt };
+        Mark { run, cursor: Cursor::default(), lsn: Lsn(0), sequence: 0, node }
     }
 
     /// Whether replay can start here without its counters overflowing.
     pub(crate) fn is_sound(&self) -> bool {
-        let counters = [self.cursor.ring, self.cursor.spill, self.lsn.0];
+        let counters = [self.cursor.ring, self.cursor.spill, self.lsn.0, self.sequence];
         self.run.geometry.is_valid() && counters.iter().all(|count| *count < 1 << 62)
     }
 
-    pub(crate) fn next_run(self, geometry: Geometry, lsn: Lsn) -> Mark {
-        Mark { lsn, ..Mark::first(geometry, self.run.salt.wrapping_add(1)) }
+    /// The mark of the checkpoint that ends a recovery. `seed` must be random.
+    pub(crate) fn next_run(self, geometry: Geometry, lsn: Lsn, seed: u64) -> Mark {
+        let salt = match sabotage::active(Bug::PredictableSalt) {
+            true => self.run.salt.wrapping_add(1),
+            false => checksum::of_bytes(seed, &self.run.salt.to_le_bytes()),
+        };
+        Mark { lsn, sequence: self.sequence + 1, ..Mark::first(geometry, self.node, salt) }
+    }
+
+    /// Tells this checkpoint from every other, in this folder or elsewhere.
+    pub(super) fn stamp(&self) -> Stamp {
+        Stamp { salt: self.run.salt, count: self.sequence }
     }
 }
 
@@ -94,27 +114,30 @@ impl Run {
     ) -> impl Iterator<Item = (FileId, u64, Range<usize>)> + use<> {
         let size = self.geometry.journal_bytes;
         let (file, offset, room) = match place {
-            Place::Ring => (FileId::Ring, cursor.ring % size, size - cursor.ring % size),
+            Place::Ring => {
+                (FileId::Ring, SUPERBLOCK_LEN + cursor.ring % size, size - cursor.ring % size)
+            }
             Place::Spill => (FileId::Spill, cursor.spill, u64::MAX),
         };
         let cut = room.min(len as u64) as usize;
-        [(file, offset, 0..cut), (file, 0, cut..len)].into_iter().filter(|part| !part.2.is_empty())
+        [(file, offset, 0..cut), (file, SUPERBLOCK_LEN, cut..len)]
+            .into_iter()
+            .filter(|part| !part.2.is_empty())
     }
 
-    /// Stands where other formats have a magic number, and is the first word of every header.
-    fn tag(&self) -> u64 {
-        checksum::mix(self.salt) | 1 << 63
+    pub(super) fn checksum(&self, bytes: &[u8]) -> u64 {
+        checksum::of_bytes(self.salt, bytes)
     }
 }
 
 impl Header {
     pub(super) fn encode(&self, run: &Run) -> [u8; HEADER_LEN] {
         let Header { cursor, after, body_len, body_sum } = *self;
-        let words = [run.tag(), cursor.ring, cursor.spill, after.0, body_len, body_sum];
+        let words = [run.salt, cursor.ring, cursor.spill, after.0, body_len, body_sum];
         let mut encoded = [0; HEADER_LEN];
         let (fields, sum) = encoded.split_at_mut(HEADER_LEN - size_of::<u64>());
         fields.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
-        sum.copy_from_slice(&checksum::of_bytes(fields).to_le_bytes());
+        sum.copy_from_slice(&run.checksum(fields).to_le_bytes());
         encoded
     }
 
@@ -127,6 +150,6 @@ impl Header {
             body_len: word(4),
             body_sum: word(5),
         };
-        (word(0) == run.tag() && header.encode(run) == encoded).then_some(header)
+        (word(0) == run.salt && header.encode(run) == encoded).then_some(header)
     }
 }

@@ -12,6 +12,7 @@
 
 mod format;
 mod replay;
+mod superblock;
 
 use std::collections::VecDeque;
 
@@ -25,8 +26,10 @@ use twinsite_protocol::node::Record;
 pub(crate) use self::format::Mark;
 use self::format::{Cursor, HEADER_LEN, Header, LENGTH_LEN, Place, Run};
 pub(crate) use self::replay::Replay;
-use crate::checksum;
+use self::superblock::SUPERBLOCK_LEN;
+pub(crate) use self::superblock::Superblock;
 use crate::disk::{DIRECT_ALIGN, Disk, DiskError, FileId};
+use crate::geometry::Geometry;
 
 /// The disk can take it as it is, with no copy.
 type Buffer = AVec<u8, ConstAlign<DIRECT_ALIGN>>;
@@ -38,6 +41,8 @@ const SPARES_MAX: usize = 2;
 /// asks [`take_checkpoint_due`](Journal::take_checkpoint_due).
 pub struct Journal {
     run: Run,
+    /// The mark of the last checkpoint that has begun.
+    mark: Mark,
     /// Where the last checkpoint's replay starts. The ring is in use from here to `head`.
     tail: Cursor,
     /// The end of the last durable batch.
@@ -86,11 +91,18 @@ pub struct Batch {
 }
 
 impl Journal {
+    /// Gives the journal's file its full length, so that no later write to it needs space.
+    pub(crate) fn reserve(disk: &mut impl Disk, geometry: Geometry) -> Result<(), DiskError> {
+        disk.reserve(FileId::Ring, SUPERBLOCK_LEN + geometry.journal_bytes)?;
+        disk.sync(FileId::Ring)
+    }
+
     /// Begins a run whose first checkpoint has been saved.
     pub(crate) fn start(disk: &mut impl Disk, mark: Mark) -> Result<Journal, DiskError> {
         disk.remove(FileId::Spill)?;
         Ok(Journal {
             run: mark.run,
+            mark,
             tail: mark.cursor,
             head: mark.cursor,
             history: VecDeque::new(),
@@ -153,7 +165,7 @@ impl Journal {
         let place = self.next_place()?;
         let Draft { mut bytes, last, toll } = self.queue.pop_front()?;
         let body = &bytes[HEADER_LEN..];
-        let (body_len, body_sum) = (body.len() as u64, checksum::of_bytes(body));
+        let (body_len, body_sum) = (body.len() as u64, self.run.checksum(body));
         let header = Header { cursor: self.head, after: self.durable, body_len, body_sum };
         bytes[..HEADER_LEN].copy_from_slice(&header.encode(&self.run));
         bytes.resize(self.run.batch_len(body_len) as usize, 0);
@@ -217,7 +229,8 @@ impl Journal {
         let (tail, toll) =
             covered.fold((self.tail, 0), |(_, sum), (_, end, toll)| (end, sum + toll));
         self.checkpoint = Progress::Saving { tail, toll };
-        Mark { run: self.run, cursor: tail, lsn }
+        self.mark = Mark { cursor: tail, lsn, sequence: self.mark.sequence + 1, ..self.mark };
+        self.mark
     }
 
     pub(crate) fn finish_checkpoint(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
@@ -293,10 +306,14 @@ impl Batch {
     }
 
     pub fn sync(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
-        match self.place {
-            Place::Ring => disk.sync(FileId::Ring),
-            Place::Spill if self.cursor.spill > 0 => disk.sync(FileId::Spill),
-            Place::Spill => disk.sync(FileId::Spill).and_then(|()| disk.sync_folder()),
+        if self.place == Place::Ring {
+            return disk.sync(FileId::Ring);
         }
+        disk.sync(FileId::Spill)?;
+        if self.cursor.spill == 0 {
+            disk.sync_folder()?;
+        }
+        let end = self.cursor.advanced(Place::Spill, self.bytes.len() as u64);
+        Superblock::record_spill(disk, &self.run, end)
     }
 }

@@ -7,9 +7,10 @@
 
 use bytes::{Buf, Bytes};
 use twinsite_protocol::ids::Lsn;
+use twinsite_protocol::sabotage::{self, Bug};
 
 use super::format::{Cursor, HEADER_LEN, Header, Mark, Place, Run};
-use crate::checksum;
+use super::superblock::{SUPERBLOCK_LEN, Superblock};
 use crate::disk::{Disk, DiskError, FileId, salvage};
 use crate::recovery::OpenError;
 
@@ -25,13 +26,23 @@ pub(crate) struct Replay {
     /// What is left of the last good batch, and the record before that.
     body: Bytes,
     body_after: Lsn,
+    /// Whether no batch has been read yet. Only the first may begin before the checkpoint's record.
+    at_start: bool,
     /// Whether the next batch might be in a sector that cannot be read.
     unreadable: bool,
 }
 
 impl Replay {
-    pub(crate) fn new(Mark { run, cursor, lsn }: Mark) -> Replay {
-        Replay { run, cursor, last: lsn, body: Bytes::new(), body_after: lsn, unreadable: false }
+    pub(crate) fn new(Mark { run, cursor, lsn, .. }: Mark) -> Replay {
+        Replay {
+            run,
+            cursor,
+            last: lsn,
+            body: Bytes::new(),
+            body_after: lsn,
+            at_start: true,
+            unreadable: false,
+        }
     }
 
     pub(crate) fn last(&self) -> Lsn {
@@ -56,7 +67,9 @@ impl Replay {
             if !self.load_batch(disk, Place::Ring)? && !self.load_batch(disk, Place::Spill)? {
                 return Ok(None);
             }
-            if self.body_after > self.last {
+            let may_overlap =
+                std::mem::take(&mut self.at_start) || sabotage::active(Bug::PredictableSalt);
+            if self.body_after > self.last || self.body_after < self.last && !may_overlap {
                 return Err(OpenError::BadBatch { after: self.last });
             }
         }
@@ -68,12 +81,17 @@ impl Replay {
     }
 
     /// To be asked once there is no next record.
-    pub(crate) fn stopped_at_damage(&self, disk: &mut impl Disk) -> Result<bool, DiskError> {
-        let ring_len = self.run.geometry.journal_bytes;
+    pub(crate) fn stopped_at_damage(
+        &self,
+        disk: &mut impl Disk,
+        superblock: &Superblock,
+    ) -> Result<bool, DiskError> {
+        let ring_end = SUPERBLOCK_LEN + self.run.geometry.journal_bytes;
         let spill_len = disk.size(FileId::Spill)?.unwrap_or(0);
         Ok(self.unreadable
-            || disk.size(FileId::Ring)?.unwrap_or(0) < ring_len
-            || self.has_later_header(disk, FileId::Ring, 0, ring_len)?
+            || disk.size(FileId::Ring)?.unwrap_or(0) < ring_end
+            || self.cursor.spill < superblock.spilled(&self.run)
+            || self.has_later_header(disk, FileId::Ring, SUPERBLOCK_LEN, ring_end)?
             || self.has_later_header(disk, FileId::Spill, self.cursor.spill, spill_len)?)
     }
 
@@ -91,7 +109,7 @@ impl Replay {
         let len = self.run.batch_len(header.body_len);
         self.read_up_to(disk, place, &mut batch, len)?;
         let body = Bytes::from(batch).slice(HEADER_LEN..HEADER_LEN + header.body_len as usize);
-        if checksum::of_bytes(&body) != header.body_sum {
+        if self.run.checksum(&body) != header.body_sum {
             return Ok(false);
         }
         (self.body, self.body_after) = (body, header.after);

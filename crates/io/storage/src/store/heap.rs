@@ -96,6 +96,16 @@ impl Heap {
         (0..).zip(&self.used).filter(|(_, used)| used.is_empty()).map(|(at, _)| (self.kind, at))
     }
 
+    /// For each file that has a block in use, the offset of the last such block.
+    pub(super) fn last_blocks(&self) -> impl Iterator<Item = (FileId, u64)> {
+        let per_file = self.shape.segments_per_file as usize;
+        self.used.chunks(per_file).enumerate().filter_map(move |(file, segments)| {
+            let last = segments.iter().rposition(|used| !used.is_empty())?;
+            let first_block = (file * per_file + last) as u64 * self.shape.segment_blocks;
+            Some(self.locate(Address(first_block + segments[last].runs().last()?.end - 1)))
+        })
+    }
+
     pub(super) fn is_sound(&self, kind: HeapKind) -> bool {
         let whole = || Mask::of(0..self.shape.segment_blocks);
         self.kind == kind

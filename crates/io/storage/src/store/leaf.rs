@@ -16,12 +16,16 @@ pub(super) type Block = [u8; BLOCK as usize];
 
 const ENTRY_LEN: usize = 16;
 
+/// Where an entry's address begins, above its lost sectors, its block and its checksum. The 40 bits
+/// that are left address 4 PiB.
+const ADDRESS_SHIFT: u32 = 32 + checksum::BLOCK_SUM_BITS;
+
 /// One block of a layer.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Entry {
     pub(super) block: u64,
     pub(super) address: Address,
-    pub(super) sum: u32,
+    pub(super) sum: u64,
     /// A bit for each sector that was unreadable already when the block was written.
     pub(super) lost: u8,
 }
@@ -34,7 +38,8 @@ pub(super) struct Leaf {
     reach: u32,
     pub(super) entries: u16,
     pub(super) page: Address,
-    sum: u32,
+    #[serde(with = "postcard::fixint::le")]
+    sum: u64,
 }
 
 impl Leaf {
@@ -95,7 +100,8 @@ impl Leaf {
 
 impl Entry {
     fn encode(&self, first: u64) -> [u8; ENTRY_LEN] {
-        let word = u128::from(self.address.0) << 64
+        assert!(self.address.0 >> (u128::BITS - ADDRESS_SHIFT) == 0, "the store is too large");
+        let word = u128::from(self.address.0) << ADDRESS_SHIFT
             | u128::from(self.sum) << 32
             | u128::from(self.block - first) << 8
             | u128::from(self.lost);
@@ -106,8 +112,8 @@ impl Entry {
         let word = u128::from_le_bytes(*bytes);
         Entry {
             block: first + u64::from(word as u32 >> 8),
-            address: Address((word >> 64) as u64),
-            sum: (word >> 32) as u32,
+            address: Address((word >> ADDRESS_SHIFT) as u64),
+            sum: (word >> 32) as u64 & ((1 << checksum::BLOCK_SUM_BITS) - 1),
             lost: word as u8,
         }
     }

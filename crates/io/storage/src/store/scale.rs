@@ -15,7 +15,7 @@ use super::layer::Layer;
 use super::leaf::Leaf;
 use super::mask::Mask;
 use crate::chain::Chain;
-use crate::checksum::mix;
+use crate::checksum;
 use crate::disk::{FileDisk, SimDisk};
 use crate::geometry::Geometry;
 
@@ -26,9 +26,15 @@ const VOLUME_LEAVES: u64 = (64 << 30) / BLOCK / ENTRIES;
 /// Half a ring of random writes, each to a leaf of its own.
 const WRITES: u64 = 60_000;
 
+/// A pseudo-random number that depends only on `seed`.
+fn mix(seed: u64) -> u64 {
+    checksum::of_bytes(0, &seed.to_le_bytes())
+}
+
 fn leaf(number: u64, salt: u64) -> Leaf {
     let noise = mix(number ^ salt << 32);
-    let fields = (number % VOLUME_LEAVES * 256, 255u32, ENTRIES as u16, noise >> 40, noise as u32);
+    let fields =
+        (number % VOLUME_LEAVES * 256, 255u32, ENTRIES as u16, noise >> 40, noise.to_le_bytes());
     postcard::from_bytes(&postcard::to_stdvec(&fields).unwrap()).unwrap()
 }
 

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use twinsite_protocol::extent::BLOCK;
 
 use super::heap::{Heap, HeapKind, Unwanted};
 use super::layer::{self, Layer};
 use super::leaf::Leaf;
 use super::stacks::{LayerId, Stacks};
+use crate::disk::{Disk, DiskError, FileId};
 use crate::geometry::Shape;
 
 pub(super) type Layers = BTreeMap<LayerId, Arc<Layer>>;
@@ -46,6 +48,20 @@ impl Snapshot {
             && self.layers.values().all(|layer| layer.is_sound(shape))
             && self.doomed.iter().all(|leaf| layer::is_sound(leaf.blocks(), shape))
             && self.index.holds_once_each(self.leaves().map(|leaf| leaf.page))
+    }
+
+    /// The files that are missing or end too soon, each with the offset of its last block in use.
+    pub(crate) fn short_files(
+        &self,
+        disk: &mut impl Disk,
+    ) -> Result<Vec<(FileId, u64)>, DiskError> {
+        let mut short = Vec::new();
+        for (file, last) in self.data.last_blocks().chain(self.index.last_blocks()) {
+            if disk.size(file)?.unwrap_or(0) < last + BLOCK {
+                short.push((file, last));
+            }
+        }
+        Ok(short)
     }
 
     fn leaves(&self) -> impl Iterator<Item = &Leaf> {

@@ -7,6 +7,9 @@ use twinsite_storage::{Disk, FileId, FileKind, Geometry, OpenError, ReadDisk, Si
 use crate::model::{Model, Op, SECTORS, Sector};
 use crate::rig::{GEOMETRY, Rig, dice};
 
+/// Where the ring begins in its file, after the superblock.
+const RING_START: u64 = 3 * 4096;
+
 fn filler(byte: u8, len: usize) -> Op {
     Op::Filler(vec![byte; len])
 }
@@ -47,7 +50,7 @@ fn a_queue_far_longer_than_the_ring_does_not_deadlock() {
     let mut rig = Rig::new(GEOMETRY);
     rig.run((0..200).map(|byte| filler(byte, 100 * usize::from(byte))));
     rig.checkpoint();
-    assert!(rig.disk.bytes_used(FileKind::Journal) <= 2 * GEOMETRY.journal_bytes);
+    assert!(rig.disk.bytes_used(FileKind::Journal) <= RING_START + 2 * GEOMETRY.journal_bytes);
     assert_eq!(Rig::recover(&mut rig.disk, GEOMETRY).unwrap().ops, rig.ops);
 }
 
@@ -87,7 +90,7 @@ fn the_ring_can_change_size_at_a_restart() {
 fn damage_is_recorded_exactly_once_wherever_recovery_crashes() {
     for batch in 0..5 {
         let mut rig = five_batches();
-        overwrite(&mut rig.disk, FileId::Ring, batch as u64 * 1024 + 80, b"rot");
+        overwrite(&mut rig.disk, FileId::Ring, RING_START + batch as u64 * 1024 + 80, b"rot");
         let expected = [&rig.ops[..batch], &[Op::Damaged]].concat();
         for operations in 0.. {
             let mut disk = rig.disk.clone();
@@ -114,10 +117,10 @@ fn a_torn_batch_of_an_earlier_run_never_comes_back() {
     let mut rig = Rig::new(Geometry::TINY);
     rig.run([filler(1, 100)]);
     let mut batch = [0; 512];
-    rig.disk.read_at(FileId::Ring, 0, &mut batch).unwrap();
-    overwrite(&mut rig.disk, FileId::Ring, 0, &[0; 1024]);
+    rig.disk.read_at(FileId::Ring, RING_START, &mut batch).unwrap();
+    overwrite(&mut rig.disk, FileId::Ring, RING_START, &[0; 1024]);
     let mut rig = Rig::recover(&mut rig.disk, Geometry::TINY).unwrap();
-    overwrite(&mut rig.disk, FileId::Ring, 0, &batch);
+    overwrite(&mut rig.disk, FileId::Ring, RING_START, &batch);
     assert_eq!(Rig::recover(&mut rig.disk, Geometry::TINY).unwrap().ops, []);
 }
 
@@ -251,7 +254,7 @@ proptest! {
         let mut rig = five_batches();
         for (file, anywhere, near_start, bytes) in scribbles {
             let (file, offset) = [
-                (FileId::Ring, anywhere),
+                (FileId::Ring, RING_START + anywhere),
                 (FileId::Spill, near_start),
                 (FileId::Checkpoint(0), near_start),
                 (FileId::Checkpoint(1), near_start),

@@ -2,6 +2,7 @@
 
 mod crashes;
 mod engine;
+mod file_faults;
 mod folder;
 mod forgery;
 mod journal;

@@ -50,8 +50,10 @@ impl Rig {
     }
 
     pub(crate) fn recover(disk: &mut SimDisk, geometry: Geometry) -> Result<Rig, OpenError> {
+        // Like a real node, it has a different seed at each start.
+        let seed = disk.operations();
         let Recovered { ledger: History(ops), last, journal, store, .. } =
-            recover_as(disk, geometry, NodeId(1), 7)?;
+            recover_as(disk, geometry, NodeId(1), seed)?;
         assert_eq!(last.0, ops.len() as u64);
         let (disk, durable, applied) = (disk.clone(), ops.len(), ops.len());
         Ok(Rig {

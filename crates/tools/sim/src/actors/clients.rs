@@ -147,9 +147,16 @@ impl Clients {
         trace!(world, "request", "{request}");
         evidence.history.issue(request);
         let zeros = Piece { offset: extent.offset, content: Content::Zero(extent.len) };
+        let pattern = evidence.scenario.pattern;
+        let pattern = pattern.unwrap_or_else(|| world.dice.one_of(&sector::Pattern::ALL));
         let command = match verb {
             Verb::Read => Command::Read(extent),
-            Verb::Write => Command::Write(sector::fill(tag, extent)),
+            Verb::Write => Command::Write(sector::fill(tag, extent, pattern)),
+            // A host may also write zeros as ordinary data.
+            Verb::Zero if extent.len < LARGE && world.dice.chance(0.3) => {
+                let content = Content::Data(vec![0; extent.len as usize].into());
+                Command::Write(Piece { content, ..zeros })
+            }
             Verb::Zero => Command::Write(zeros),
             Verb::Map => Command::Map(extent),
         };

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use twinsite_protocol::extent::{Content, Extent, SECTOR, VOLUME_SIZE_MAX};
 use twinsite_protocol::gateway::Failure;
-use twinsite_protocol::ids::{GroupId, NodeId, Peer};
+use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer};
 use twinsite_protocol::layout::{Resume, Seat};
 use twinsite_protocol::status::CopyStatus;
 
@@ -14,11 +14,34 @@ use crate::coverage::Mark;
 use crate::evidence::sector::Value;
 use crate::evidence::{Evidence, Image, Request};
 use crate::topology::Name;
-use crate::world::World;
+use crate::world::{JournalWatch, World};
 
 /// A copy that came back with an old or empty disk has caught up by the time it serves.
 pub(crate) fn on_return(evidence: &Evidence, image: &Image) -> Verdict {
     unless("P9 a copy serves from an old disk", image.gap(&evidence.history, NEVER))
+}
+
+/// Recovery finds every durable record or reports damage, invents no record, and raises no false
+/// alarm. If it reports damage, its last record is the one that says so.
+pub(crate) fn on_recovery(
+    node: NodeId,
+    before: &JournalWatch,
+    last: Lsn,
+    damaged: bool,
+) -> Verdict {
+    let (node, kept) = (Name::from(node), Lsn(last.0 - u64::from(damaged)));
+    require!(
+        damaged || kept >= before.durable,
+        "P9 recovery lost records in silence",
+        "{node} has {kept:?} of {before:?}"
+    );
+    require!(
+        before.appended.is_none_or(|appended| kept <= appended) || damaged && before.old_checkpoint,
+        "P9 recovery replayed records of another run",
+        "{node} has {kept:?} of {before:?}"
+    );
+    require!(!damaged || before.harmed, "P9 a sound journal was called damaged", "{node}");
+    Ok(())
 }
 
 /// Follows admissions, to see that resync spreads no rot.

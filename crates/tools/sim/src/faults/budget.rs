@@ -1,7 +1,7 @@
 //! The fault budget: which faults that destroy information may strike, and when.
 //!
-//! Cuts, pauses, crashes and sick disks destroy nothing, and are unlimited. The rest are limited to
-//! what any system could survive, or at least detect:
+//! Cuts, pauses, crashes, sick disks and a bad copy of a redundant file destroy nothing, and are
+//! unlimited. The rest are limited to what any system could survive, or at least detect:
 //!
 //! 1. One [`Harm`] is outstanding at a time, until the system has repaired it.
 //! 2. A listed standby may take over at any moment. One that nobody could reach is a witness with an

@@ -26,8 +26,14 @@ pub(super) struct Snapshot {
 impl Nemesis {
     pub(super) fn snapshot(&mut self, world: &mut World, evidence: &Evidence) {
         let Weather::Stormy { faults, .. } = &self.scenario.weather else { return };
-        let uses =
-            [Fault::OldNodeDisk, Fault::OldWitnessDisk, Fault::SurvivorLoss, Fault::Calamity];
+        let uses = [
+            Fault::OldNodeDisk,
+            Fault::OldWitnessDisk,
+            Fault::SurvivorLoss,
+            Fault::Calamity,
+            Fault::BadFile,
+            Fault::BadRedundantFile,
+        ];
         if !uses.iter().any(|fault| faults.contains(fault)) {
             return;
         }

@@ -2,6 +2,7 @@
 
 mod budget;
 mod calamity;
+mod files;
 mod harm;
 mod network;
 mod promotion;
@@ -202,6 +203,8 @@ impl Nemesis {
             | Fault::EmptyNodeDisk
             | Fault::OldWitnessDisk
             | Fault::EmptyWitnessDisk => self.harm(world, evidence, blow),
+            Fault::BadFile => self.damage_file(world, evidence, blow),
+            Fault::BadRedundantFile => self.damage_redundant_file(world, blow),
             Fault::Calamity => self.bring_calamity(world, evidence, blow),
             Fault::SurvivorLoss => self.lay_siege(world, evidence, blow),
             Fault::Departure => {

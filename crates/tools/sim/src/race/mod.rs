@@ -134,7 +134,7 @@ impl Race {
     /// Starts a host that writes to the first `size` bytes of a volume for ever.
     fn write(&mut self, address: VolumeAddress, size: u64) {
         let offset = self.world.dice.below(size / WRITE) * WRITE;
-        let data = |tag| sector::fill(tag, Extent { offset, len: WRITE });
+        let data = |tag| sector::fill(tag, Extent { offset, len: WRITE }, sector::Pattern::Plain);
         let tag = self.request(address, data);
         self.open.insert(tag, (address, size));
     }

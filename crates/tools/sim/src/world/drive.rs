@@ -1,16 +1,18 @@
 //! A node's disk, with the real journal, store and recovery on it.
 
 use twinsite_protocol::extent::{Extent, Piece};
-use twinsite_protocol::ids::{GroupId, NodeId, Peer, VolumeId};
+use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer, VolumeId};
 use twinsite_protocol::log::Index;
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
 use twinsite_protocol::store::{Change, StoreOp};
 use twinsite_protocol::time::{DISK_PATIENCE, Instant};
-use twinsite_storage::{DiskError, FileKind, Geometry, Recovered, SimDisk, recover};
+use twinsite_storage::{
+    DiskError, FileFault, FileId, FileKind, Geometry, OpenError, Recovered, SimDisk, recover,
+};
 
 use super::engine::{Engine, WORKERS, Worker};
 use super::salvage::{Salvage, read};
-use super::{Death, DiskHealth, Happening, Input, Notice, World};
+use super::{Death, DiskHealth, Happening, Input, JournalWatch, Notice, World};
 use crate::agenda::{Time, ms};
 use crate::coverage::Mark;
 use crate::dice::Dice;
@@ -26,6 +28,16 @@ pub(super) struct Drive {
     /// The next sync fails if it comes before this.
     sync_fails_until: Time,
     engine: Option<Engine>,
+    watch: JournalWatch,
+    /// Strikes a redundant file at the next start, unless another fault has struck the disk by then.
+    damage_at_start: Option<FileDamage>,
+}
+
+/// A fault in one file, with the earlier disk that the file's old contents come from.
+pub(crate) struct FileDamage {
+    pub(crate) fault: FileFault,
+    pub(crate) old: SimDisk,
+    pub(crate) taken: Time,
 }
 
 impl Drive {
@@ -38,24 +50,44 @@ impl Drive {
             true => Geometry { batch_bytes, ..Geometry::TINY }.with_journal_bytes(128 * ring),
             false => Geometry::TINY.with_journal_bytes(ring),
         };
-        Drive { disk: SimDisk::new(), geometry, sync_fails_until: Time::ZERO, engine: None }
+        Drive {
+            disk: SimDisk::new(),
+            geometry,
+            sync_fails_until: Time::ZERO,
+            engine: None,
+            watch: JournalWatch::new(Lsn(0), Time::ZERO),
+            damage_at_start: None,
+        }
     }
 }
 
 /// What a node does with its disk.
 impl World {
     pub(super) fn boot_node(&mut self, id: NodeId, seed: u64, now: Instant) -> Node {
+        let drive = &mut self.drives[id.0 as usize];
+        if let Some(damage) = drive.damage_at_start.take().filter(|_| !drive.watch.harmed) {
+            self.damage_redundant_file(id, &damage);
+        }
         let (drive, dice) = (&mut self.drives[id.0 as usize], &mut self.dice);
         drive.disk.set_full(false);
+        // An attempt that is cut short may record the damage, and then the next one finds none.
+        let mut first_verdict = None;
         if dice.chance(0.15) {
-            // An earlier attempt to start was cut short.
-            drive.disk.fail_after(dice.within(0..=60));
+            let whole = recover_or_format(&mut drive.disk.clone(), drive.geometry, id, dice.seed());
+            first_verdict = Some((whole.last, whole.damaged));
+            drive.disk.fail_after(dice.within(0..=80));
             drop(recover(&mut drive.disk, drive.geometry, id, dice.seed()));
             crash(&mut drive.disk, dice.one_of(&[Death::Kill, Death::PowerLoss]), dice);
         }
-        let recovered = recover(&mut drive.disk, drive.geometry, id, dice.seed());
         let Recovered { ledger, last, damaged, journal, store } =
-            recovered.expect("recovery failed");
+            recover_or_format(&mut drive.disk, drive.geometry, id, dice.seed());
+        let damaged = damaged || first_verdict == Some((last, true));
+        let mut before = std::mem::replace(&mut drive.watch, JournalWatch::new(last, self.now));
+        // A node that starts empty hides nothing.
+        if last == Lsn(0) && before.harmed {
+            before.on_swap();
+        }
+        self.notices.push_back(Notice::Recovered { node: id, before, last, damaged });
         drive.engine = Some(Engine::new(journal, store));
         trace!(self, "disk", "{} recovers to {last:?}, damaged: {damaged}", Name::from(id));
         if damaged {
@@ -66,17 +98,21 @@ impl World {
     }
 
     pub(super) fn submit(&mut self, node: NodeId, output: NodeOutput) {
-        let Some(engine) = &mut self.drives[node.0 as usize].engine else { return };
+        let Drive { engine: Some(engine), watch, .. } = &mut self.drives[node.0 as usize] else {
+            return;
+        };
         match output {
             NodeOutput::Journal(lsn, record) => {
                 trace!(self, "record", "{} {} {record:?}", Name::from(node), lsn.0);
                 self.notices.push_back(Notice::Did(Peer::Node(node), Mark::of("record", &record)));
                 engine.journal.append(lsn, &record);
                 engine.last_record = self.now;
+                watch.appended = Some(lsn);
             }
             NodeOutput::Store(op) => {
                 if let StoreOp::Checkpoint { lsn, .. } = &op {
                     trace!(self, "disk", "{} checkpoints {lsn:?}", Name::from(node));
+                    watch.on_checkpoint_begun(self.now);
                     let mark = Mark::new("disk", "Checkpoint");
                     self.notices.push_back(Notice::Did(Peer::Node(node), mark));
                 } else {
@@ -108,7 +144,11 @@ impl World {
         if self.now < drive.sync_fails_until {
             drive.disk.fail_next_sync();
         }
+        let was_checkpointing = engine.is_checkpointing();
         let result = engine.step(worker, &mut drive.disk, &mut self.dice);
+        if was_checkpointing && !engine.is_checkpointing() {
+            drive.watch.on_checkpoint_finished();
+        }
         engine.out_of_space[worker as usize] = matches!(result, Err(DiskError::Full));
         match result {
             Ok(()) => engine.busy_since[worker as usize] = None,
@@ -164,6 +204,9 @@ impl World {
         }
         for input in std::mem::take(&mut engine.replies) {
             trace!(self, "disk", "{} {input:?}", Name::from(node));
+            if let NodeInput::Synced(lsn) = input {
+                self.drives[node.0 as usize].watch.durable = lsn;
+            }
             self.tell(Peer::Node(node), Input::Node(input));
         }
         self.rouse(node);
@@ -216,9 +259,44 @@ impl World {
     /// Gives a stopped node an old disk, or an empty one.
     pub(crate) fn swap_disk(&mut self, node: NodeId, disk: Option<&SimDisk>) {
         self.drives[node.0 as usize].disk = disk.cloned().unwrap_or_default();
+        self.drives[node.0 as usize].watch.on_swap();
+    }
+
+    pub(crate) fn pick_file(&mut self, node: NodeId, kind: FileKind) -> Option<FileId> {
+        self.dice.pick(self.drives[node.0 as usize].disk.names_of(kind))
+    }
+
+    pub(crate) fn damage_file(&mut self, node: NodeId, file: FileId, damage: &FileDamage) {
+        self.drives[node.0 as usize].watch.on_file_fault(file, damage.fault, damage.taken);
+        self.inject(node, file, damage);
+    }
+
+    pub(crate) fn damage_redundant_file_at_start(&mut self, node: NodeId, damage: FileDamage) {
+        self.drives[node.0 as usize].damage_at_start = Some(damage);
+    }
+
+    fn damage_redundant_file(&mut self, node: NodeId, damage: &FileDamage) {
+        // A marker that is garbled, rather than lost, stops the node until an operator has looked.
+        let marker = !damage.fault.is_in_one_write() && self.dice.chance(0.2);
+        let kind = if marker { FileKind::Marker } else { FileKind::Checkpoint };
+        if let Some(file) = self.pick_file(node, kind) {
+            self.inject(node, file, damage);
+        }
+    }
+
+    fn inject(
+        &mut self,
+        node: NodeId,
+        file: FileId,
+        FileDamage { fault, old, taken }: &FileDamage,
+    ) {
+        trace!(self, "fault", "{} {file} is {fault:?}, as of {taken:?}", Name::from(node));
+        self.coverage.count(Mark::of("file", fault));
+        self.drives[node.0 as usize].disk.inject(file, *fault, old, |bound| self.dice.below(bound));
     }
 
     pub(crate) fn rot(&mut self, node: NodeId, kind: FileKind) {
+        self.drives[node.0 as usize].watch.on_rot(kind);
         let unreadable = kind != FileKind::Journal && self.dice.chance(0.3);
         let (disk, dice) = (&mut self.drives[node.0 as usize].disk, &mut self.dice);
         let random = |bound| dice.below(bound);
@@ -233,6 +311,23 @@ impl World {
         };
         read(&engine.store, disk, volume, extent).is_ok_and(|all| !all.iter().any(Piece::is_lost))
     }
+}
+
+/// As a real node does, it starts with an empty disk if it has no usable checkpoint.
+pub(super) fn recover_or_format(
+    disk: &mut SimDisk,
+    geometry: Geometry,
+    node: NodeId,
+    seed: u64,
+) -> Recovered {
+    let recovered = match recover(disk, geometry, node, seed) {
+        Err(OpenError::RottenCheckpoints) => {
+            *disk = SimDisk::new();
+            recover(disk, geometry, node, seed)
+        }
+        other => other,
+    };
+    recovered.expect("recovery failed")
 }
 
 fn crash(disk: &mut SimDisk, death: Death, dice: &mut Dice) {

@@ -50,6 +50,10 @@ impl Engine {
         }
     }
 
+    pub(super) fn is_checkpointing(&self) -> bool {
+        self.checkpoint.is_some()
+    }
+
     pub(super) fn has_work(&self, worker: Worker) -> bool {
         match worker {
             Worker::Journal => self.batch.is_some() || self.journal.has_batch(),

@@ -6,6 +6,7 @@ mod cabinet;
 mod clock;
 mod drive;
 mod engine;
+mod journal_watch;
 mod network;
 mod process;
 mod program;
@@ -16,13 +17,15 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use twinsite_protocol::gateway::{Failure, Outcome, Tag};
-use twinsite_protocol::ids::{GroupId, NodeId, Peer, WitnessId};
+use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer, WitnessId};
 use twinsite_protocol::message::Lane;
 use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
 use twinsite_protocol::time::WallTime;
 use twinsite_protocol::witness::PromotionRefused;
 
 pub(crate) use self::cabinet::Dockets;
+pub(crate) use self::drive::FileDamage;
+pub(crate) use self::journal_watch::JournalWatch;
 pub(crate) use self::network::{Obstacle, Route};
 pub(crate) use self::process::Death;
 pub(crate) use self::program::Input;
@@ -60,6 +63,13 @@ pub(crate) enum Notice {
     Resumed(Peer),
     /// A node stopped itself, or could not start, because of its disk.
     Aborted(NodeId),
+    /// A node's recovery ended at record `last`. `before` is what its journal should have held.
+    Recovered {
+        node: NodeId,
+        before: JournalWatch,
+        last: Lsn,
+        damaged: bool,
+    },
     /// A process sent a message or wrote a record.
     Did(Peer, Mark),
     Copies(NodeId, Vec<CopyStatus>),

@@ -6,7 +6,9 @@ use twinsite_protocol::log::Index;
 use twinsite_protocol::node::{Node, NodeOptions};
 use twinsite_protocol::store::{Answer, Query};
 use twinsite_protocol::time::Instant;
-use twinsite_storage::{DiskError, Geometry, Recovered, SimDisk, Store, recover};
+use twinsite_storage::{DiskError, Geometry, Recovered, SimDisk, Store};
+
+use super::drive::recover_or_format;
 
 pub(crate) struct Salvage {
     node: NodeId,
@@ -16,7 +18,7 @@ pub(crate) struct Salvage {
 
 impl Salvage {
     pub(super) fn new(mut disk: SimDisk, geometry: Geometry, node: NodeId) -> Salvage {
-        let recovered = recover(&mut disk, geometry, node, 0).expect("recovery failed");
+        let recovered = recover_or_format(&mut disk, geometry, node, 0);
         Salvage { node, disk, recovered }
     }
 

@@ -8,6 +8,8 @@ use twinsite_storage::{
 };
 
 const GEOMETRY: Geometry = Geometry { journal_bytes: 4096, ..Geometry::TINY };
+/// The version of the disk format, which seeds the checksum.
+const FORMAT: u64 = 8;
 const GROUP: GroupId = GroupId(1);
 const VOLUME: VolumeId = VolumeId(2);
 
@@ -75,7 +77,7 @@ fn forge(disk: &mut SimDisk, mut edits: &[u8]) {
         let at = usize::from(*at) % (body.len() + 1);
         body.splice(at..body.len().min(at + usize::from(cut % 4)), inserted.iter().copied());
     }
-    body.extend(crc_fast::crc64_nvme(&body).to_le_bytes());
+    body.extend(twox_hash::XxHash3_64::oneshot_with_seed(FORMAT, &body).to_le_bytes());
     for file in [0, 1].map(FileId::Checkpoint) {
         disk.remove(file).unwrap();
         disk.write_at(file, 0, &body).unwrap();

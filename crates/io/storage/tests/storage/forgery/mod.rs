@@ -17,7 +17,8 @@ fn the_forgers_get_past_the_checksums() {
 
 #[test]
 fn a_senseless_batch_is_refused() {
-    let inputs: [(&str, &[u8]); 3] = [
+    let inputs: [(&str, &[u8]); 4] = [
+        ("it repeats a record", &[0, 0, 5, 1, 0, 0, 0, 7, 0, 0, 5, 1, 0, 0, 0, 7]),
         ("it ends within a length", &[0x3b, 0x0a, 0x0a, 0x3f]),
         ("it ends within a record", &[0, 0, 4, 0xff, 0, 0, 0]),
         ("it follows a gap", &[0, 5, 5, 1, 0, 0, 0, 7]),
@@ -37,16 +38,16 @@ fn a_senseless_checkpoint_is_refused() {
     let inputs: [(&str, &[u8]); 12] = [
         ("the ring has no size", &[1, 1, 1, 0]),
         ("batches have no alignment", &[3, 1, 1, 0]),
-        ("a volume has no layer", &[19, 2, 1, 0]),
-        ("a layer is used twice", &[25, 1, 1, 2]),
-        ("the next layer exists already", &[26, 1, 1, 2]),
-        ("a leaf reaches beyond its zone", &[31, 1, 1, 8]),
-        ("a page is used twice", &[33, 1, 1, 2]),
-        ("a page is free", &[33, 1, 1, 100]),
-        ("segments have no blocks", &[58, 1, 1, 0]),
-        ("blocks lie beyond their segment", &[58, 1, 1, 1]),
-        ("files have no segments", &[59, 1, 1, 0]),
-        ("folding would never end", &[75, 1, 1, 0]),
+        ("a volume has no layer", &[28, 2, 1, 0]),
+        ("a layer is used twice", &[34, 1, 1, 2]),
+        ("the next layer exists already", &[35, 1, 1, 2]),
+        ("a leaf reaches beyond its zone", &[40, 1, 1, 8]),
+        ("a page is used twice", &[42, 1, 1, 2]),
+        ("a page is free", &[42, 1, 1, 100]),
+        ("segments have no blocks", &[73, 1, 1, 0]),
+        ("blocks lie beyond their segment", &[73, 1, 1, 1]),
+        ("files have no segments", &[74, 1, 1, 0]),
+        ("folding would never end", &[90, 1, 1, 0]),
     ];
     for (why, input) in inputs {
         assert!(matches!(checkpoint::recover_from(input), Err(OpenError::NoCheckpoint)), "{why}");

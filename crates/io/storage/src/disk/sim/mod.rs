@@ -16,13 +16,38 @@
 //! - **Full disk.** A write fails, doing nothing, if it needs a page that the file does not have.
 //! - **Rot.** A bit flips, or a sector becomes unreadable until it is next written.
 //! - **Old disk.** A clone is a snapshot, and shares its pages.
+//! - **One file rolled back, lost or truncated**, while the rest of the folder is current. The old
+//!   version may be from any earlier moment, even from before the folder was restored or formatted.
+//! - **Dropped write.** A run of sectors holds what it held earlier, although the write and its sync
+//!   succeeded.
+//! - **Misplaced write.** The same, and what was written has replaced other sectors of the file.
 //!
-//! Not modelled: a sync that lies, and a write that is acknowledged but lands elsewhere.
+//! The last three are the [`FileFault`]s. Hosts choose what blocks hold, so the format must also
+//! withstand blocks that contain their own CRC, or that look like its own batches and pages.
+//!
+//! # What the format does about them
+//!
+//! | The fault strikes | Outcome |
+//! |---|---|
+//! | One copy of the checkpoint or of the map | Nothing is lost, and recovery rewrites the copy. |
+//! | The marker | If it is lost or truncated, recovery rewrites it. If it is garbled, the node does not start. |
+//! | Both copies of the checkpoint | Recovery reports damage, or the node starts with an empty disk. |
+//! | A data or index file | The blocks concerned read as lost, and never as other data. Recovery reports damage if the file is missing or too short. |
+//! | The journal or its spill file | Recovery finds every record, or a prefix and reports damage. |
+//!
+//! One loss cannot be seen from within the folder: the journal's last batches, all written since the
+//! last checkpoint began, vanish and leave no later header. That is the same as an old disk.
+//!
+//! Not modelled: a read that returns wrong bytes only once, which the checksums treat as rot, and a
+//! write that lands in another file.
+
+mod file_fault;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+pub use self::file_fault::FileFault;
 use super::{Disk, DiskError, FileId, FileKind, ReadDisk};
 
 const PAGE: usize = 4096;
@@ -194,11 +219,9 @@ impl ReadDisk for SimDisk {
         if file.is_some_and(|file| file.unreadable_sectors.range(sectors).next().is_some()) {
             return Err(DiskError::Unreadable(name));
         }
-        for (number, in_page, in_buffer) in split(offset, buffer.len()) {
-            match file.and_then(|file| file.pages.get(&number)) {
-                Some(page) => buffer[in_buffer].copy_from_slice(&page[in_page]),
-                None => buffer[in_buffer].fill(0),
-            }
+        match file {
+            Some(file) => file.read(offset, buffer),
+            None => buffer.fill(0),
         }
         Ok(())
     }
@@ -308,6 +331,15 @@ impl File {
             versions.remove(1);
         }
         versions.push(self.pages.get(&number).cloned());
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) {
+        for (number, in_page, in_buffer) in split(offset, buffer.len()) {
+            match self.pages.get(&number) {
+                Some(page) => buffer[in_buffer].copy_from_slice(&page[in_page]),
+                None => buffer[in_buffer].fill(0),
+            }
+        }
     }
 
     fn write(&mut self, offset: u64, data: &[u8]) {

@@ -1,0 +1,103 @@
+//! The start of the journal's file, which says what the folder's other files should hold.
+//!
+//! No file can show by itself that it has been rolled back. So the journal names the current
+//! checkpoint, and recovery compares the two. If no copy of the checkpoint is one that the journal
+//! names, either the journal or both copies are old, and records may be missing.
+//!
+//! The superblock has three slots, each in a block of its own with its own checksum. Recovery needs
+//! only one of the first two, unless a crash came in the middle of a checkpoint.
+
+use super::format::{Cursor, Mark, Run};
+use crate::checksum;
+use crate::disk::{DIRECT_ALIGN, Disk, DiskError, FileId, salvage};
+
+const SLOT_LEN: usize = DIRECT_ALIGN;
+pub(super) const SUPERBLOCK_LEN: u64 = 3 * SLOT_LEN as u64;
+
+#[derive(Clone, Copy)]
+enum Slot {
+    /// Names a checkpoint before either of its copies is written.
+    Begun,
+    /// Names a checkpoint once both of its copies are in place.
+    Completed,
+    /// The length of the spill file, written after each batch that goes there.
+    Spilled,
+}
+
+/// What a slot holds: the salt of a run, and a checkpoint's sequence number or a length in bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Stamp {
+    pub(super) salt: u64,
+    pub(super) count: u64,
+}
+
+/// The slots as recovery found them. One that is empty, damaged or unreadable is `None`.
+pub(crate) struct Superblock([Option<Stamp>; 3]);
+
+impl Superblock {
+    pub(crate) fn read(disk: &mut impl Disk) -> Result<Superblock, DiskError> {
+        let mut bytes = vec![0; SUPERBLOCK_LEN as usize];
+        salvage(disk, FileId::Ring, 0, &mut bytes, SLOT_LEN, |_| ())?;
+        let slots = [Slot::Begun, Slot::Completed, Slot::Spilled];
+        Ok(Superblock(slots.map(|slot| slot.decode(&bytes[slot.offset()..]))))
+    }
+
+    /// Whether replay from this checkpoint finds all that the journal was given.
+    pub(crate) fn names(&self, mark: &Mark) -> bool {
+        [Slot::Begun, Slot::Completed].iter().any(|it| self.0[*it as usize] == Some(mark.stamp()))
+    }
+
+    /// How many bytes a run is known to have made durable in the spill file.
+    pub(super) fn spilled(&self, run: &Run) -> u64 {
+        let stamp = self.0[Slot::Spilled as usize].filter(|stamp| stamp.salt == run.salt);
+        stamp.map_or(0, |stamp| stamp.count)
+    }
+
+    pub(crate) fn record_begun(disk: &mut impl Disk, mark: &Mark) -> Result<(), DiskError> {
+        Slot::Begun.write(disk, mark.stamp())
+    }
+
+    pub(crate) fn record_completed(disk: &mut impl Disk, mark: &Mark) -> Result<(), DiskError> {
+        Slot::Completed.write(disk, mark.stamp())
+    }
+
+    pub(super) fn record_spill(
+        disk: &mut impl Disk,
+        run: &Run,
+        end: Cursor,
+    ) -> Result<(), DiskError> {
+        Slot::Spilled.write(disk, Stamp { salt: run.salt, count: end.spill })
+    }
+
+    /// Makes it name no checkpoint, so that every recovery reports damage until one has been saved.
+    pub(crate) fn erase(disk: &mut impl Disk) -> Result<(), DiskError> {
+        disk.write_at(FileId::Ring, 0, &[0; Slot::Spilled.offset()])?;
+        disk.sync(FileId::Ring)
+    }
+}
+
+impl Slot {
+    const fn offset(self) -> usize {
+        self as usize * SLOT_LEN
+    }
+
+    /// The stamp lies within one sector, so a power loss leaves either the old one or the new.
+    fn write(self, disk: &mut impl Disk, stamp: Stamp) -> Result<(), DiskError> {
+        let (mut block, encoded) = ([0; SLOT_LEN], self.encode(stamp));
+        block[..size_of_val(&encoded)].copy_from_slice(encoded.as_flattened());
+        disk.write_at(FileId::Ring, self.offset() as u64, &block)?;
+        disk.sync(FileId::Ring)
+    }
+
+    /// The checksum depends on the slot, in case a write lands in the wrong one.
+    fn encode(self, Stamp { salt, count }: Stamp) -> [[u8; 8]; 3] {
+        let [salt, count] = [salt, count].map(u64::to_le_bytes);
+        [salt, count, checksum::of_bytes(self as u64, [salt, count].as_flattened()).to_le_bytes()]
+    }
+
+    fn decode(self, bytes: &[u8]) -> Option<Stamp> {
+        let words: &[[u8; 8]; 3] = bytes.as_chunks().0.first_chunk()?;
+        let [salt, count, _] = words.map(u64::from_le_bytes);
+        Some(Stamp { salt, count }).filter(|stamp| self.encode(*stamp) == *words)
+    }
+}

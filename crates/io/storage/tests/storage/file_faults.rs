@@ -1,0 +1,238 @@
+//! One file of a folder is rolled back, lost or truncated, or a write to it is dropped or misplaced.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+use twinsite_protocol::extent::{BLOCK, Content, Extent, Piece};
+use twinsite_protocol::ids::{NodeId, VolumeId};
+use twinsite_protocol::store::Change;
+use twinsite_storage::{
+    Disk, FileFault, FileId, FileKind, Geometry, OpenError, SimDisk, recover_as,
+};
+
+use crate::model::{Model, Op, Sector, any_op, read};
+use crate::rig::{GEOMETRY, History, Rig, dice};
+
+const CHECKPOINTS: [FileId; 2] = [FileId::Checkpoint(0), FileId::Checkpoint(1)];
+
+fn filler(byte: u8) -> Op {
+    Op::Filler(vec![byte; 100])
+}
+
+fn restart(mut rig: Rig) -> Rig {
+    Rig::recover(&mut rig.disk, Geometry::TINY).unwrap()
+}
+
+fn roll_back(rig: &mut Rig, files: &[FileId], old: &SimDisk) {
+    files.iter().for_each(|file| rig.disk.inject(*file, FileFault::RolledBack, old, dice(0)));
+}
+
+#[test]
+fn an_old_copy_of_the_checkpoint_is_replaced_by_the_current_one() {
+    for file in CHECKPOINTS {
+        let mut rig = Rig::new(Geometry::TINY);
+        let old = rig.disk.clone();
+        rig = restart(rig);
+        rig.run([filler(1)]);
+        roll_back(&mut rig, &[file], &old);
+        assert_eq!(restart(rig).ops, [filler(1)]);
+    }
+}
+
+#[test]
+fn a_copy_from_before_the_folder_was_formatted_loses_despite_its_higher_number() {
+    let mut former = Rig::new(Geometry::TINY);
+    (0..9).for_each(|_| former.checkpoint());
+    for file in CHECKPOINTS {
+        let mut rig = restart(Rig::new(Geometry::TINY));
+        rig.run([filler(1)]);
+        roll_back(&mut rig, &[file], &former.disk);
+        assert_eq!(restart(rig).ops, [filler(1)]);
+    }
+}
+
+/// The forgotten run's second batch lies just where the new run's first one ends.
+#[test]
+fn two_old_checkpoints_are_damage_and_the_run_that_they_forget_is_never_replayed() {
+    let mut rig = Rig::new(Geometry::TINY);
+    let old = rig.disk.clone();
+    rig = restart(rig);
+    (1..6).for_each(|byte| rig.run([filler(byte)]));
+    roll_back(&mut rig, &CHECKPOINTS, &old);
+    rig = restart(rig);
+    assert_eq!(rig.ops, [Op::Damaged]);
+    rig.run([filler(9)]);
+    assert_eq!(restart(rig).ops, [Op::Damaged, filler(9)]);
+}
+
+#[test]
+fn a_journal_from_before_the_last_checkpoint_or_restart_is_damage() {
+    for restarts in [false, true] {
+        let mut rig = Rig::new(Geometry::TINY);
+        rig.run([filler(1)]);
+        let old = rig.disk.clone();
+        match restarts {
+            true => rig = restart(rig),
+            false => rig.checkpoint(),
+        }
+        rig.run([filler(2)]);
+        roll_back(&mut rig, &[FileId::Ring], &old);
+        assert_eq!(restart(rig).ops, [filler(1), Op::Damaged]);
+    }
+}
+
+#[test]
+fn a_spill_file_that_has_lost_the_last_batch_is_damage() {
+    for fault in FileFault::ALL {
+        let mut rig = Rig::new(GEOMETRY);
+        let old = rig.disk.clone();
+        rig.append(Op::Filler(vec![1; 2 * GEOMETRY.journal_bytes as usize]), false);
+        rig.write_batch().unwrap();
+        rig.disk.inject(FileId::Spill, fault, &old, dice(1));
+        assert_eq!(restart(rig).ops, [Op::Damaged], "{fault:?}");
+    }
+}
+
+/// Recovery gives the file its full length again, which must not remove the evidence.
+#[test]
+fn a_truncated_journal_is_damage_wherever_recovery_crashes() {
+    let mut rig = Rig::new(Geometry::TINY);
+    rig.run([filler(1)]);
+    rig.disk.inject(FileId::Ring, FileFault::Truncated, &SimDisk::new(), |_| 3 * 4096);
+    for operations in 0.. {
+        let mut disk = rig.disk.clone();
+        disk.fail_after(operations);
+        let finished = Rig::recover(&mut disk, Geometry::TINY).is_ok();
+        disk.power_loss(dice(operations));
+        assert_eq!(Rig::recover(&mut disk, Geometry::TINY).unwrap().ops, [Op::Damaged]);
+        if finished {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_file_of_the_store_that_is_missing_or_too_short_is_reported_once() {
+    let write = Op::Write { volume: 0, sectors: 0..64, value: Sector::Data(1) };
+    for file in [FileId::Data(0), FileId::Index(0)] {
+        for fault in [FileFault::Lost, FileFault::Truncated] {
+            let mut rig = Rig::new(Geometry::TINY);
+            rig.run([write.clone()]);
+            rig.checkpoint();
+            rig.disk.inject(file, fault, &SimDisk::new(), |len| len - 1);
+            assert_eq!(restart(restart(rig)).ops, [write.clone(), Op::Damaged]);
+        }
+    }
+}
+
+#[test]
+fn a_lost_marker_is_restored_only_by_the_node_that_wrote_the_checkpoint() {
+    let mut rig = Rig::new(Geometry::TINY);
+    rig.run([filler(1)]);
+    rig.disk.remove(FileId::Marker).unwrap();
+    let other = recover_as::<History>(&mut rig.disk, Geometry::TINY, NodeId(2), 0);
+    assert!(matches!(other, Err(OpenError::Foreign { .. })));
+    assert_eq!(restart(rig).ops, [filler(1)]);
+}
+
+#[test]
+fn a_stale_block_is_lost_even_if_both_versions_end_in_their_own_crc() {
+    let mut rig = Rig::new(Geometry::TINY);
+    let mut write = |version: u8| {
+        let mut block = vec![version; BLOCK as usize - 4];
+        block.extend(crc_fast::crc32_iscsi(&block).to_le_bytes());
+        let piece = Piece { offset: 0, content: Content::Data(block.into()) };
+        rig.store.apply(Change::Write { volume: VolumeId(0), piece });
+        rig.checkpoint();
+        rig.disk.clone()
+    };
+    // By then each new version takes the place of an older one.
+    let old = (1..9).map(&mut write).last().unwrap();
+    write(9);
+    roll_back(&mut rig, &[FileId::Data(0)], &old);
+    let pieces = read(&rig.store, &mut rig.disk, 0, &[Extent::of_blocks(0..1)], u64::MAX);
+    assert!(pieces.iter().all(Piece::is_lost));
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Run(Vec<Op>),
+    Checkpoint,
+    Restart,
+}
+
+/// The folder at some moment, and how many records it held.
+struct Moment {
+    disk: SimDisk,
+    records: usize,
+    /// Whether a checkpoint or a restart has come since.
+    superseded: bool,
+}
+
+fn any_history() -> impl Strategy<Value = Vec<Step>> {
+    let run = vec(any_op(), 1..5).prop_map(Step::Run);
+    vec(prop_oneof![4 => run, 1 => Just(Step::Checkpoint), 1 => Just(Step::Restart)], 1..14)
+}
+
+/// Returns the moment before each step.
+fn live(steps: &[Step], geometry: Geometry) -> (Rig, Vec<Moment>) {
+    let (mut rig, mut moments) = (Rig::new(geometry), Vec::new());
+    for step in steps {
+        moments.push(Moment { disk: rig.disk.clone(), records: rig.ops.len(), superseded: false });
+        match step {
+            Step::Run(ops) => rig.run(ops.clone()),
+            Step::Checkpoint => rig.checkpoint(),
+            Step::Restart => rig = Rig::recover(&mut rig.disk, geometry).unwrap(),
+        }
+        moments.iter_mut().for_each(|it| it.superseded |= !matches!(step, Step::Run(_)));
+    }
+    (rig, moments)
+}
+
+proptest! {
+    #[test]
+    fn no_fault_in_one_file_gives_wrong_data_or_hides_a_loss(
+        steps in any_history(),
+        geometry in select(vec![GEOMETRY, Geometry::TINY.with_journal_bytes(1 << 20)]),
+        when: Index,
+        seed: u64,
+    ) {
+        let (rig, moments) = live(&steps, geometry);
+        let old = when.get(&moments);
+        let kinds = [
+            FileKind::Marker, FileKind::Checkpoint, FileKind::Journal, FileKind::Data, FileKind::Index,
+        ];
+        for file in kinds.into_iter().flat_map(|kind| rig.disk.names_of(kind)) {
+            for fault in FileFault::ALL {
+                let mut disk = rig.disk.clone();
+                disk.inject(file, fault, &old.disk, dice(seed));
+                check(&rig.ops, Rig::recover(&mut disk, geometry).unwrap(), file, fault, old);
+            }
+        }
+    }
+}
+
+fn check(ops: &[Op], mut found: Rig, file: FileId, fault: FileFault, old: &Moment) {
+    let kept = found.ops.strip_suffix(&[Op::Damaged]).unwrap_or(&found.ops);
+    assert!(ops.starts_with(kept), "{file} {fault:?}: records that were never written");
+    let complete = match (file, fault) {
+        (FileId::Data(_) | FileId::Index(_), _) => kept == ops,
+        _ if file.kind() != FileKind::Journal => found.ops == ops,
+        _ if found.ops.last() == Some(&Op::Damaged) => true,
+        // The whole folder could have been like this.
+        (FileId::Ring, FileFault::RolledBack) if !old.superseded => kept.len() >= old.records,
+        // It may have taken the last batch together with the empty one that follows it.
+        (FileId::Ring, FileFault::DroppedWrite | FileFault::MisplacedWrite) => {
+            kept.len() >= old.records
+        }
+        _ => kept == ops,
+    };
+    assert!(complete, "{file} {fault:?}: {} of {} records", kept.len(), ops.len());
+
+    let (image, model) = (found.image(), Model::of(&found.ops).image);
+    let may_lose_blocks = matches!(file.kind(), FileKind::Data | FileKind::Index);
+    for sector in image.keys().chain(model.keys()) {
+        let excused = may_lose_blocks && image.get(sector) == Some(&Sector::Lost);
+        assert!(excused || image.get(sector) == model.get(sector), "{file} {fault:?} {sector:?}");
+    }
+}

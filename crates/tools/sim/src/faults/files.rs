@@ -1,0 +1,73 @@
+//! Faults in one file of a node's folder, while its other files stay current.
+//!
+//! The disk's fault model is written down with [`SimDisk`].
+
+use twinsite_protocol::ids::{NodeId, Peer};
+use twinsite_storage::{FileFault, FileId, FileKind, SimDisk};
+
+use super::budget::Harm;
+use super::{Blow, Nemesis};
+use crate::agenda::Time;
+use crate::evidence::Evidence;
+use crate::world::{Death, FileDamage, World};
+
+impl Nemesis {
+    /// Damages what the node has only one copy of. Says whether the budget allowed it.
+    pub(super) fn damage_file(
+        &mut self,
+        world: &mut World,
+        evidence: &mut Evidence,
+        blow: Blow,
+    ) -> bool {
+        let node = blow.node(world);
+        if !self.budget.spend(Harm::Rot(node), world, evidence) {
+            return false;
+        }
+        let kinds = [FileKind::Data, FileKind::Index, FileKind::Journal, FileKind::Checkpoint];
+        let (kind, damage) = (world.dice.one_of(&kinds), self.draw_damage(world, node));
+        let in_store = matches!(kind, FileKind::Data | FileKind::Index);
+        // A running node reads only its store, and has its files open. The rest matters at a start.
+        if !(in_store && damage.fault.is_in_one_write()) {
+            self.fell(world, [Peer::Node(node)], Death::PowerLoss, blow.until);
+        }
+        if kind == FileKind::Checkpoint {
+            // One copy alone would be a redundant file.
+            let first = world.dice.within(0..=1);
+            world.damage_file(node, FileId::Checkpoint(first), &damage);
+            let fault = FileFault::RolledBack;
+            world.damage_file(node, FileId::Checkpoint(1 - first), &FileDamage { fault, ..damage });
+        } else if let Some(file) = world.pick_file(node, kind) {
+            world.damage_file(node, file, &damage);
+        }
+        // An old checkpoint refers to blocks that have since been reused.
+        if kind != FileKind::Journal {
+            evidence.rot.push((world.now, node));
+        }
+        if !in_store || world.salvage(node).is_damaged() {
+            evidence.harmed.extend(evidence.groups().map(|group| (node, group)));
+        }
+        true
+    }
+
+    /// This takes nothing from the budget and excuses nothing, so it strikes lone survivors too.
+    pub(super) fn damage_redundant_file(&mut self, world: &mut World, blow: Blow) -> bool {
+        let node = blow.node(world);
+        let death = world.dice.one_of(&[Death::Kill, Death::PowerLoss]);
+        self.fell(world, [Peer::Node(node)], death, blow.until);
+        let damage = self.draw_damage(world, node);
+        world.damage_redundant_file_at_start(node, damage);
+        true
+    }
+
+    fn draw_damage(&self, world: &mut World, node: NodeId) -> FileDamage {
+        let snapshot = world.dice.pick(&self.snapshots);
+        let (taken, old) = snapshot.map_or((Time::ZERO, SimDisk::new()), |snapshot| {
+            (snapshot.taken, snapshot.nodes[node.0 as usize].clone())
+        });
+        let fault = match world.dice.chance(0.3) {
+            true => FileFault::RolledBack,
+            false => world.dice.one_of(&FileFault::ALL),
+        };
+        FileDamage { fault, old, taken }
+    }
+}
