@@ -21,7 +21,8 @@ fn forge(mut parts: &[u8]) -> Vec<u8> {
         (body, parts) = rest.split_at(rest.len().min(usize::from(*len)));
         if flag % 4 != 3 {
             let len = body.len() as u32 | u32::from(flag % 4 == 2) << 31;
-            stream.extend([len, !len, crc_fast::crc32_iscsi(body)].map(u32::to_le_bytes).concat());
+            let checksum = twox_hash::XxHash3_64::oneshot(body) as u32;
+            stream.extend([len, !len, checksum].map(u32::to_le_bytes).concat());
         }
         stream.extend(body);
     }

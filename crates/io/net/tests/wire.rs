@@ -50,9 +50,13 @@ fn header(len: u32, checksum: u32) -> Vec<u8> {
     [len, !len, checksum].map(u32::to_le_bytes).concat()
 }
 
+fn frame_checksum(body: &[u8]) -> u32 {
+    twox_hash::XxHash3_64::oneshot(body) as u32
+}
+
 fn compressed(claim: u32, block: &[u8]) -> Vec<u8> {
     let body = [&claim.to_le_bytes(), block].concat();
-    [header(body.len() as u32 | 1 << 31, crc_fast::crc32_iscsi(&body)), body].concat()
+    [header(body.len() as u32 | 1 << 31, frame_checksum(&body)), body].concat()
 }
 
 fn blobs() -> impl Strategy<Value = Vec<Blob>> {
@@ -139,7 +143,7 @@ proptest! {
 
     #[test]
     fn a_hostile_message_costs_little_memory(body in hostile_body()) {
-        let frame = [header(body.len() as u32, crc_fast::crc32_iscsi(&body)), body].concat();
+        let frame = [header(body.len() as u32, frame_checksum(&body)), body].concat();
         let allocated = allocation_counter::measure(|| {
             for lane in [Lane::Beat, Lane::Data] {
                 drop(decode::<Message>(lane, &frame, frame.len()));
@@ -193,7 +197,7 @@ fn a_message_on_the_wrong_lane_is_refused() {
 fn the_format_is_pinned() {
     // postcard gives a string of 49 bytes the prefix 49, which is the digit 1.
     let blob = Blob([b'1'; 49].as_slice().into());
-    let expected = [header(50, crc_fast::crc32_iscsi(&[b'1'; 50])), vec![b'1'; 50]].concat();
+    let expected = [header(50, 0x5fe7_9ab2), vec![b'1'; 50]].concat();
     assert_eq!(encode(&[blob], 100, false), expected);
     assert_eq!(crc_fast::crc32_iscsi(b"123456789"), 0xe306_9283);
 

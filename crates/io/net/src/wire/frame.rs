@@ -1,7 +1,7 @@
 //! Frames, each of which carries one or more messages.
 //!
 //! A frame is three little-endian `u32`s (the body's length, that length's complement, and the
-//! body's CRC-32C) and a body of postcard messages laid end to end. The complement exposes a
+//! body's checksum) and a body of postcard messages laid end to end. The complement exposes a
 //! damaged length at once; without it the reader would wait for a body that never comes.
 //! The length's top bit says that the body is compressed.
 
@@ -10,9 +10,10 @@ use std::collections::VecDeque;
 use bytes::{Buf, BufMut, BytesMut};
 use postcard::ser_flavors::Flavor;
 use twinsite_protocol::message::{Lane, Message};
+use twox_hash::XxHash3_64;
 
+use super::Payload;
 use super::compress::{Compressor, decompress};
-use super::{Payload, crc32c};
 
 const HEADER_LEN: usize = 12;
 
@@ -120,7 +121,7 @@ impl Outbox {
         let (mut header, body) = self.bytes[start..].split_at_mut(HEADER_LEN);
         header.put_u32_le(len);
         header.put_u32_le(!len);
-        header.put_u32_le(crc32c(body));
+        header.put_u32_le(checksum(body));
         self.sealed.push_back(self.bytes.len() - start);
     }
 }
@@ -214,7 +215,12 @@ fn first_frame(bytes: &[u8]) -> Result<Option<Frame<'_>>, FrameError> {
         return Err(FrameError::TooLong(len));
     }
     match rest.get(..len) {
-        Some(body) if crc32c(body) != header.get_u32_le() => Err(FrameError::Checksum),
+        Some(body) if checksum(body) != header.get_u32_le() => Err(FrameError::Checksum),
         body => Ok(body.map(|body| Frame { body, compressed })),
     }
+}
+
+/// The low half of XXH3. A CRC would be the same for all blocks that end in their own CRC.
+fn checksum(body: &[u8]) -> u32 {
+    XxHash3_64::oneshot(body) as u32
 }

@@ -1,10 +1,9 @@
 //! The first bytes that each end of a stream sends.
 
 use bytes::{Buf, BufMut};
+use crc_fast::crc32_iscsi as crc32c;
 use twinsite_protocol::ids::{GatewayId, NodeId, Peer, WitnessId};
 use twinsite_protocol::message::Lane;
-
-use super::crc32c;
 
 const MAGIC: [u8; 8] = *b"twinsite";
 

@@ -51,7 +51,3 @@ impl Payload for Message {
         Some((*group, note.group_key()?))
     }
 }
-
-fn crc32c(bytes: &[u8]) -> u32 {
-    crc_fast::crc32_iscsi(bytes)
-}
