@@ -67,6 +67,7 @@ written when the decision was made, so its figures are of that day. The present 
 - [cancelling-moves](cancelling-moves.md): when a node that is being replaced gets its seat back.
 - [catalog-deletes-only-by-tombstone](catalog-deletes-only-by-tombstone.md): why an old catalog harms nothing.
 - [group-keys](group-keys.md): how a witness with an empty disk knows which nodes to believe.
+- [refusing-removed-nodes](refusing-removed-nodes.md): revocation that outlasts the manager and an old catalog.
 - [catalog-on-etcd](catalog-on-etcd.md): one active manager of several, and a log in etcd.
 - [status-names-causes](status-names-causes.md): one cut link, not 12,000 sick groups.
 - [console-asks-for-a-page](console-asks-for-a-page.md): a live view that does not slow the manager.

@@ -43,6 +43,7 @@ async fn main() {
             addresses: [(Peer::Node(RECEIVER), address.clone())].into(),
             cuts_file: None,
             compression: Compression::Off,
+            revocations: Default::default(),
         };
         Network::start(options).unwrap()
     };

@@ -19,6 +19,8 @@ pub enum Error {
     NotAPeer(Identity),
     #[error("{0:?} has no business here")]
     Unwelcome(Peer),
+    #[error("{0:?} has been removed")]
+    Revoked(Peer),
     #[error("{proven:?} claims to be {claimed:?}")]
     Impostor { proven: Peer, claimed: Peer },
     #[error("the peer claims to be in site {0}, which its certificate does not say")]

@@ -18,6 +18,7 @@ mod listen;
 mod network;
 mod open;
 mod ready;
+mod revocations;
 mod stream;
 pub mod wire;
 
@@ -26,3 +27,4 @@ pub use driver::{Host, drive};
 pub use error::Error;
 pub use listen::listen;
 pub use network::{Arrival, Compression, Network, Options};
+pub use revocations::Revocations;

@@ -8,19 +8,19 @@ use std::path::PathBuf;
 use std::task::{Context, Poll};
 
 use tokio::net::TcpListener;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use twinsite_identity::Credential;
 use twinsite_protocol::ids::{Peer, Site};
 use twinsite_protocol::message::Lane;
 
-use crate::Error;
 use crate::addresses::{AddressBook, Destination};
 use crate::cuts::Mutes;
 use crate::open::{Endpoint, Opened, Proven, Tls, accept_forever, dial_forever};
 use crate::ready::Ready;
 use crate::stream::Stream;
 use crate::wire::Payload;
+use crate::{Error, Revocations};
 
 /// What one [`Network::receive`] reads from a lane, shared among the peers that have something.
 /// It bounds how long data can keep a beat waiting.
@@ -41,6 +41,7 @@ pub struct Options {
     /// See [`twinsite_settings::Cuts`].
     pub cuts_file: Option<PathBuf>,
     pub compression: Compression,
+    pub revocations: Revocations,
 }
 
 /// Where a process compresses what it sends, for as long as that pays. It decompresses anywhere.
@@ -77,6 +78,7 @@ pub struct Network<P> {
     openers: JoinSet<()>,
     opened: mpsc::Receiver<Opened>,
     connections: BTreeMap<Peer, Connection>,
+    revoked: watch::Receiver<BTreeSet<Peer>>,
     ready: Ready,
     /// Scratch space for the peers that `ready` names.
     woken: Vec<Peer>,
@@ -111,7 +113,9 @@ impl<P: Payload> Network<P> {
         let (sender, opened) = mpsc::channel(OPENED_QUEUE_LEN);
         let mutes = Mutes::follow(options.cuts_file)?;
         let me = options.credential.identity().role().peer().expect("only peers have a network");
-        let endpoint = Endpoint { me, tls: Tls::new(&options.credential), mutes, opened: sender };
+        let (tls, revocations) = (Tls::new(&options.credential), options.revocations);
+        let revoked = revocations.subscribe();
+        let endpoint = Endpoint { me, tls, mutes, revocations, opened: sender };
         let mut openers = JoinSet::new();
         if let Some(listener) = options.listener {
             openers.spawn(accept_forever(endpoint.clone(), listener));
@@ -125,6 +129,7 @@ impl<P: Payload> Network<P> {
             openers,
             opened,
             connections: BTreeMap::new(),
+            revoked,
             ready: Ready::default(),
             woken: Vec::new(),
             unflushed: Vec::new(),
@@ -174,13 +179,16 @@ impl<P: Payload> Network<P> {
     pub fn receive(&mut self, cx: &mut Context<'_>, mut deliver: impl FnMut(Arrival<P>)) {
         self.ready.register(cx.waker());
         if let Poll::Ready(Some(opened)) = self.opened.poll_recv(cx) {
-            // Its dialler may have been stopped since.
-            if opened.in_use.is_none() || self.diallers.contains_key(&opened.proven.peer) {
-                deliver(Arrival::Connected(opened.proven.peer));
+            // Its dialler may have been stopped since, or its peer revoked.
+            let peer = opened.proven.peer;
+            let wanted = opened.in_use.is_none() || self.diallers.contains_key(&peer);
+            if wanted && !self.endpoint.revocations.contains(peer) {
+                deliver(Arrival::Connected(peer));
                 self.adopt(opened);
             }
             cx.waker().wake_by_ref();
         }
+        self.close_revoked(&mut deliver);
         self.receive_on(Lane::Beat, &mut deliver);
         self.receive_on(Lane::Data, &mut deliver);
     }
@@ -233,6 +241,19 @@ impl<P: Payload> Network<P> {
         let beat = Stream::new(beat, Lane::Beat, false, self.ready.waker(peer, Lane::Beat));
         let data = Stream::new(data, Lane::Data, compress, self.ready.waker(peer, Lane::Data));
         self.connections.insert(peer, Connection { site, beat, data, _in_use: in_use });
+    }
+
+    fn close_revoked(&mut self, deliver: &mut impl FnMut(Arrival<P>)) {
+        if !self.revoked.has_changed().is_ok_and(|changed| changed) {
+            return;
+        }
+        let revoked = self.revoked.borrow_and_update().clone();
+        for peer in revoked {
+            if self.remove(peer) {
+                log_loss(peer, &Error::Revoked(peer));
+                deliver(Arrival::Disconnected(peer));
+            }
+        }
     }
 
     fn receive_on(&mut self, lane: Lane, deliver: &mut impl FnMut(Arrival<P>)) {

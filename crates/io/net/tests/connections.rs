@@ -20,7 +20,7 @@ use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::ClientConfig;
 use twinsite_identity::{Anonymous, Authority, Identity, Role, Terms, server_name};
 use twinsite_net::wire::{ConnectionId, Hello, Outbox, Payload};
-use twinsite_net::{Arrival, Compression, Network, Options};
+use twinsite_net::{Arrival, Compression, Network, Options, Revocations};
 use twinsite_protocol::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::message::Lane;
 use twinsite_settings::Cuts;
@@ -54,6 +54,7 @@ fn data(number: u32, len: usize) -> Toy {
 
 struct End {
     network: Network<Toy>,
+    revocations: Revocations,
     arrivals: VecDeque<Arrival<Toy>>,
 }
 
@@ -69,6 +70,7 @@ impl End {
                 addresses,
                 cuts_file,
                 compression: Compression::Towards([].into()),
+                revocations: Default::default(),
             }),
             address,
         )
@@ -82,13 +84,15 @@ impl End {
             addresses,
             cuts_file: None,
             compression: Compression::Off,
+            revocations: Default::default(),
         });
         end.network.dial(ACCEPTOR);
         end
     }
 
     fn start(options: Options) -> End {
-        End { network: Network::start(options).unwrap(), arrivals: VecDeque::new() }
+        let revocations = options.revocations.clone();
+        End { network: Network::start(options).unwrap(), revocations, arrivals: VecDeque::new() }
     }
 
     async fn next(&mut self) -> Arrival<Toy> {
@@ -309,6 +313,35 @@ async fn a_peer_that_claims_the_wrong_site_is_dropped() {
     assert_eq!(acceptor.next().await, Arrival::Message(DIALLER, Toy::Claim(Site::A)));
     attempt.send(Toy::Claim(Site::B)).await;
     assert_eq!(acceptor.next().await, Arrival::Disconnected(DIALLER));
+}
+
+#[tokio::test]
+async fn an_acceptor_closes_and_refuses_a_revoked_peer_until_it_is_accepted_again() {
+    let (mut acceptor, address) = End::acceptor(None).await;
+    let open = Attempt::open(&address, &mut acceptor).await;
+    acceptor.revocations.set([DIALLER]);
+    assert_eq!(acceptor.next().await, Arrival::Disconnected(DIALLER));
+    open.expect_both_lanes_closed().await;
+    assert!(greet(&address, credential(DIALLER).client(), hello(DIALLER, ACCEPTOR)).await.is_err());
+
+    acceptor.revocations.set([]);
+    let mut half_open = Attempt::greet(&address).await;
+    acceptor.revocations.set([DIALLER]);
+    half_open.confirm().await;
+    tokio::select! {
+        arrival = acceptor.next() => panic!("the acceptor got {arrival:?}"),
+        () = half_open.expect_both_lanes_closed() => {}
+    }
+}
+
+#[tokio::test]
+async fn a_dialler_closes_its_connection_to_a_revoked_peer_and_dials_once_it_is_accepted_again() {
+    let (mut dialler, mut acceptor) = connected_pair(None).await;
+    dialler.revocations.set([ACCEPTOR]);
+    assert_eq!(dialler.next().await, Arrival::Disconnected(ACCEPTOR));
+    assert_eq!(acceptor.next_beside(&mut dialler).await, Arrival::Disconnected(DIALLER));
+    dialler.revocations.set([]);
+    assert_eq!(dialler.next().await, Arrival::Connected(ACCEPTOR));
 }
 
 #[tokio::test]

@@ -85,6 +85,7 @@ fn play(me: Peer, listener: Option<std::net::TcpListener>, address: &str) -> Vec
         addresses,
         cuts_file: None,
         compression: Compression::Off,
+        revocations: Default::default(),
     })
     .unwrap();
     let player = Player { serves: me == SERVER, effects: Vec::new() };

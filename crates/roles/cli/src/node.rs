@@ -38,7 +38,7 @@ pub enum Command {
     Drain(Named),
     /// Let a drained node take copies again, and cancel its unfinished moves.
     Undrain(Named),
-    /// Forget a node that is empty or lost.
+    /// Remove a node that is empty or lost. Every process then refuses its credential.
     Remove {
         #[command(flatten)]
         node: Named,
@@ -77,7 +77,7 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
         }
         Command::Remove { node: Named { name, format }, consent } => {
             consent.ask(&name, || {
-                Ok(format!("{name} will be forgotten, and its copies dropped if it returns."))
+                Ok(format!("{name} will be refused by every process, until it is added again."))
             })?;
             format.print(&client.remove_node(&name)?, |_| format!("Removed {name}."))
         }

@@ -9,6 +9,7 @@ mod mailbox;
 mod monitor;
 pub mod node;
 mod process;
+mod removals;
 mod sealed;
 pub mod witness;
 

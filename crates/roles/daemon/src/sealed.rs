@@ -1,5 +1,9 @@
 //! A value on disk: its postcard encoding, then that encoding's CRC-32C.
 
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -24,4 +28,25 @@ pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damage> {
         }
         _ => Err(Damage::Checksum),
     }
+}
+
+/// Reads a value that the manager can supply again, so a missing or damaged file counts as empty.
+pub(crate) fn load<T: DeserializeOwned + Default>(path: &Path) -> T {
+    let loaded = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return T::default(),
+        read => read.and_then(|bytes| unseal(&bytes).map_err(io::Error::other)),
+    };
+    loaded
+        .inspect_err(|error| tracing::warn!(%error, "ignored {}", path.display()))
+        .unwrap_or_default()
+}
+
+/// A crash leaves the old file or the new.
+pub(crate) fn save(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let draft = path.with_added_extension("draft");
+    let mut file = File::create(&draft)?;
+    file.write_all(&seal(value))?;
+    file.sync_all()?;
+    fs::rename(&draft, path)?;
+    File::open(path.parent().unwrap_or(path))?.sync_all()
 }

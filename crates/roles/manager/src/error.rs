@@ -80,6 +80,10 @@ pub(crate) enum Error {
     )]
     WrongSite { name: String, id: u32, listed: Site, certified: Site },
     #[error(
+        "{0} has been removed, so its credential is refused; `twinsite node add` brings it back"
+    )]
+    NodeRemoved(String),
+    #[error(
         "{node} cannot be drained: group {group} needs {needed} other node(s) in site {site}; \
          add a node first"
     )]

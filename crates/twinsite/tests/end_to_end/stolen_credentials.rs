@@ -1,4 +1,5 @@
-//! What the holder of a node's credential can do to groups that do not concern that node.
+//! What the holder of a node's credential can do to groups that do not concern that node, and after
+//! the node has been removed.
 //!
 //! The thief speaks the wire protocol with the project's own encoders, so a change of format cannot
 //! make these tests pass for the wrong reason.
@@ -8,6 +9,7 @@ use std::net::TcpStream;
 
 use rustls::{ClientConnection, StreamOwned};
 use serde_json::Value;
+use twinsite_api::sync::wire::{self, Call, NodeNews, Run};
 use twinsite_identity::{Credential, server_name};
 use twinsite_net::wire::{ConnectionId, Hello, Outbox};
 use twinsite_protocol::config::{Config, Roster};
@@ -152,4 +154,110 @@ fn the_witness_believes_only_nodes_that_have_been_given_a_seat() {
     // The same note does stop the group if it bears the key, so only the key was in its way.
     attack(serde_json::from_value(record["key"].clone()).unwrap());
     eventually("the forged configuration is believed", || lab.group("g")["state"] != "in-sync");
+}
+
+/// Whether `target` completes a handshake with the holder of the node's credential.
+fn accepts(lab: &Lab, target: &str, node: &str) -> bool {
+    match Thief::connect(lab, node, target) {
+        Ok(_) => true,
+        Err(error) => {
+            assert_ne!(error.kind(), ErrorKind::ConnectionRefused, "{target} is not listening");
+            false
+        }
+    }
+}
+
+/// Whether the manager answers a well-formed call in the node's name, or says that it is removed.
+fn manager_accepts(lab: &Lab, node: &str) -> bool {
+    let Peer::Node(id) = peer(lab, node) else { unreachable!() };
+    let call = postcard::to_stdvec(&Call::<_, NodeNews> {
+        id,
+        run: Run(1),
+        obeyed: None,
+        report: None,
+        vitals: None,
+        certificate_expires: std::time::SystemTime::now(),
+        removals: Default::default(),
+    })
+    .unwrap();
+    let socket = TcpStream::connect(setting(lab, "manager-0", "listen").as_str().unwrap()).unwrap();
+    let tls = ClientConnection::new(credential(lab, node).client(), server_name()).unwrap();
+    let (mut stream, mut answer) = (StreamOwned::new(tls, socket), Vec::new());
+    let (path, len) = (wire::NODE_PATH, call.len());
+    write!(stream, "POST {path} HTTP/1.1\r\nconnection: close\r\ncontent-length: {len}\r\n\r\n")
+        .and_then(|()| stream.write_all(&call))
+        .unwrap();
+    // The answer is whole even if TLS is not closed in good order.
+    let _ = stream.read_to_end(&mut answer);
+    let answer = String::from_utf8_lossy(&answer);
+    let accepted = answer.starts_with("HTTP/1.1 200");
+    assert!(accepted || answer.contains("has been removed"), "{answer}");
+    accepted
+}
+
+#[test]
+fn a_removed_node_is_refused_everywhere_until_it_is_added_again() {
+    let lab = Lab::up("--nodes-per-site 2");
+    lab.add_volume("v", "g", "a", "1MiB");
+    let spare = spare_node(&lab);
+    let Peer::Node(id) = peer(&lab, spare) else { unreachable!() };
+    let listeners = [WITNESS, "a-node-0", "a-node-1"];
+    let verdicts = || listeners.map(|target| accepts(&lab, target, spare));
+    let control = |steps: &[&str]| steps.iter().for_each(|it| drop(lab.control(it).succeeds()));
+    control(&[&format!("kill {spare}")]);
+    assert_eq!((verdicts(), manager_accepts(&lab, spare)), ([true; 3], true));
+    lab.admin("catalog backup old.json").succeeds();
+
+    lab.admin(&format!("node remove {spare}")).succeeds();
+    assert!(!manager_accepts(&lab, spare));
+    eventually("all refuse it", || verdicts() == [false; 3]);
+
+    // With the manager down, processes that restart go by their own disks.
+    control(&["kill manager-0", "kill a", "kill witness-0", "start a", "start witness-0"]);
+    assert_eq!(verdicts(), [false; 3]);
+
+    // An old catalog does not let the node back in. The manager learns of the removal again, and
+    // tells a process that has lost its disk.
+    control(&["wipe manager-0", "start manager-0"]);
+    lab.admin("catalog restore old.json").succeeds();
+    eventually("the manager refuses it", || !manager_accepts(&lab, spare));
+    eventually("it is unlisted", || !lab.report("node list").to_string().contains(spare));
+    assert_eq!(verdicts(), [false; 3]);
+    control(&["kill witness-0", "wipe witness-0", "start witness-0"]);
+    eventually("the new witness refuses it", || !accepts(&lab, WITNESS, spare));
+
+    lab.admin(&format!("node add {spare} --id {} --site b", id.0)).succeeds();
+    eventually("all accept it", || verdicts() == [true; 3] && manager_accepts(&lab, spare));
+    control(&[&format!("start {spare}")]);
+    let other = if spare == "b-node-0" { "b-node-1" } else { "b-node-0" };
+    lab.admin(&format!("node drain {other}")).succeeds();
+    lab.admin(&format!("wait settled --timeout {}s", PATIENCE.as_secs())).succeeds();
+    assert_eq!(spare_node(&lab), other);
+    lab.connect("b", "v").write(0, &noise(1, 4 * KIB)).unwrap();
+}
+
+/// The node runs, leads its site and has every connection open. Only the manager cannot hear it.
+#[test]
+fn removing_a_node_closes_its_connections_to_nodes_witnesses_and_gateways() {
+    let lab = Lab::up("--nodes-per-site 2 --repair-after 1s");
+    lab.add_volume("v", "g", "a", "1MiB");
+    let victim = if spare_node(&lab) == "b-node-0" { "b-node-1" } else { "b-node-0" };
+    let (mut host, data) = (lab.connect("b", "v"), noise(1, 4 * KIB));
+    host.write(0, &data).unwrap();
+    lab.control(&format!("cut {victim} manager")).succeeds();
+    eventually("it counts as lost", || lab.report("node list").to_string().contains("\"lost\""));
+    lab.admin(&format!("node remove {victim}")).succeeds();
+
+    let copies = lab.group("g")["copies"].take();
+    let mate = copies.as_array().unwrap().iter().find(|copy| copy["site"] == "a").unwrap();
+    let closed = format!("dropped the connection peer={:?}", peer(&lab, victim));
+    for process in [WITNESS, "b-gateway-0", mate["node"].as_str().unwrap()] {
+        eventually(&format!("{process} closes its connection"), || {
+            let log = std::fs::read_to_string(lab.path(&format!("lab/logs/{process}.log")));
+            log.unwrap().lines().any(|it| it.contains(&closed) && it.contains("has been removed"))
+        });
+    }
+    lab.admin(&format!("wait settled --timeout {}s", PATIENCE.as_secs())).succeeds();
+    assert_eq!(spare_node(&lab), victim);
+    assert_eq!(host.read(0, 4 * KIB).unwrap(), data);
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinsite_identity::{Credential, Role};
 
-use super::Chart;
+use super::{Chart, KnownRemovals};
 use crate::transport::tls_agent;
 
 /// A cut link says nothing, so this is also how soon the manager hears of a heal.
@@ -18,6 +18,7 @@ pub struct Contact {
     pub credential: Credential,
     /// Whatever is on it goes with every call.
     pub chart: Chart,
+    pub removals: KnownRemovals,
 }
 
 impl Contact {

@@ -9,7 +9,7 @@ use twinsite_identity::Credential;
 
 use super::compass::Compass;
 use super::wire::{Call, Cursor, HOLD, Reply, Report, Run, Stamp};
-use super::{Chart, Contact};
+use super::{Chart, Contact, KnownRemovals};
 use crate::Standing;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -53,6 +53,7 @@ struct Exchange<R: Role> {
     id: R::Id,
     run: Run,
     chart: Chart,
+    removals: KnownRemovals,
     credential: Credential,
     agent: ureq::Agent,
     compass: Compass,
@@ -68,6 +69,7 @@ pub(super) fn spawn<R: Role>(manager: &Contact, id: R::Id, role: R) -> SyncThrea
         id,
         run: Run(rand::random()),
         chart: manager.chart.clone(),
+        removals: manager.removals.clone(),
         credential: manager.credential.clone(),
         agent: manager.agent(),
         compass: Compass::new(manager),
@@ -123,6 +125,7 @@ impl<R: Role> Exchange<R> {
             report,
             vitals: self.chart.latest(),
             certificate_expires: self.credential.expires(),
+            removals: self.removals.durable().clone(),
         };
         let (reply, from_caretaker) = post::<Reply<R::Order>>(&self.agent, url, &call)?;
         if from_caretaker {
@@ -130,6 +133,9 @@ impl<R: Role> Exchange<R> {
         }
         if reported && !reply.wants_whole {
             self.role.confirm();
+        }
+        if let Some(removals) = reply.removals {
+            self.removals.learn(removals);
         }
         if !reply.orders.is_empty() {
             self.role.obey(reply.orders);

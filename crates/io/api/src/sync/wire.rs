@@ -10,14 +10,14 @@ pub use twinsite_protocol::status::Changes;
 use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
-use super::{Errand, GivenUpStatus, Listing, Parcel, Vitals};
+use super::{Errand, GivenUpStatus, Listing, Parcel, Removals, Vitals};
 use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
 pub const NODE_PATH: &str = "/sync/8/node";
 pub const EXCERPT_PATH: &str = "/sync/2/excerpt";
-pub const GATEWAY_PATH: &str = "/sync/6/gateway";
-pub const WITNESS_PATH: &str = "/sync/4/witness";
+pub const GATEWAY_PATH: &str = "/sync/7/gateway";
+pub const WITNESS_PATH: &str = "/sync/5/witness";
 
 /// The longest that the manager holds a reply.
 pub const HOLD: Duration = Duration::from_millis(400);
@@ -50,6 +50,8 @@ pub struct Call<Id, News> {
     pub vitals: Option<Vitals>,
     /// Of the certificate that it would use now. The connection may be older than a renewal.
     pub certificate_expires: SystemTime,
+    /// Those that the caller enforces and has made durable.
+    pub removals: Removals,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +70,8 @@ pub struct Reply<Order> {
     pub wants_whole: bool,
     pub orders: Vec<Order>,
     pub cursor: Cursor,
+    /// The manager's whole list, if the caller lacks any of it.
+    pub removals: Option<Removals>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

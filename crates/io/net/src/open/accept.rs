@@ -65,6 +65,9 @@ struct Half {
 
 async fn answer(endpoint: Endpoint, stream: TcpStream) -> Result<Half, Error> {
     let (mut socket, proven) = endpoint.tls.accept(stream).await?;
+    if endpoint.revocations.contains(proven.peer) {
+        return Err(Error::Revoked(proven.peer));
+    }
     let hello = read_hello(&mut socket).await?;
     check(&hello, proven.peer, endpoint.me)?;
     endpoint.mutes.lifted(hello.from).await;

@@ -41,6 +41,7 @@ pub(crate) async fn dial_forever(
     let mut last_failure = LastFailure::default();
     let mut lost: Option<Instant> = None;
     loop {
+        endpoint.revocations.wait_until_accepted(peer).await;
         endpoint.mutes.lifted(peer).await;
         let retry_at = Instant::now() + RETRY_PAUSE;
         let eager = lost.is_some_and(|at| at.elapsed() < EAGER_FOR);

@@ -19,9 +19,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use twinsite_protocol::ids::Peer;
 
-use crate::Error;
 use crate::cuts::Mutes;
 use crate::wire::Hello;
+use crate::{Error, Revocations};
 
 /// For a whole attempt. It is long because a machine that is short of CPU would otherwise spend
 /// what it has on handshakes that are given up half done, and so never finish one.
@@ -35,6 +35,7 @@ pub(crate) struct Endpoint {
     pub(crate) me: Peer,
     pub(crate) tls: Tls,
     pub(crate) mutes: Mutes,
+    pub(crate) revocations: Revocations,
     pub(crate) opened: mpsc::Sender<Opened>,
 }
 

@@ -1,35 +1,23 @@
 //! The directory on disk, from which a gateway starts while the manager is down.
 
-use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 
 use twinsite_api::sync::Directory;
 
-use crate::sealed::{seal, unseal};
+use crate::sealed;
 
 /// The number is the format's. A cache in another is not found, and so counts as empty.
 const FILE: &str = "directory-2";
-const DRAFT: &str = "directory.draft";
 
 /// A cache that is missing or damaged counts as empty. The manager fills it again.
 pub(super) fn load(dir: &Path) -> Directory {
-    let loaded = match std::fs::read(dir.join(FILE)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Directory::default(),
-        read => read.and_then(|bytes| unseal(&bytes).map_err(io::Error::other)),
-    };
-    loaded
-        .inspect_err(|error| tracing::warn!(%error, "ignored the cached directory"))
-        .unwrap_or_default()
+    sealed::load(&dir.join(FILE))
 }
 
 /// A crash leaves the old cache or the new.
 pub(super) fn save(dir: &Path, directory: &Directory) -> io::Result<()> {
-    let mut draft = File::create(dir.join(DRAFT))?;
-    draft.write_all(&seal(directory))?;
-    draft.sync_all()?;
-    std::fs::rename(dir.join(DRAFT), dir.join(FILE))?;
-    File::open(dir)?.sync_all()
+    sealed::save(&dir.join(FILE), directory)
 }
 
 #[cfg(test)]

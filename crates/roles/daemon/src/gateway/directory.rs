@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
-use twinsite_api::sync::{self, Chart, Contact, Directory, Listing, SyncThread};
-use twinsite_identity::Credential;
+use twinsite_api::sync::{self, Contact, Directory, Listing, SyncThread};
 use twinsite_settings::GatewaySettings;
 
 use super::cache;
@@ -25,16 +24,11 @@ pub(super) struct Volumes {
 
 impl Volumes {
     /// Starts from the cache, and keeps itself and the cache current while the thread lives.
-    pub(super) fn follow(
-        settings: &GatewaySettings,
-        credential: Credential,
-        chart: Chart,
-    ) -> (Volumes, SyncThread) {
+    pub(super) fn follow(settings: &GatewaySettings, manager: &Contact) -> (Volumes, SyncThread) {
         let dir = settings.dir.clone();
         let cached = cache::load(&dir);
         let (publisher, directory) = watch::channel(cached.clone());
-        let manager = Contact { address: settings.manager.clone(), credential, chart };
-        let thread = sync::gateway(&manager, settings.id, cached, move |directory| {
+        let thread = sync::gateway(manager, settings.id, cached, move |directory| {
             publisher.send_replace(directory.clone());
             if let Err(error) = cache::save(&dir, directory) {
                 tracing::warn!(%error, "cannot cache the directory");

@@ -20,6 +20,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 
 use tokio::task::spawn_local;
+use twinsite_api::sync::Contact;
 use twinsite_identity::{Credential, Role};
 use twinsite_nbd::Limits;
 use twinsite_net::{Compression, Network, Options, clock, drive};
@@ -31,7 +32,7 @@ use self::desk::Desk;
 use self::directory::Volumes;
 use self::entrance::Admission;
 use crate::monitor::Monitor;
-use crate::{Args, process};
+use crate::{Args, process, removals};
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     process::run(serve(twinsite_settings::load(&args.config)?, args.config.clone()))
@@ -45,13 +46,17 @@ async fn serve(settings: GatewaySettings, file: PathBuf) -> anyhow::Result<Infal
     let (tls, admission) =
         (entrance::tls(&settings, &credential), Admission::new(&settings, &credential));
     let monitor = Monitor::start(role, &settings.nodes, settings.metrics)?;
-    let (volumes, _manager) = Volumes::follow(&settings, credential.clone(), monitor.chart());
+    let (address, chart) = (settings.manager.clone(), monitor.chart());
+    let (removals, revocations) = removals::load(&settings.dir);
+    let manager = Contact { address, credential: credential.clone(), chart, removals };
+    let (volumes, _manager) = Volumes::follow(&settings, &manager);
     let network = Network::start(Options {
         credential,
         listener: None,
         addresses: process::node_addresses(&settings.nodes),
         compression: compression(&settings),
         cuts_file: settings.cuts_file,
+        revocations,
     })?
     .with_address_book(process::address_book(file, |now| {
         (compression(&now), process::node_addresses(&now.nodes))

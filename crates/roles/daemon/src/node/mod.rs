@@ -14,7 +14,7 @@ use anyhow::Context as _;
 use tokio::sync::mpsc;
 use twinsite_api::sync::{self, Contact, NodeOrder, NodeStatus, SyncThread, Update};
 use twinsite_identity::{Credential, Role};
-use twinsite_net::{Compression, Host, Network, Options, clock, drive};
+use twinsite_net::{Compression, Host, Network, Options, Revocations, clock, drive};
 use twinsite_protocol::ids::{Lsn, NodeId, Peer};
 use twinsite_protocol::message::Message;
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput, Record};
@@ -30,7 +30,7 @@ use self::given_up::Keeper;
 use self::space::Space;
 use crate::mailbox::{Courier, Mailbox, mailbox};
 use crate::monitor::Monitor;
-use crate::{Args, process};
+use crate::{Args, process, removals};
 
 /// An answer may carry a megabyte, and copying many of those would keep the beats waiting.
 const COMPLETIONS_PER_TURN: usize = 64;
@@ -57,7 +57,8 @@ async fn serve(
     let (engine, ledger, last) = tokio::task::spawn_blocking(recover).await??;
     let (engine, monitor) = (ManuallyDrop::new(engine), monitor?);
     let (address, chart) = (settings.manager.clone(), monitor.chart());
-    let manager = Contact { address, credential: credential.clone(), chart };
+    let (removals, revocations) = removals::load(&settings.dir);
+    let manager = Contact { address, credential: credential.clone(), chart, removals };
 
     let (courier, mailbox) = mailbox();
     let (for_space, for_saves) = (courier.clone(), courier.clone());
@@ -67,7 +68,8 @@ async fn serve(
         Keeper::start(&settings, &manager, move |id| for_saves.order(NodeInput::GivenUpSaved(id)))?;
 
     let address_book = process::address_book(file, |now| (compression(&now), addresses(&now)));
-    let network = start_network(&settings, credential).await?.with_address_book(address_book);
+    let network =
+        start_network(&settings, credential, revocations).await?.with_address_book(address_book);
     tracing::info!(last_record = last.0, "the node is up");
     let _manager = follow_manager(&manager, settings.id, courier, keeper.clone(), space);
     let node = Node::new(node_options(&settings), ledger, last, clock::now());
@@ -111,6 +113,7 @@ fn node_options(settings: &NodeSettings) -> NodeOptions {
 async fn start_network(
     settings: &NodeSettings,
     credential: Credential,
+    revocations: Revocations,
 ) -> anyhow::Result<Network<Message>> {
     Ok(Network::start(Options {
         credential,
@@ -118,6 +121,7 @@ async fn start_network(
         addresses: addresses(settings),
         cuts_file: settings.cuts_file.clone(),
         compression: compression(settings),
+        revocations,
     })?)
 }
 

@@ -23,7 +23,7 @@ use self::dockets::Dockets;
 use self::saver::Saver;
 use crate::mailbox::{Courier, Mailbox, mailbox};
 use crate::monitor::Monitor;
-use crate::{Args, process};
+use crate::{Args, process, removals};
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     process::run(serve(twinsite_settings::load(&args.config)?))
@@ -34,7 +34,8 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
     let _folder = Folder::claim(&settings.dir, Owner::Witness(settings.id))?;
     let monitor = Monitor::start(Role::Witness(settings.id), &[], settings.metrics)?;
     let (address, chart) = (settings.manager, monitor.chart());
-    let manager = Contact { address, credential: credential.clone(), chart };
+    let (removals, revocations) = removals::load(&settings.dir);
+    let manager = Contact { address, credential: credential.clone(), chart, removals };
     let (dockets, known) = Dockets::open(&settings.dir)
         .with_context(|| format!("cannot read the dockets in {}", settings.dir.display()))?;
     // redb verifies a file only if it was not closed, and otherwise panics on a damaged page.
@@ -45,6 +46,7 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
         addresses: Default::default(),
         cuts_file: None,
         compression: Compression::Off,
+        revocations,
     })?;
     tracing::info!(dockets = known.len(), "the witness is up");
 

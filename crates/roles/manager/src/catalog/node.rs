@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use twinsite_api::admin::Duty;
+use twinsite_api::sync::Removal;
 use twinsite_protocol::ids::{NodeId, Site};
 
 /// The catalog has one for each node that has been added, drained or removed.
@@ -13,4 +14,19 @@ pub(crate) struct Node {
     pub rack: Option<String>,
     pub host: Option<String>,
     pub duty: Duty,
+    /// It rises whenever the node is removed or added again, and is 0 if it never was removed.
+    #[serde(default)]
+    pub removal_revision: u64,
+}
+
+impl Node {
+    pub(crate) fn removal(&self) -> Option<Removal> {
+        let (revision, removed) = (self.removal_revision, self.duty == Duty::Removed);
+        (removed || revision > 0).then_some(Removal { revision, removed })
+    }
+
+    pub(crate) fn with_removal(self, Removal { revision, removed }: Removal) -> Node {
+        let duty = if removed { Duty::Removed } else { Duty::InService };
+        Node { duty, removal_revision: revision, ..self }
+    }
 }

@@ -59,7 +59,15 @@ impl Drop for Member {
 
 fn put(id: u32, name: &str) -> Edit {
     let (id, name, duty) = (NodeId(id), name.to_owned(), Duty::InService);
-    Edit::Put(Record::Node(Node { id, name, site: Site::A, rack: None, host: None, duty }))
+    Edit::Put(Record::Node(Node {
+        id,
+        name,
+        site: Site::A,
+        rack: None,
+        host: None,
+        duty,
+        removal_revision: 0,
+    }))
 }
 
 fn contents(catalog: &mut impl Catalog) -> BTreeMap<u32, String> {

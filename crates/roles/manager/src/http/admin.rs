@@ -54,7 +54,7 @@ pub(super) fn patient_routes() -> ApiRouter<Manager> {
         post_with "/given-up/read" read_given_up: "Read given-up data, as `group given-up --export` does",
         get_with "/nodes" list_nodes: "List the nodes",
         post_with "/nodes" add_node: "Let a new node take copies",
-        delete_with "/nodes/{node}" remove_node: "Forget a node that is empty or lost",
+        delete_with "/nodes/{node}" remove_node: "Remove a node that is empty or lost, and refuse its credential",
         post_with "/nodes/{node}/drain" drain_node: "Begin to move all copies off a node",
         post_with "/nodes/{node}/undrain" undrain_node: "Let a drained node take copies again",
         post_with "/rebalance" rebalance: "Begin to even out the nodes' loads",

@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use twinsite_identity::{Anonymous, Credential, Identity, Role};
-use twinsite_protocol::ids::Peer;
+use twinsite_protocol::ids::{NodeId, Peer};
 
 use super::operator::Operator;
 use crate::error::Error;
@@ -38,8 +38,11 @@ impl Caller {
         self.require(self.0.role().peer() == Some(peer), "report as another")
     }
 
-    pub(super) fn must_be_a_node(&self) -> Result<(), Error> {
-        self.require(matches!(self.role(), Role::Node(..)), "speak for a node")
+    pub(super) fn must_be_a_node(&self) -> Result<NodeId, Error> {
+        match self.role() {
+            Role::Node(_, id) => Ok(id),
+            _ => Err(Error::Forbidden { caller: self.0.clone(), act: "speak for a node" }),
+        }
     }
 
     fn require(&self, allowed: bool, act: &'static str) -> Result<(), Error> {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
+use axum::http::header::CONNECTION;
 use axum::middleware::{map_request, map_request_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
@@ -61,7 +62,8 @@ pub(crate) fn relay(manager: Client, token: &str) -> Router {
 
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
-        (status_of(&self), Json(ErrorBody { error: self.to_string() })).into_response()
+        let close = matches!(self, Error::NodeRemoved(_)).then_some([(CONNECTION, "close")]);
+        (status_of(&self), close, Json(ErrorBody { error: self.to_string() })).into_response()
     }
 }
 
@@ -69,7 +71,7 @@ fn status_of(error: &Error) -> StatusCode {
     use Error::*;
     match error {
         NoToken => StatusCode::UNAUTHORIZED,
-        Forbidden { .. } | OnlyAViewer => StatusCode::FORBIDDEN,
+        Forbidden { .. } | OnlyAViewer | NodeRemoved(_) => StatusCode::FORBIDDEN,
         Malformed(_)
         | BadSize { .. }
         | BadShape

@@ -8,6 +8,7 @@ use axum::extract::{ConnectInfo, State};
 use axum::routing::post;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
+use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::{self, Call, Cursor, HOLD, Reply, Stamp};
 
 use super::Caller;
@@ -34,7 +35,8 @@ async fn take_delivery(
     ConnectInfo(caller): ConnectInfo<Caller>,
     body: Bytes,
 ) -> Result<(), Error> {
-    caller.must_be_a_node()?;
+    let node = caller.must_be_a_node()?;
+    manager.state().check_not_removed(node)?;
     let delivery = decode(&body)?;
     manager.state().orders.take_delivery(delivery);
     Ok(())
@@ -54,13 +56,14 @@ async fn exchange<R: Role>(
     caller.must_be(R::PEER(call.id))?;
     let arrived = Instant::now();
     let (id, obeyed, is_greeting) = (call.id, call.obeyed, call.report.is_none());
-    let (run, vitals) = (call.run, call.vitals.take());
+    let (run, vitals, enforced) = (call.run, call.vitals.take(), call.removals.clone());
     let heard = {
         let mut state = manager.state();
         let (expires, shown_at) = (call.certificate_expires, state.now);
         let certificate = Certificate { holder: caller.0, expires, shown_at };
         state.reports.certificates.insert(R::PEER(id), certificate);
         let (heard, now) = (R::hear(&mut state, call)?, state.now);
+        state.reports.removals.insert(R::PEER(id), (now, enforced.clone()));
         if let Some(vitals) = vitals {
             state.vitals.hear(now, R::PEER(id), run, vitals);
         }
@@ -75,7 +78,7 @@ async fn exchange<R: Role>(
     loop {
         let hurried = *hurries.borrow_and_update() > 0 && R::HAS_NEWS;
         let due = arrived + if hurried { hurried_hold } else { HOLD };
-        let reply = reply::<R>(&manager, id, obeyed, heard.wants_whole);
+        let reply = reply::<R>(&manager, id, obeyed, &enforced, heard.wants_whole);
         if is_greeting || reply.wants_whole || !reply.orders.is_empty() || Instant::now() >= due {
             return Ok(postcard::to_stdvec(&reply).expect("replies are plain data"));
         }
@@ -93,10 +96,12 @@ fn reply<R: Role>(
     manager: &Manager,
     id: R::Id,
     obeyed: Option<Cursor>,
+    enforced: &Removals,
     wants_whole: bool,
 ) -> Reply<R::Order> {
     let state = manager.state();
     let (orders, version) = R::orders(&state, id, state.version_of(obeyed));
     let stamp = Stamp { manager: state.run, elapsed: state.now };
-    Reply { stamp, wants_whole, orders, cursor: Cursor { manager: state.run, version } }
+    let removals = (!enforced.includes(&state.removals)).then(|| state.removals.clone());
+    Reply { stamp, wants_whole, orders, cursor: Cursor { manager: state.run, version }, removals }
 }

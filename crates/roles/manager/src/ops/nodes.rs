@@ -4,14 +4,16 @@ use std::collections::HashMap;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{AddNode, Duty, NodeView, Nodes, Presence};
+use twinsite_api::sync::Removal;
 use twinsite_protocol::ids::NodeId;
 
 use super::record;
 use crate::catalog::{Edit, Node, Record};
+use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::seating;
-use crate::state::State;
+use crate::state::{SILENCE, State};
 
 /// What one node has.
 #[derive(Clone, Copy, Default)]
@@ -80,7 +82,8 @@ fn presence(state: &State, node: NodeId) -> Presence {
 /// change only while it has no seat.
 pub(crate) async fn add(manager: Manager, request: AddNode) -> Result<Nodes, Error> {
     let AddNode { name, id, site, rack, host } = request;
-    let node = Node { id, name: name.to_string(), site, rack, host, duty: Duty::InService };
+    let (duty, removal_revision) = (Duty::InService, 0);
+    let node = Node { id, name: name.to_string(), site, rack, host, duty, removal_revision };
     change(&manager, format!("{name} added to site {site}"), move |state| {
         let alike = state.fleet.nodes().iter().filter(|it| it.id == id || it.name == node.name);
         let mut duty = Duty::InService;
@@ -93,7 +96,12 @@ pub(crate) async fn add(manager: Manager, request: AddNode) -> Result<Nodes, Err
             duty = if known.duty == Duty::Draining { known.duty } else { duty };
         }
         state.check_site(&node)?;
-        Ok(Node { duty, ..node })
+        let removal_revision = match state.removals.get(id) {
+            Some(removal) if removal.removed => next_removal_revision(state, id),
+            Some(removal) => removal.revision,
+            None => 0,
+        };
+        Ok(Node { duty, removal_revision, ..node })
     })
     .await
 }
@@ -132,15 +140,23 @@ pub(crate) async fn undrain(manager: Manager, name: Name) -> Result<Nodes, Error
     Ok(list(&manager.state()))
 }
 
+/// Every role refuses the node's credential from then on.
 pub(crate) async fn remove(manager: Manager, name: Name) -> Result<Nodes, Error> {
     change(&manager, format!("{name} removed"), move |state| {
         let node = find(state, &name)?;
         if !state.absences.is_lost(node.id) {
             require_empty(state, node.id, name)?;
         }
-        Ok(Node { duty: Duty::Removed, ..node })
+        let revision = next_removal_revision(state, node.id);
+        Ok(node.with_removal(Removal { revision, removed: true }))
     })
     .await
+}
+
+/// It is at least the time of day, so that it exceeds any revision that an old catalog has lost.
+fn next_removal_revision(state: &State, node: NodeId) -> u64 {
+    let known = state.removals.get(node).map_or(0, |removal| removal.revision);
+    known.saturating_add(1).max(clock::wall_time().0)
 }
 
 fn require_empty(state: &State, id: NodeId, node: Name) -> Result<(), Error> {
@@ -174,5 +190,8 @@ async fn change(
 ) -> Result<Nodes, Error> {
     manager.edit(|state| Ok((vec![Edit::Put(Record::Node(plan(state)?))], ()))).await?;
     record(manager, None, event);
+    // A role that is out of reach, or cannot save the list, gets it with a later call.
+    let enforced = |state: &State| state.reports.all_enforce(&state.removals, state.now);
+    manager.until(SILENCE * 2, |state| enforced(state).then_some(())).await;
     Ok(list(&manager.state()))
 }

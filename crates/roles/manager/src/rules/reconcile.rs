@@ -10,7 +10,12 @@ use crate::state::State;
 pub(crate) fn edits(state: &State) -> Vec<Edit> {
     let groups = state.wanted.groups().filter_map(|group| advance(state, group)).map(Edit::from);
     let abandoned = state.wanted.abandoned().filter_map(|group| clear_up(state, group));
-    groups.chain(abandoned).chain(memories(state)).chain(state.history.edits()).collect()
+    groups
+        .chain(abandoned)
+        .chain(removals(state))
+        .chain(memories(state))
+        .chain(state.history.edits())
+        .collect()
 }
 
 fn advance(state: &State, group: &Group) -> Option<Group> {
@@ -37,6 +42,14 @@ fn clear_up(state: &State, group: &Group) -> Option<Edit> {
         return Some(group.tombstone().into());
     }
     (all_heard || newest > Some(group.revision)).then_some(Edit::Remove(Key::Group(group.id)))
+}
+
+/// The removals, and the returns from removal, that a witness knows of and the catalog has lost.
+fn removals(state: &State) -> impl Iterator<Item = Edit> {
+    state.removals.iter().filter_map(|(id, removal)| {
+        let node = state.fleet.get(id).filter(|node| node.removal() < Some(removal))?;
+        Some(Edit::Put(Record::Node(node.clone().with_removal(removal))))
+    })
 }
 
 fn memories(state: &State) -> impl Iterator<Item = Edit> {

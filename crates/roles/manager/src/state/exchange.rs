@@ -60,6 +60,7 @@ impl Role for Nodes {
             );
             return Err(Error::Malformed(message));
         };
+        state.check_not_removed(call.id)?;
         // Only a node that is heard is given seats, so no copy is ever placed in the wrong site.
         state.check_site(node)?;
         let account = state.reports.nodes.entry(call.id).or_default();
@@ -127,6 +128,9 @@ impl Role for Witnesses {
     const PEER: fn(WitnessId) -> Peer = Peer::Witness;
 
     fn hear(state: &mut State, call: Call<WitnessId, WitnessNews>) -> Result<Heard, Error> {
+        // The catalog may be older than a removal. Only witnesses are believed about that, because
+        // a node or a gateway could otherwise have any node removed.
+        state.removals.merge(&call.removals);
         let account = state.reports.witnesses.entry(call.id).or_default();
         let Some(report) = call.report else {
             return Ok(Heard::nothing(!account.is_from(call.run)));
@@ -143,7 +147,7 @@ impl Role for Witnesses {
                 state.orders.repeat_burial(*group);
             }
         }
-        let had_news = !changed.is_empty() || !notices.is_empty();
+        let had_news = report.whole || !changed.is_empty() || !notices.is_empty();
         state.take_notices(call.id, call.run, notices);
         Ok(Heard { wants_whole: false, had_news })
     }
@@ -156,6 +160,13 @@ impl Role for Witnesses {
 }
 
 impl State {
+    pub(crate) fn check_not_removed(&self, node: NodeId) -> Result<(), Error> {
+        match self.removals.get(node) {
+            Some(removal) if removal.removed => Err(Error::NodeRemoved(self.fleet.name(node))),
+            _ => Ok(()),
+        }
+    }
+
     /// Fails if the node is calling with a certificate for the other site.
     pub(crate) fn check_site(&self, node: &Node) -> Result<(), Error> {
         match self.reports.certified_site(node.id, self.now) {

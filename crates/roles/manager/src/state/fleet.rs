@@ -20,11 +20,12 @@ impl Fleet {
             rack,
             host,
             duty: Duty::InService,
+            removal_revision: 0,
         };
         Fleet(nodes.into_iter().map(listed).collect())
     }
 
-    /// Those that have been removed too, because one may yet call and be told to drop its copies.
+    /// Those that have been removed too, because groups may still have seats on them.
     pub(crate) fn nodes(&self) -> &[Node] {
         &self.0
     }

@@ -28,6 +28,7 @@ pub(crate) use resync::{is_moving, reading};
 pub(crate) use timeline::Point;
 use twinsite_api::Name;
 use twinsite_api::admin::{CatalogState, Event, EventKind, ResyncControl};
+use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::Run;
 use twinsite_protocol::ids::{GroupId, Peer, Site};
 use twinsite_protocol::status::Exposure;
@@ -45,6 +46,8 @@ pub(crate) struct State {
     pub now: Moment,
     pub catalog: CatalogState,
     pub fleet: Fleet,
+    /// Merged from the catalog and the witnesses. An old catalog is brought up to date from it.
+    pub removals: Removals,
     pub wanted: wanted::Wanted,
     pub reports: Reports,
     pub orders: orders::Orders,
@@ -68,6 +71,7 @@ impl State {
             now: Duration::ZERO,
             catalog: CatalogState::Up,
             fleet: Fleet::new(nodes),
+            removals: Removals::default(),
             wanted: Default::default(),
             reports: Default::default(),
             orders: Default::default(),
@@ -114,6 +118,7 @@ impl State {
             Edit::Put(Record::Event(number, _)) => self.history.mark_saved(number),
             Edit::Put(Record::ResyncControl(control)) => self.set_resync_control(control),
             Edit::Put(Record::Node(node)) => {
+                node.removal().into_iter().for_each(|it| self.removals.insert(node.id, it));
                 self.fleet.put(node);
                 self.share_resync_cap();
             }

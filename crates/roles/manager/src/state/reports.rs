@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use twinsite_api::sync::wire::{Changes, Run};
-use twinsite_api::sync::{DiskUse, GivenUpStatus};
+use twinsite_api::sync::{DiskUse, GivenUpStatus, Removals};
 use twinsite_identity::Identity;
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, Site, VolumeId, WitnessId};
 use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus};
@@ -27,6 +27,8 @@ pub(crate) struct Reports {
     pub(super) gateways: BTreeMap<GatewayId, Visit>,
     /// As of each one's latest call.
     pub certificates: BTreeMap<Peer, Certificate>,
+    /// What each one said that it enforces, in its latest call that was accepted.
+    pub removals: BTreeMap<Peer, (Moment, Removals)>,
     /// For each witness, its run and the last notice taken from it.
     pub(super) notices_taken: Map<WitnessId, (Run, u64)>,
 }
@@ -52,6 +54,13 @@ impl Reports {
     pub(crate) fn certified_site(&self, node: NodeId, now: Moment) -> Option<Site> {
         let certificate = self.certificates.get(&Peer::Node(node))?;
         certificate.holder.role().site().filter(|_| is_recent(certificate.shown_at, now))
+    }
+
+    /// Whether every role in reach enforces these removals.
+    pub(crate) fn all_enforce(&self, removals: &Removals, now: Moment) -> bool {
+        let refused = |peer| removals.removed_nodes().any(|node| Peer::Node(node) == peer);
+        let mut in_reach = self.removals.iter().filter(|(_, (at, _))| is_recent(*at, now));
+        in_reach.all(|(peer, (_, enforced))| enforced.includes(removals) || refused(*peer))
     }
 
     pub(crate) fn obeyed_by(&self, node: NodeId) -> u64 {

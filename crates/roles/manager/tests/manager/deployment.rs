@@ -98,7 +98,12 @@ impl Deployment {
 
     pub(crate) fn contact(&self, role: Role) -> Contact {
         let (address, chart) = (self.settings.listen.clone(), Default::default());
-        Contact { address, credential: issue(&self.authority, role), chart }
+        Contact {
+            address,
+            credential: issue(&self.authority, role),
+            chart,
+            removals: Default::default(),
+        }
     }
 
     pub(crate) fn client_as(&self, role: Role) -> Client {

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -15,7 +14,7 @@ use twinsite_protocol::config::{Era, ProposerId, Term};
 use twinsite_protocol::extent::Piece;
 use twinsite_protocol::ids::{GroupId, GroupKey, VolumeId, WitnessId};
 
-use crate::sealed::{seal, unseal};
+use crate::sealed::{self, unseal};
 
 const KEY_FILE: &str = "key";
 
@@ -59,15 +58,11 @@ impl Shelf {
         Ok(())
     }
 
-    /// The key is durable before the first extent, so a crash can tear it only while there is none.
     fn save_key(&mut self, group: GroupId, key: GroupKey) -> io::Result<()> {
         if self.key(group) != Some(key) {
             let folder = group_folder(&self.root, group);
             fs::create_dir_all(&folder)?;
-            let mut file = fs::File::create(folder.join(KEY_FILE))?;
-            file.write_all(&seal(&key))?;
-            file.sync_all()?;
-            sync_folder(&folder)?;
+            sealed::save(&folder.join(KEY_FILE), &key)?;
             self.keys.insert(group, key);
         }
         Ok(())

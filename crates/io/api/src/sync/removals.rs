@@ -1,0 +1,122 @@
+//! Which nodes have been removed, so that every role can refuse their credentials.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::{fmt, io};
+
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::ids::NodeId;
+
+/// The latest word on each node that has ever been removed. Lists are merged and never replaced, so
+/// a manager with an old or empty catalog cannot let a removed node back in.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removals(BTreeMap<NodeId, Removal>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Removal {
+    /// It rises whenever the node is removed or added again. The higher revision wins a merge.
+    pub revision: u64,
+    /// False if the node has been added again.
+    pub removed: bool,
+}
+
+impl Removals {
+    pub fn get(&self, node: NodeId) -> Option<Removal> {
+        self.0.get(&node).copied()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, Removal)> {
+        self.0.iter().map(|(node, removal)| (*node, *removal))
+    }
+
+    pub fn removed_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.iter().filter(|(_, removal)| removal.removed).map(|(node, _)| node)
+    }
+
+    /// Does nothing if a later revision is known.
+    pub fn insert(&mut self, node: NodeId, removal: Removal) {
+        let known = self.0.entry(node).or_insert(removal);
+        *known = removal.max(*known);
+    }
+
+    pub fn merge(&mut self, other: &Removals) {
+        other.iter().for_each(|(node, removal)| self.insert(node, removal));
+    }
+
+    /// Whether merging `other` would change nothing.
+    pub fn includes(&self, other: &Removals) -> bool {
+        other.iter().all(|(node, removal)| self.get(node) >= Some(removal))
+    }
+}
+
+type Enforce = dyn Fn(&Removals) -> io::Result<()> + Send + Sync;
+
+/// A role's copy of the [`Removals`].
+#[derive(Clone)]
+pub struct KnownRemovals {
+    durable: Removals,
+    enforce: Arc<Enforce>,
+    failing: bool,
+}
+
+impl KnownRemovals {
+    /// `durable` is what the role had on disk. After each change `enforce` gets the whole list, and
+    /// must put it into effect and make it durable. If it fails, it is called again later.
+    pub fn new(
+        durable: Removals,
+        enforce: impl Fn(&Removals) -> io::Result<()> + Send + Sync + 'static,
+    ) -> KnownRemovals {
+        KnownRemovals { durable, enforce: Arc::new(enforce), failing: false }
+    }
+
+    pub(super) fn durable(&self) -> &Removals {
+        &self.durable
+    }
+
+    /// The manager repeats its list for as long as [`Self::durable`] lacks some of it.
+    pub(super) fn learn(&mut self, mut removals: Removals) {
+        removals.merge(&self.durable);
+        let outcome = (self.enforce)(&removals);
+        let was_failing = std::mem::replace(&mut self.failing, outcome.is_err());
+        match outcome {
+            Ok(()) => self.durable = removals,
+            Err(_) if was_failing => {}
+            Err(error) => tracing::warn!(%error, "cannot save the list of removed nodes"),
+        }
+    }
+}
+
+/// For a caller that has no connections to nodes.
+impl Default for KnownRemovals {
+    fn default() -> KnownRemovals {
+        KnownRemovals::new(Removals::default(), |_| Ok(()))
+    }
+}
+
+impl fmt::Debug for KnownRemovals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.durable.fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_later_revision_wins_in_either_order() {
+        let list =
+            |revision, removed| Removals([(NodeId(1), Removal { revision, removed })].into());
+        for (old, new) in [
+            (Removals::default(), list(1, true)),
+            (list(1, true), list(2, false)),
+            (list(2, false), list(3, true)),
+        ] {
+            assert!(new.includes(&old) && !old.includes(&new));
+            for (mut first, second) in [(old.clone(), &new), (new.clone(), &old)] {
+                first.merge(second);
+                assert_eq!(first, new);
+            }
+        }
+    }
+}
