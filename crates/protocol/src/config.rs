@@ -99,6 +99,16 @@ pub struct Leaver {
     pub passed_over: bool,
 }
 
+/// A stretch of time in which all the members of one shard lie in one site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ExposedShard {
+    pub shard: ShardIndex,
+    pub site: Site,
+    pub since: WallTime,
+    /// The configuration that began it, which tells it from the shard's other such times.
+    pub began: ConfigId,
+}
+
 /// Nearly every note and record about a group names one, so clones share their [`Roster`] until
 /// one of them is changed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -111,7 +121,8 @@ pub struct Roster {
     pub prefer: Site,
     /// Decides which of a site's members leads. It differs from group to group, and never changes.
     pub lot: u32,
-    /// The in-sync copies, sorted. A site has members for every shard or for none.
+    /// The in-sync copies, sorted. A site normally has members for every shard or for none. It has
+    /// some only where that gives up no ordered image of the group: see `journal/crossed-shards.md`.
     pub members: Few<Seat, 4>,
     /// Copies that have been members, sorted.
     pub absent: Few<Seat, 4>,
@@ -127,8 +138,10 @@ pub struct Roster {
     /// The last of each site's `losses` that may have left its hosts with stale caches. A clean
     /// handover does not, since they go on through the other site.
     pub last_defeat: [u32; 2],
-    /// When the members came to lie in one site.
-    pub exposed_since: Option<WallTime>,
+    /// The shards whose members all lie in one site, sorted.
+    pub exposed: Few<ExposedShard, 1>,
+    /// The empty copies with which this very promotion restarts shards that had lost every image.
+    pub started_empty: Few<NodeId>,
 }
 
 impl From<Roster> for Config {
@@ -167,7 +180,8 @@ impl Config {
             admissions: Few::new(),
             losses: [0; 2],
             last_defeat: [0; 2],
-            exposed_since: None,
+            exposed: Few::new(),
+            started_empty: Few::new(),
         })
     }
 
@@ -195,11 +209,38 @@ impl Config {
         Site::BOTH.into_iter().find(|site| !self.has_site(site.other()))
     }
 
-    /// Whether the members have lain in one site ever since `earlier`, with no promotion between.
-    pub fn continues_exposure_of(&self, earlier: &Config) -> bool {
-        self.sole_site().is_some()
-            && (self.sole_site(), self.losses, self.id.era)
-                == (earlier.sole_site(), earlier.losses, earlier.id.era)
+    /// Whether `site` has a member for every shard.
+    pub fn is_whole_at(&self, site: Site) -> bool {
+        self.is_covered_by(&self.members, |seat| seat.site == site)
+    }
+
+    /// Whether neither site has every shard, so that the group needs both of them.
+    pub fn is_crossed(&self) -> bool {
+        !Site::BOTH.into_iter().any(|site| self.is_whole_at(site))
+    }
+
+    pub fn exposure_of(&self, shard: ShardIndex) -> Option<&ExposedShard> {
+        self.exposed.iter().find(|exposed| exposed.shard == shard)
+    }
+
+    /// Whether the members of `shard` have lain in one site ever since `earlier`, with no promotion
+    /// between.
+    pub fn continues_exposure_of(&self, earlier: &Config, shard: ShardIndex) -> bool {
+        self.id.era == earlier.id.era
+            && self.exposure_of(shard).is_some_and(|it| earlier.exposure_of(shard) == Some(it))
+    }
+
+    /// Brings [`Roster::exposed`] into line with the members, once the id is known.
+    pub fn note_exposure(&mut self, now: WallTime) {
+        let mut shards: Few<_, 4> = self.members.iter().map(|seat| seat.shard).collect();
+        shards.dedup();
+        let exposure = |shard| {
+            let lacks = |site: &Site| self.lead(shard, site.other()).is_none();
+            let site = Site::BOTH.into_iter().find(lacks)?;
+            let earlier = self.exposure_of(shard).filter(|it| it.site == site).copied();
+            Some(earlier.unwrap_or(ExposedShard { shard, site, since: now, began: self.id }))
+        };
+        self.exposed = shards.into_iter().filter_map(exposure).collect();
     }
 
     /// Members and absent copies alike.
@@ -262,7 +303,12 @@ impl Config {
             self.seats().filter(|seat| members.iter().all(|it| it.node != seat.node)).collect();
         absent.sort();
         let members = Few::from_slice(&members);
-        let mut next = Config::from(Roster { members, absent, ..Roster::clone(self) });
+        let mut next = Config::from(Roster {
+            members,
+            absent,
+            started_empty: Few::new(),
+            ..Roster::clone(self)
+        });
         match next.sole_site().map(Site::other) {
             Some(lost) if self.has_site(lost) => {
                 next.losses[lost.index()] += 1;
@@ -320,7 +366,8 @@ mod tests {
                 admissions: Few::new(),
                 losses: [0; 2],
                 last_defeat: Default::default(),
-                exposed_since: None,
+                exposed: Few::new(),
+                started_empty: Few::new(),
             })
         };
         let led = (0..1000).filter(|lot| config(*lot).lead(shard, site) == Some(NodeId(0))).count();

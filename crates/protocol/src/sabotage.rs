@@ -59,6 +59,10 @@ pub enum Bug {
     MembersDecideSplit,
     /// A restarted member with no sibling believes its own disk while the other site is silent.
     TrustLoneDisk,
+    /// A group that needs both sites serves at each with only the witness's lease.
+    ServeCrossedInSplit,
+    /// A shard is admitted ahead of the rest of its site, which spoils that site's ordered image.
+    AdmitPartOfSite,
 }
 
 impl Bug {

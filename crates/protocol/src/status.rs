@@ -44,7 +44,7 @@ pub struct CopyStatus {
     pub state: CopyState,
     /// The committed volume table, with sizes.
     pub volumes: Vec<(VolumeId, u64)>,
-    /// This shard's share, while the members lie in one site.
+    /// This shard's share, while its members lie in one site.
     pub at_risk: Exposure,
     /// The absent copies for which this one is the source.
     pub resyncs: Vec<ResyncStatus>,
@@ -73,6 +73,8 @@ pub enum CopyState {
 pub enum Wait {
     /// For the witness to confirm or change the configuration, or for the one-site lease.
     Witness,
+    /// For the link: each site has only some of the shards, so neither serves without the other.
+    OtherSite,
     /// For these members to open a view.
     Members(Vec<NodeId>),
     /// For the operator: the disk is older than what the witness last heard, and nobody has more.
@@ -191,6 +193,8 @@ pub enum Rule {
     Unfit,
     /// Two copies in one site could not work together.
     LocalCut,
+    /// Each site had lost a different shard, so the group went on with what was left of both.
+    Crossed,
     /// Copies that had caught up were added.
     Admission,
     /// The copies removed were on a node that was shutting down.

@@ -37,7 +37,8 @@ fn survivor(steps: Vec<Step>) -> Ledger {
     alone.id.epoch += 1;
     let leaver = alone.members.pop();
     alone.absent.extend(leaver);
-    (alone.losses, alone.exposed_since) = ([0, 1], Some(WallTime::default()));
+    alone.losses = [0, 1];
+    alone.note_exposure(WallTime::default());
     let beginning = [
         Step::Pledge(Box::new(Pledge::Adopt(alone.clone()))),
         Step::Pledge(Box::new(Pledge::InForce(alone))),

@@ -87,6 +87,7 @@ impl Allegiance {
         let qualified = match self.image {
             Image::Current => true,
             Image::Stale if self.is_promotion(grant) => true,
+            Image::Blank if self.is_promotion(grant) => grant.started_empty.contains(&self.node),
             Image::Stale | Image::Blank => self.is_admitted_by(grant) || self.is_founded_by(grant),
         };
         let new = self.adopted.as_ref() != Some(grant);

@@ -59,6 +59,9 @@ pub struct Report {
     pub answered: Poll,
     /// Members of its shard that it cannot work with.
     pub suspects: Few<NodeId>,
+    /// Whether it is connected to any of the group's copies at the other site. It finds that out only
+    /// while it has suspects, or neither site has every shard.
+    pub reaches_other_site: bool,
     /// The run of each member that it last worked with.
     pub met: Few<(NodeId, Boot)>,
     /// Copies that it has all but caught up, or has sealed.

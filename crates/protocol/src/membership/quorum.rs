@@ -34,7 +34,7 @@ impl Config {
     /// Whether a member acts as the proposer while no witness can be reached. Two copies are not
     /// enough for that, since neither could outvote the other.
     pub fn has_spare_member(&self) -> bool {
-        Site::BOTH.into_iter().all(|site| self.is_covered_by(&self.members, |it| it.site == site))
+        self.exposed.is_empty()
             && self.members.iter().any(|seat| self.members_of(seat.shard).count() > 2)
     }
 

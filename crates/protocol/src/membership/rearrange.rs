@@ -47,7 +47,7 @@ impl Wish {
         let twinned =
             |seat: &Seat| new.iter().any(|it| it.shard == seat.shard && it.site != seat.site);
         let ready = |seat: &Seat| twinned(seat) && !base.has(seat.node) && founder(*seat);
-        (!new.is_empty() && base.sole_site().is_none() && new.iter().all(ready))
+        (!new.is_empty() && base.exposed.is_empty() && new.iter().all(ready))
             .then(|| (base.keeping([&base.members[..], &new].concat()), Rule::NewShard))
     }
 

@@ -182,7 +182,7 @@ pub(super) struct Copy {
 /// The writes that only this site holds.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct AtRisk {
-    /// While the members lie in one site: the last view in which they did not.
+    /// While the shard's members lie in one site: the last view in which they did not.
     after: Option<View>,
     pub(super) total: Exposure,
 }
@@ -296,8 +296,9 @@ impl Copy {
             self.damage.start_afresh();
         }
         let before = before.filter(|before| before.id.era == config.id.era);
-        if !before.as_ref().is_some_and(|before| config.continues_exposure_of(before)) {
-            let after = config.sole_site().map(|_| self.log.end().view);
+        let shard = self.seat.shard;
+        if !before.as_ref().is_some_and(|before| config.continues_exposure_of(before, shard)) {
+            let after = config.exposure_of(shard).map(|_| self.log.end().view);
             self.at_risk = AtRisk { after, total: Exposure::default() };
         }
         self.missed.retain(|node, _| before.is_some() && !config.has(*node));

@@ -5,11 +5,12 @@
 
 use super::host::Cx;
 use crate::ids::{NodeId, Peer};
+use crate::layout::Seat;
 use crate::tables::Few;
 
 #[derive(Default)]
 pub(super) struct OtherShards {
-    nodes: Few<NodeId>,
+    seats: Few<Seat>,
 }
 
 impl OtherShards {
@@ -17,24 +18,27 @@ impl OtherShards {
     /// pair the node with the lower id dials, so both must see the need.
     pub(super) fn connect(&mut self, cx: &mut Cx, needed: bool) {
         let (me, config) = (cx.copy.seat, cx.copy.allegiance.in_force.as_ref());
-        let mut nodes = Few::new();
+        let mut seats = Few::new();
         if needed {
-            let seats = config.iter().flat_map(|it| &it.members).chain(&cx.copy.layout.seats);
-            let others = seats.filter(|seat| seat.shard != me.shard && seat.node != me.node);
-            nodes.extend(others.map(|seat| seat.node));
-            nodes.sort();
-            nodes.dedup();
+            let all = config.iter().flat_map(|it| &it.members).chain(&cx.copy.layout.seats);
+            seats.extend(all.copied().filter(|it| it.shard != me.shard && it.node != me.node));
+            seats.sort();
+            seats.dedup();
         }
-        for node in nodes.iter().filter(|node| **node > me.node && !self.nodes.contains(node)) {
-            cx.host.sessions.dial(cx.now, Peer::Node(*node));
+        for seat in seats.iter().filter(|it| it.node > me.node && !self.seats.contains(it)) {
+            cx.host.sessions.dial(cx.now, Peer::Node(seat.node));
         }
-        for node in self.nodes.iter().filter(|node| **node > me.node && !nodes.contains(node)) {
-            cx.host.sessions.release(cx.now, Peer::Node(*node));
+        for seat in self.seats.iter().filter(|it| it.node > me.node && !seats.contains(it)) {
+            cx.host.sessions.release(cx.now, Peer::Node(seat.node));
         }
-        self.nodes = nodes;
+        self.seats = seats;
+    }
+
+    pub(super) fn seats(&self) -> impl Iterator<Item = Seat> {
+        self.seats.iter().copied()
     }
 
     pub(super) fn has(&self, node: NodeId) -> bool {
-        self.nodes.contains(&node)
+        self.seats.iter().any(|seat| seat.node == node)
     }
 }

@@ -256,7 +256,9 @@ impl Petition {
     pub(super) fn report_progress(&mut self, cx: &mut Cx, trusted: bool, at_risk: Exposure) {
         let has_something_to_tell = trusted || at_risk != Exposure::default();
         let Some(config) = cx.membership().filter(|_| has_something_to_tell) else { return };
-        let period = config.sole_site().map_or(PROGRESS_PERIOD, |_| PROGRESS_PERIOD_EXPOSED);
+        let period = config
+            .exposure_of(cx.copy.seat.shard)
+            .map_or(PROGRESS_PERIOD, |_| PROGRESS_PERIOD_EXPOSED);
         let committed = trusted.then(|| cx.copy.log.committed().index);
         let progress = Progress { config: config.id, committed, at_risk };
         let urgent = self

@@ -55,10 +55,10 @@ impl Docket {
 
     /// Takes over as much of an older docket's progress as still holds.
     pub(super) fn inherit(&mut self, older: &Docket) {
-        let exposed = self.in_force.continues_exposure_of(&older.in_force);
         for (shard, old) in
             older.shards.iter().filter(|_| older.in_force.id.era == self.in_force.id.era)
         {
+            let exposed = self.in_force.continues_exposure_of(&older.in_force, shard);
             let at_risk = if exposed { old.at_risk } else { Exposure::default() };
             self.shards.get_or_insert_with(shard, Default::default).raise(old.committed, at_risk);
         }

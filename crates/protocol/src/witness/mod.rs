@@ -238,7 +238,11 @@ impl Witness {
             self.consider(group, patience, |case, circumstances| {
                 let survivor = case.in_force()?.sole_site().filter(|_| case.awaited().is_none())?;
                 let (site, known) = (survivor.other(), Era::default());
-                case.promote(Promotion { site, known, accept_older: false }, circumstances).ok()
+                case.promote(
+                    Promotion { site, known, accept_older: false, emptied: Vec::new() },
+                    circumstances,
+                )
+                .ok()
             });
         }
         let rule = self.consider(group, patience, Case::deliberate)?;

@@ -205,6 +205,7 @@ impl Node {
             sealed: None,
             answered: self.run.answered,
             suspects: mates.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),
+            reaches_other_site: false,
             met: mates.filter_map(|node| Some((node, *self.run.met.get(&node)?))).collect(),
             joiners: self.joiners().map(|it| (it, self.run.seals.get(&it).copied())).collect(),
             backlog: None,

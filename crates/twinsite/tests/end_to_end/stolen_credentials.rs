@@ -100,7 +100,8 @@ fn forged_note(record: &Value, thief: NodeId, key: GroupKey) -> Message {
         admissions: Default::default(),
         losses: [0; 2],
         last_defeat: [0; 2],
-        exposed_since: None,
+        exposed: Default::default(),
+        started_empty: Default::default(),
     });
     config.id.era.promotions = 9;
     let group = GroupId(record["id"].as_u64().unwrap());

@@ -125,7 +125,7 @@ pub enum GatewayOrder {
     Withdraw(Name, VolumeId),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WitnessOrder {
     Promote(GroupId, Promotion),
     DeleteGroup(GroupId),

@@ -7,6 +7,7 @@ use crate::config::{Config, Seal};
 use crate::ids::NodeId;
 use crate::layout::Seat;
 use crate::membership::{Convoy, Fitness, Report};
+use crate::sabotage::{self, Bug};
 use crate::status::Rule;
 
 impl Case {
@@ -52,12 +53,21 @@ impl Case {
                 fed.then_some((seat, *seal))
             })
         });
-        choice::admissible(in_force, offers.collect())
+        choice::admissible(in_force, offers.collect(), self.has_ordered_image(in_force))
+    }
+
+    /// Whether the site that is out may still have an image of every shard from the moment when it
+    /// left. Once one of those is known to be gone, the other shards need not wait for it.
+    fn has_ordered_image(&self, config: &Config) -> bool {
+        let is_empty = |node| self.live(node).is_some_and(|it| it.fitness == Fitness::Blank);
+        let has_image = |seat: Seat| config.fallback.contains(&seat.node) && !is_empty(seat.node);
+        config.is_covered_by(&config.absent, has_image) && !sabotage::active(Bug::AdmitPartOfSite)
     }
 
     /// A shard needs only one copy at the absent site, so its best counts.
     pub(super) fn convoy(&self, member: NodeId) -> Option<Convoy> {
-        let in_force = self.in_force.as_ref().filter(|config| config.has(member))?;
+        let in_force =
+            self.in_force.as_ref().filter(|it| it.has(member) && self.has_ordered_image(it))?;
         let backlog = |seat: Seat| self.present(seat.node)?.backlog;
         in_force.members.iter().copied().find_map(backlog)?;
         let shards: BTreeSet<_> = in_force.members.iter().map(|seat| seat.shard).collect();

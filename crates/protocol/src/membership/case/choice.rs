@@ -28,7 +28,8 @@ pub(super) fn choose<'a>(
     let staying: Vec<_> = able.iter().copied().filter(|(_, report)| !report.departing).collect();
     let handover =
         (staying.len() < able.len()).then(|| pick_winner(config, &staying, Rule::Handover));
-    let mut choice = handover.flatten().or_else(|| pick_winner(config, &able, lesser_rule))?;
+    let choice = handover.flatten().or_else(|| pick_winner(config, &able, lesser_rule));
+    let mut choice = choice.or_else(|| cross_sites(config, &able, lesser_rule))?;
 
     // No later term relies on a member that knows itself to be out, so it counts towards the quorum.
     let is_quorum = |members: &[Seat]| {
@@ -48,7 +49,20 @@ pub(super) fn choose<'a>(
 
 fn pick_winner(config: &Config, able: &[(Seat, &Report)], lesser_rule: Rule) -> Option<Choice> {
     [config.prefer, config.prefer.other()].into_iter().find_map(|winner| {
-        let (members, dispute) = settle_disputes(config, able, winner)?;
+        let (mut members, dispute) = settle_disputes(able, winner);
+        // A site that loses a shard leaves as a whole, so that its images keep the order of writes.
+        // One that already lacked a shard has no such order to keep, and leaves only at a split.
+        let is_whole = |site| config.is_covered_by(&members, |seat| seat.site == site);
+        let whole = Site::BOTH.map(is_whole);
+        let may_stay_partial = |site: Site| {
+            whole[site.other().index()]
+                && !config.is_whole_at(site)
+                && dispute != Some(Rule::Preference)
+        };
+        members.retain(|seat| whole[seat.site.index()] || may_stay_partial(seat.site));
+        if !config.is_covered_by(&members, |seat| is_trusted(able, seat)) {
+            return None;
+        }
         // The other site wins a dispute only when the preferred one could not carry on alone.
         let rule = match dispute {
             Some(_) if winner != config.prefer && lesser_rule == Rule::Reissue => Rule::Unfit,
@@ -59,15 +73,31 @@ fn pick_winner(config: &Config, able: &[(Seat, &Report)], lesser_rule: Rule) -> 
     })
 }
 
-/// Drops one party to each complaint, sparing `winner`, and then any site that is no longer whole.
-fn settle_disputes(
-    config: &Config,
-    able: &[(Seat, &Report)],
-    winner: Site,
-) -> Option<(Vec<Seat>, Option<Rule>)> {
-    let trusted =
-        |seat: Seat| able.iter().any(|(s, r)| *s == seat && r.fitness == Fitness::Trusted);
-    let merit = |seat: &Seat| (seat.site == winner, trusted(*seat), std::cmp::Reverse(seat.node));
+/// Keeps part of each site, which is the last resort when neither is whole. Such a group serves only
+/// while the link works, so this is no answer to a split.
+fn cross_sites(config: &Config, able: &[(Seat, &Report)], lesser_rule: Rule) -> Option<Choice> {
+    let (members, dispute) = settle_disputes(able, config.prefer);
+    let is_mirrored =
+        |seat: Seat| members.iter().any(|it| it.shard == seat.shard && it.site != seat.site);
+    let could_serve = |(seat, report): &(Seat, &Report)| {
+        !members.contains(seat) || is_mirrored(*seat) || report.reaches_other_site
+    };
+    let is_whole = |site| config.is_covered_by(&members, |seat| seat.site == site);
+    let is_viable = !Site::BOTH.into_iter().any(is_whole)
+        && config.is_covered_by(&members, |seat| is_trusted(able, seat))
+        && able.iter().all(could_serve);
+    let rule = if config.is_crossed() { dispute.unwrap_or(lesser_rule) } else { Rule::Crossed };
+    is_viable.then_some(Choice { members, rule })
+}
+
+fn is_trusted(able: &[(Seat, &Report)], seat: Seat) -> bool {
+    able.iter().any(|(it, report)| *it == seat && report.fitness == Fitness::Trusted)
+}
+
+/// Drops one party to each complaint, sparing `winner`.
+fn settle_disputes(able: &[(Seat, &Report)], winner: Site) -> (Vec<Seat>, Option<Rule>) {
+    let merit =
+        |seat: &Seat| (seat.site == winner, is_trusted(able, *seat), std::cmp::Reverse(seat.node));
     let mut kept: Vec<Seat> = able.iter().map(|(seat, _)| *seat).collect();
     let mut dispute = None;
     for (accuser, report) in able {
@@ -82,18 +112,18 @@ fn settle_disputes(
             dispute.get_or_insert(Rule::LocalCut);
         }
     }
-    let whole = Site::BOTH.map(|site| config.is_covered_by(&kept, |seat| seat.site == site));
-    kept.retain(|seat| whole[seat.site.index()]);
-    config.is_covered_by(&kept, trusted).then_some((kept, dispute))
+    (kept, dispute)
 }
 
-/// The joiners on offer that may be added: a site that is out returns whole or not at all.
+/// The joiners on offer that may be added. While a site that is out has an ordered image of the group,
+/// it returns whole or not at all.
 pub(super) fn admissible(
     config: &Config,
     mut offers: Vec<(Seat, Option<Seal>)>,
+    has_ordered_image: bool,
 ) -> Vec<(Seat, Option<Seal>)> {
     let seats: Vec<_> = offers.iter().map(|(seat, _)| *seat).collect();
     let whole = |site| config.is_covered_by(&seats, |seat| seat.site == site);
-    offers.retain(|(seat, _)| config.has_site(seat.site) || whole(seat.site));
+    offers.retain(|(seat, _)| config.has_site(seat.site) || whole(seat.site) || !has_ordered_image);
     offers
 }

@@ -11,8 +11,7 @@ impl Case {
         self.epoch += 1;
         let term = self.term.expect("a grant without a term");
         config.id = ConfigId { era: config.id.era, term, epoch: self.epoch };
-        config.exposed_since =
-            config.sole_site().map(|_| config.exposed_since.unwrap_or(circumstances.wall));
+        config.note_exposure(circumstances.wall);
         self.note_leavers(&mut config, circumstances);
         self.phase = Phase::Granted(config, rule);
     }

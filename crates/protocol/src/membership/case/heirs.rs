@@ -3,12 +3,15 @@
 //! The group's own figures say what is lost if the heirs have all that was written while their site
 //! was in. Two kinds of image have less: that of a copy which left before the rest of its site, and
 //! one whose disk has been rolled back. The configuration's [`Leaver`]s tell both from a sound one.
+//!
+//! Where the site has no image of a shard, the other site's is taken. The shards then stand at different
+//! moments, so every image that is not current counts as an older one.
 
 use std::cmp::Reverse;
 
 use super::{Case, Circumstances, Vouchers};
 use crate::config::{Config, Leaver, Reach};
-use crate::ids::{NodeId, Site};
+use crate::ids::{NodeId, ShardIndex, Site};
 use crate::layout::Seat;
 use crate::membership::{Fitness, Report};
 use crate::sabotage::{self, Bug};
@@ -41,10 +44,32 @@ impl Heir {
     }
 }
 
+/// The shards of `base` that none of `heirs` has an image of.
+pub(super) fn shards_without(base: &Config, heirs: &[Heir]) -> Vec<ShardIndex> {
+    let mut shards: Vec<_> = base.members.iter().map(|seat| seat.shard).collect();
+    shards.dedup();
+    shards.retain(|shard| heirs.iter().all(|heir| heir.seat.shard != *shard));
+    shards
+}
+
 impl Case {
-    /// The best images at `site`, if it has one for every shard.
-    pub(super) fn heirs(&self, site: Site, vouchers: Vouchers) -> Option<Vec<Heir>> {
-        let base = self.in_force.as_ref()?;
+    /// The best images at `site`, and the other site's for the shards that it lacks. A shard may
+    /// still be left without.
+    pub(super) fn heirs(&self, base: &Config, site: Site, vouchers: Vouchers) -> Vec<Heir> {
+        let mut heirs = self.best_images(base, site, vouchers);
+        let mut borrowed = self.best_images(base, site.other(), vouchers);
+        borrowed.retain(|it| heirs.iter().all(|heir| heir.seat.shard != it.seat.shard));
+        if !heirs.is_empty() && !borrowed.is_empty() {
+            heirs.append(&mut borrowed);
+            for heir in heirs.iter_mut().filter(|heir| heir.age == Age::Latest) {
+                heir.age =
+                    base.leaver(heir.seat.node).map_or(heir.age, |it| Age::LeftEarlier(it.at));
+            }
+        }
+        heirs
+    }
+
+    fn best_images(&self, base: &Config, site: Site, vouchers: Vouchers) -> Vec<Heir> {
         let at_site = base.seats().filter(|seat| seat.site == site);
         let mut heirs: Vec<_> = at_site.filter_map(|it| self.heir(base, it, vouchers)).collect();
         heirs.sort_by_key(|heir| {
@@ -55,8 +80,14 @@ impl Case {
         heirs.dedup_by(|heir, better| {
             heir.seat.shard == better.seat.shard && (heir.damaged || heir.age != Age::Latest)
         });
-        let inherited = |member: &Seat| heirs.iter().any(|heir| heir.seat.shard == member.shard);
-        base.members.iter().all(inherited).then_some(heirs)
+        heirs
+    }
+
+    /// An empty copy with which `shard` could start again, at `site` if there is one.
+    pub(super) fn empty_copy(&self, shard: ShardIndex, site: Site) -> Option<Seat> {
+        let reports = self.testimonies.keys().filter_map(|node| self.live(node));
+        let empty = reports.filter(|it| it.fitness == Fitness::Blank && it.seat.shard == shard);
+        empty.map(|report| report.seat).min_by_key(|seat| seat.site != site)
     }
 
     fn heir(&self, base: &Config, seat: Seat, vouchers: Vouchers) -> Option<Heir> {
@@ -83,11 +114,14 @@ impl Case {
     /// can be no promotion.
     pub fn older_images(&self, vouchers: Vouchers) -> Vec<OlderImage> {
         let is_well = |node| self.live(node).is_some_and(|it| it.fitness == Fitness::Trusted);
-        if self.in_force.iter().flat_map(|config| &config.members).all(|it| is_well(it.node)) {
-            return Vec::new();
-        }
-        let heirs = Site::BOTH.into_iter().filter_map(|site| self.heirs(site, vouchers));
-        heirs.flatten().filter_map(|heir| heir.as_older()).collect()
+        let is_troubled = |config: &&Config| !config.members.iter().all(|it| is_well(it.node));
+        let Some(base) = self.in_force.as_ref().filter(is_troubled) else { return Vec::new() };
+        let heirs = Site::BOTH.into_iter().map(|site| self.heirs(base, site, vouchers));
+        let complete = heirs.filter(|heirs| shards_without(base, heirs).is_empty());
+        let mut older: Vec<_> = complete.flatten().filter_map(|heir| heir.as_older()).collect();
+        older.sort_by_key(|image| (image.seat.site, image.seat));
+        older.dedup_by_key(|image| image.seat);
+        older
     }
 
     /// Brings the leavers of `next` into line with its absent copies. Whatever any member has

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::Replica;
-use crate::config::Config;
-use crate::ids::{Peer, Site};
+use crate::config::{Config, ExposedShard};
+use crate::ids::{Peer, ShardIndex, Site};
 use crate::layout::WhenStale;
 use crate::membership::Fitness;
 use crate::message::{Route, Stance};
@@ -25,20 +25,33 @@ impl Replica {
         let ignore = sabotage::active(Bug::IgnoreLeases);
         let leased = |peer| sessions.holds_lease(cx.now, peer) || ignore;
         // A note that has not been considered yet may have taken a lease back.
-        !self.stirred && cx.membership().is_some_and(|config| self.is_backed(config, leased))
+        !self.stirred
+            && cx
+                .membership()
+                .is_some_and(|config| self.is_backed(config, cx.copy.seat.shard, leased))
     }
 
     /// Whether the view is in order, and everyone whose lease it takes is `behind` us.
-    fn is_backed(&self, config: &Config, behind: impl Fn(Peer) -> bool) -> bool {
+    fn is_backed(&self, config: &Config, shard: ShardIndex, behind: impl Fn(Peer) -> bool) -> bool {
         self.trust == Fitness::Trusted
             && self.view.as_ref().is_some_and(OpenView::is_established)
             && self.mates.members(config).all(|mate| behind(mate.peer()))
-            && self.is_seen_from_outside(config, behind)
+            && self.is_seen_from_outside(config, shard, behind)
     }
 
-    /// Members that all lie in one site also need a lease from the witness or the other site.
-    fn is_seen_from_outside(&self, config: &Config, behind: impl Fn(Peer) -> bool) -> bool {
-        let Some(site) = config.sole_site() else { return true };
+    /// A shard whose members all lie in one site also needs a lease from the witness or the other
+    /// site. If that site lacks some other shard, only the other site's lease will do, since each
+    /// site would otherwise serve its own part of the group through a split.
+    fn is_seen_from_outside(
+        &self,
+        config: &Config,
+        shard: ShardIndex,
+        behind: impl Fn(Peer) -> bool,
+    ) -> bool {
+        let Some(&ExposedShard { site, .. }) = config.exposure_of(shard) else { return true };
+        if config.is_crossed() && !sabotage::active(Bug::ServeCrossedInSplit) {
+            return self.other_site(site).any(behind);
+        }
         let witness = self.petition.ruling_on(config).and_then(|it| it.term.proposer.witness());
         let mut outsiders = self.mates.iter().filter(|mate| mate.seat.site != site);
         witness.is_some_and(|witness| behind(Peer::Witness(witness)))
@@ -60,14 +73,17 @@ impl Replica {
             return Route::Closed;
         };
         let up = |peer| cx.host.sessions.is_up(peer);
-        let backed = self.is_backed(config, up);
-        let leads = config.lead(cx.copy.seat.shard, cx.copy.seat.site) == Some(cx.host.id);
+        let shard = cx.copy.seat.shard;
+        let backed = self.is_backed(config, shard, up);
+        let leads = config.lead(shard, cx.copy.seat.site) == Some(cx.host.id);
         // A member that acts as the proposer can remove one other.
         let removable = usize::from(self.petition.ruling_on(config).is_some());
-        let hopeful = cx.host.reaches_a_witness()
+        // No witness can help a group that needs both sites while they are cut apart.
+        let is_cut = config.is_crossed() && !self.other_site(cx.copy.seat.site).any(up);
+        let hopeful = (cx.host.reaches_a_witness() && !is_cut)
             || (self.petition.is_confirmed()
                 && self.mates.unreachable(cx, config).len() <= removable
-                && self.is_seen_from_outside(config, up));
+                && self.is_seen_from_outside(config, shard, up));
         if backed || hopeful {
             self.isolated_since = None;
             return if backed && leads { Route::Open } else { Route::Soon };
@@ -108,7 +124,7 @@ impl Replica {
 
     fn state(&self, now: Instant, copy: &Copy, host: &Host) -> CopyState {
         let Some(config) = copy.allegiance.membership() else { return CopyState::Out };
-        if self.is_backed(config, |peer| host.sessions.holds_lease(now, peer)) {
+        if self.is_backed(config, copy.seat.shard, |peer| host.sessions.holds_lease(now, peer)) {
             return CopyState::Serving;
         }
         let absent = self.mates.members(config);
@@ -117,6 +133,7 @@ impl Replica {
         CopyState::Waiting(match self.trust {
             _ if host.sessions.is_withdrawn() => Wait::Disk,
             Fitness::Doubtful => Wait::Promotion,
+            Fitness::Trusted if absent.is_empty() && config.is_crossed() => Wait::OtherSite,
             _ if absent.is_empty() || !self.petition.is_confirmed() => Wait::Witness,
             _ => Wait::Members(absent),
         })
@@ -125,7 +142,10 @@ impl Replica {
 
 /// Whether the group's settings keep the hosts at `site` from using this copy.
 fn is_barred(copy: &Copy, site: Site) -> bool {
-    is_held(copy, site) || (site != copy.seat.site && copy.layout.when_stale == WhenStale::Refuse)
+    // A site that is back with only some shards is still stale as a whole.
+    let is_partial = |config: &Config| !config.is_whole_at(site) && !config.is_crossed();
+    let is_stale = site != copy.seat.site || copy.allegiance.membership().is_some_and(is_partial);
+    is_held(copy, site) || (is_stale && copy.layout.when_stale == WhenStale::Refuse)
 }
 
 fn is_held(copy: &Copy, site: Site) -> bool {

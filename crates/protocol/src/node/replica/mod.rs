@@ -39,6 +39,8 @@ pub(super) struct Replica {
     /// A report waits for this record to be durable.
     report_due: Option<Lsn>,
     mates: Mates,
+    /// Whether its last report complained of another member.
+    suspects_a_mate: bool,
     other_shards: OtherShards,
     petition: Petition,
     proposer: Option<Box<MemberProposer>>,
@@ -79,6 +81,7 @@ impl Replica {
             stirred: true,
             report_due: None,
             mates: Mates::default(),
+            suspects_a_mate: false,
             other_shards: OtherShards::default(),
             petition: Petition::new(),
             proposer: None,
@@ -134,7 +137,7 @@ impl Replica {
 
     /// Works out afresh where the copy stands, and tells whoever needs to know.
     fn reconsider(&mut self, cx: &mut Cx) {
-        self.other_shards.connect(cx, self.petition.needs_member(cx));
+        self.connect_to_other_shards(cx);
         self.report_to(cx, self.petition.best_member(cx));
         self.seek_trust(cx);
         self.sources.plan(cx, &self.mates, &self.petition, self.trust == Fitness::Trusted);

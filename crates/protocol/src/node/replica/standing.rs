@@ -3,7 +3,7 @@
 use super::Replica;
 use super::access::may_leave_harmlessly;
 use crate::config::{Config, ProposerId, Reach};
-use crate::ids::{NodeId, Peer};
+use crate::ids::{NodeId, Peer, Site};
 use crate::membership::{Fitness, Image, Pledge, Report, Ruling, Wish};
 use crate::message::{Credit, Note, Readiness, Stance, Standing};
 use crate::node::host::Cx;
@@ -23,7 +23,7 @@ impl Replica {
             let complete = self.adopted == Some(config.id) && !allegiance.is_promotion(config);
             self.trust = if complete { Fitness::Trusted } else { Fitness::Unvouched };
         }
-        self.self_vouched &= config.sole_site().is_some();
+        self.self_vouched &= config.exposure_of(cx.copy.seat.shard).is_some();
         self.joiner.stop();
         self.mates.turn_over(cx);
         self.petition.pledge(cx, pledge);
@@ -35,6 +35,21 @@ impl Replica {
             self.learn(cx, &in_force);
         }
         self.stir();
+    }
+
+    /// Shards talk to one another while a member acts as the proposer, and to show that the link
+    /// between the sites works while the group may have to do with part of each.
+    pub(super) fn connect_to_other_shards(&mut self, cx: &mut Cx) {
+        let needed = self.petition.needs_member(cx)
+            || self.suspects_a_mate
+            || cx.membership().is_some_and(Config::is_crossed);
+        self.other_shards.connect(cx, needed);
+    }
+
+    /// The group's copies at the site other than `ours` that this copy keeps connections to.
+    pub(super) fn other_site(&self, ours: Site) -> impl Iterator<Item = Peer> {
+        let seats = self.mates.iter().map(|mate| mate.seat).chain(self.other_shards.seats());
+        seats.filter(move |seat| seat.site != ours).map(|seat| Peer::Node(seat.node))
     }
 
     /// Chooses the member that this copy reports to, if any, and tells the one that it replaces.
@@ -194,6 +209,11 @@ impl Replica {
             Some(config) => (self.mates.unreachable(cx, &config), Few::new()),
             None => Default::default(),
         };
+        self.suspects_a_mate = cx.membership().is_some() && !suspects.is_empty();
+        self.connect_to_other_shards(cx);
+        let needs_link = self.suspects_a_mate || cx.membership().is_some_and(Config::is_crossed);
+        let reaches_other_site = needs_link
+            && self.other_site(cx.copy.seat.site).any(|peer| cx.host.sessions.is_up(peer));
         let allegiance = &cx.copy.allegiance;
         let wish = cx.membership().and_then(|config| Wish::unmet(&cx.copy.layout, config));
         let fitness = match allegiance.image {
@@ -217,6 +237,7 @@ impl Replica {
             damaged: cx.copy.damage.exists(),
             answered: self.petition.answered(),
             suspects,
+            reaches_other_site,
             met,
             joiners: self.sources.offers(),
             backlog: self.sources.backlog(),

@@ -42,6 +42,7 @@ fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
     };
     let mut alone = Config::first(&layout).keeping(vec![seat(Site::A, id)]);
     alone.id.epoch += 1;
+    alone.note_exposure(Default::default());
     let mut ledger = Ledger::default();
     ledger.apply(&Record::Layout(id, Box::new(layout)), &mut Vec::new());
     let options = NodeOptions { id, witnesses: vec![], seed: 1, wall: Default::default() };

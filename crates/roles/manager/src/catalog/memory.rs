@@ -49,7 +49,7 @@ impl Memory {
 
     pub(crate) fn see_config(&mut self, config: &Config) {
         if config.id > self.config.id {
-            if !self.is_exposure_of(config) {
+            if !is_continued(&self.config, config) {
                 self.at_risk = Exposure::default();
             }
             self.config = config.clone();
@@ -63,9 +63,13 @@ impl Memory {
     /// Whether counts made under `config` belong to the exposure that is going on. One exposure may
     /// last through several configurations.
     pub(crate) fn is_exposure_of(&self, config: &Config) -> bool {
-        let exposure = |config: &Config| config.sole_site().map(|site| (site, config.losses));
-        exposure(config).is_some() && exposure(config) == exposure(&self.config)
+        is_continued(config, &self.config)
     }
+}
+
+/// Whether some shard is exposed under `earlier`, and none of those has been mirrored by `later`.
+fn is_continued(earlier: &Config, later: &Config) -> bool {
+    !earlier.exposed.is_empty() && earlier.exposed.iter().all(|it| later.exposed.contains(it))
 }
 
 fn highest(one: Exposure, other: Exposure) -> Exposure {

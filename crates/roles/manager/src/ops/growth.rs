@@ -43,7 +43,7 @@ fn grow(state: &State, group: &Group, more: Bulk, placer: &mut Option<Placer>) -
     let (bulk, copies) = (Bulk::of(group).and(more), group.options.copies_per_site);
     let (had, wanted) = (group.shards_seated(), bulk.shards(copies, state.open_nodes()));
     // A shard is founded only while both sites are in.
-    let is_twinned = state.config(group.id).is_some_and(|config| config.sole_site().is_none());
+    let is_twinned = state.config(group.id).is_some_and(|config| config.exposed.is_empty());
     if wanted <= had || !is_twinned || !Evidence::of(state, group).serves() {
         return None;
     }

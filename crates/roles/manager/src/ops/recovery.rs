@@ -64,7 +64,8 @@ async fn obtain_grant(
     let (began, mut older) = (manager.now(), None);
     loop {
         let known = manager.state().config(group).map(|config| config.id.era).unwrap_or_default();
-        let promotion = Promotion { site, known, accept_older: older.is_some() };
+        let promotion =
+            Promotion { site, known, accept_older: older.is_some(), emptied: Vec::new() };
         let Err(refusal) = ask_witnesses(manager, name, group, promotion).await? else {
             return Ok(older);
         };
@@ -113,10 +114,13 @@ async fn ask_witnesses(
     let witnesses = manager.until(manager.patience() / 2, heard).await;
     let mut refusal = PromotionRefused::NoImage;
     for witness in witnesses.ok_or_else(|| Error::NoWitness(name.clone()))? {
-        match ask_witness(manager, name, witness, group, promotion).await? {
+        match ask_witness(manager, name, witness, group, promotion.clone()).await? {
             Err(PromotionRefused::NoImage) => {}
-            Err(older @ PromotionRefused::OlderImages(_)) => {
-                if refusal == PromotionRefused::NoImage {
+            Err(
+                older
+                @ (PromotionRefused::OlderImages(_) | PromotionRefused::ShardsWithoutImage(_)),
+            ) => {
+                if !matches!(refusal, PromotionRefused::OlderImages(_)) {
                     refusal = older;
                 }
             }

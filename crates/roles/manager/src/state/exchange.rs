@@ -155,7 +155,7 @@ impl Role for Witnesses {
     fn orders(state: &State, id: WitnessId, version: u64) -> (Vec<WitnessOrder>, u64) {
         let feed = &state.orders.witnesses;
         let mine = feed.since(version).filter(|(to, _)| to.is_none_or(|to| to == id));
-        (mine.map(|(_, order)| *order).collect(), feed.version())
+        (mine.map(|(_, order)| order.clone()).collect(), feed.version())
     }
 }
 
@@ -215,6 +215,9 @@ impl State {
             config.members.iter().map(|seat| self.fleet.name(seat.node)).collect();
         let outcome = match config.sole_site() {
             Some(site) => format!("site {site} carries on alone"),
+            None if !config.exposed.is_empty() => {
+                "some shards are current at one site only".to_owned()
+            }
             None => "both sites are current".to_owned(),
         };
         self.history.push(Event {
@@ -235,6 +238,7 @@ fn explain(rule: Rule) -> &'static str {
         Rule::Silence => "the other copies did not answer the witness",
         Rule::Unfit => "the other copies had an old or empty disk, or nobody could vouch for them",
         Rule::LocalCut => "two copies in one site could not reach each other",
+        Rule::Crossed => "each site had lost a different shard, so the group goes on with both",
         Rule::Admission => "copies that had caught up were admitted",
         Rule::Handover => "a node was shutting down, and handed over",
         Rule::Rearranged => "copies that had been replaced were retired, or the preference changed",

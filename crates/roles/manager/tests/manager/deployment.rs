@@ -143,7 +143,7 @@ impl Deployment {
             let Some(witness) = own_handle.lock().unwrap().upgrade() else { return };
             let mut world = told.lock().unwrap();
             for order in orders {
-                world.witness_orders.push(order);
+                world.witness_orders.push(order.clone());
                 if let WitnessOrder::Promote(group, promotion) = order {
                     witness.promotion(group, world.promote(promotion.site));
                 }

@@ -122,7 +122,7 @@ impl World {
         let Group { config, at_risk, at_risk_by_witness, resyncs, .. } = self.only_group();
         (config.members, config.absent) = config.seats().partition(|it| sites.contains(&it.site));
         config.id.epoch += 1;
-        config.exposed_since = config.sole_site().map(|_| at);
+        config.note_exposure(at);
         if let Some(winner) = config.sole_site() {
             config.losses[winner.other().index()] += 1;
             config.last_defeat = config.losses;

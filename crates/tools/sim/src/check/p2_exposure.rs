@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::{GroupId, WitnessId};
+use twinsite_protocol::ids::{GroupId, ShardIndex, Site, WitnessId};
 use twinsite_protocol::status::{Exposure, GroupStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
@@ -21,10 +21,12 @@ const PART_MIN: u64 = 32 << 10;
 #[derive(Default)]
 pub(crate) struct Reports(BTreeMap<(WitnessId, GroupId), Report>);
 
+/// The shards whose members lie in one site, each with the time since when they have.
+type Spell = BTreeMap<ShardIndex, Time>;
+
 /// What one run of a witness has said about one spell of exposure.
-#[derive(Clone, Copy)]
 struct Report {
-    spell: Time,
+    spell: Spell,
     at_risk: Exposure,
     /// Since when it has heard every member.
     informed_since: Option<Time>,
@@ -50,14 +52,14 @@ impl Reports {
         let Some(spell) = spell else { return Ok(()) };
         let last = last.filter(|last| last.spell == spell);
 
-        let before = last.map(|last| last.at_risk).unwrap_or_default();
+        let before = last.as_ref().map(|last| last.at_risk).unwrap_or_default();
         require!(
             at_risk.writes >= before.writes && at_risk.bytes >= before.bytes,
             "P2 exposure was forgotten",
             "{witness:?} {group:?} went from {before:?} to {at_risk:?}"
         );
         if at_risk != before {
-            let most = possibly_exposed(evidence, group, spell);
+            let most = possibly_exposed(evidence, group, &spell);
             require!(
                 at_risk.writes <= most.writes && at_risk.bytes <= most.bytes,
                 "P2 exposure is not a lower bound",
@@ -70,7 +72,7 @@ impl Reports {
         let informed_since =
             informed.then(|| last.and_then(|last| last.informed_since).unwrap_or(now));
         if informed_since.is_some_and(|since| since + STALENESS < now) {
-            let least = surely_exposed(evidence, group, spell, now - STALENESS);
+            let least = surely_exposed(evidence, group, &spell, now - STALENESS);
             require!(
                 at_risk.writes >= least.writes && at_risk.bytes >= least.bytes,
                 "P2 exposure is hidden",
@@ -83,15 +85,22 @@ impl Reports {
 }
 
 pub(crate) fn on_config(config: &Config) -> Verdict {
+    let is_dated = |shard| config.exposure_of(shard).map(|it| it.site) == lone_site(config, shard);
     require!(
-        config.exposed_since.is_some() == config.sole_site().is_some(),
+        config.members.iter().all(|seat| is_dated(seat.shard)),
         "P2 exposure is not dated",
         "{config:?}"
     );
     Ok(())
 }
 
-/// Says whether a promotion takes a copy that left before the rest of its site. That, and one that
+/// The site that holds all the members of `shard`, if one does.
+fn lone_site(config: &Config, shard: ShardIndex) -> Option<Site> {
+    let site = config.members_of(shard).next()?.site;
+    config.members_of(shard).all(|seat| seat.site == site).then_some(site)
+}
+
+/// Says whether a promotion takes a copy that left before the rest of those that it takes. That, and one that
 /// has been rolled back, take the operator's consent.
 pub(crate) fn on_heirs(
     evidence: &Evidence,
@@ -100,9 +109,13 @@ pub(crate) fn on_heirs(
 ) -> Result<bool, Violation> {
     let membership = evidence.membership(group);
     let heirs = || promoted.members.iter().map(|seat| (seat.node, group));
+    let with_images =
+        promoted.members.iter().filter(|it| !promoted.started_empty.contains(&it.node));
+    let is_mixed = Site::BOTH.iter().all(|site| with_images.clone().any(|it| it.site == *site));
     let left_early = promoted.members.iter().any(|seat| {
         let left = membership.absent_since(seat.node);
-        left.is_some_and(|left| membership.out_since(seat.site).is_none_or(|split| left < split))
+        let split = membership.out_since(seat.site).filter(|_| !is_mixed);
+        left.is_some_and(|left| split.is_none_or(|split| left < split))
     });
     let rolled_back =
         heirs().any(|it| evidence.old_heirs.contains(&it) && evidence.harmed.contains(&it));
@@ -139,13 +152,20 @@ pub(crate) fn on_promotion(inquest: &Inquest) -> Verdict {
     unless("P2 promotion lost a write from before the split", gap)
 }
 
-fn exposed_since(membership: &Membership) -> Option<Time> {
-    let loser = membership.newest().sole_site()?.other();
-    membership.out_since(loser).max(Some(membership.era_began()))
+fn exposed_since(membership: &Membership) -> Option<Spell> {
+    let since = |shard| {
+        let site = lone_site(membership.newest(), shard)?;
+        let since = membership.unbroken_since(|config| lone_site(config, shard) == Some(site))?;
+        Some((shard, since.max(membership.era_began())))
+    };
+    let shards = membership.newest().members.iter().map(|seat| seat.shard);
+    Some(shards.filter_map(since).collect::<Spell>()).filter(|spell| !spell.is_empty())
 }
 
-fn possibly_exposed(evidence: &Evidence, group: GroupId, spell: Time) -> Exposure {
-    let writes = evidence.history.writes(group).filter(|write| !write.acknowledged_before(spell));
+fn possibly_exposed(evidence: &Evidence, group: GroupId, spell: &Spell) -> Exposure {
+    let writes = evidence.history.writes(group).filter(|write| {
+        spell.get(&write.address.shard).is_some_and(|since| !write.acknowledged_before(*since))
+    });
     writes.fold(Exposure::default(), |sum, write| Exposure {
         writes: sum.writes
             + write.extent.len.div_ceil(PART_MIN)
@@ -154,9 +174,11 @@ fn possibly_exposed(evidence: &Evidence, group: GroupId, spell: Time) -> Exposur
     })
 }
 
-fn surely_exposed(evidence: &Evidence, group: GroupId, spell: Time, until: Time) -> Exposure {
+fn surely_exposed(evidence: &Evidence, group: GroupId, spell: &Spell, until: Time) -> Exposure {
     let writes = evidence.history.writes(group).filter(|write| {
-        write.verb == Verb::Write && write.issued > spell && write.acknowledged_before(until)
+        write.verb == Verb::Write
+            && spell.get(&write.address.shard).is_some_and(|since| write.issued > *since)
+            && write.acknowledged_before(until)
     });
     writes.fold(Exposure::default(), |sum, write| Exposure {
         writes: sum.writes + 1,

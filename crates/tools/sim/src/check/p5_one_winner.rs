@@ -11,11 +11,21 @@ use crate::evidence::{Evidence, Request};
 /// A configuration that is said to be in force, and has not been seen before.
 pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) -> Verdict {
     let membership = evidence.membership(group);
-    for site in Site::BOTH.into_iter().filter(|site| config.has_site(*site)) {
-        let earlier = membership.reigns.iter().filter(|reign| reign.config.id < config.id);
-        let mut seats = earlier.flat_map(|reign| &reign.config.members).chain(&config.members);
+    let earlier = || membership.reigns.iter().filter(|reign| reign.config.id < config.id);
+    let mut seats = earlier().flat_map(|reign| &reign.config.members);
+    require!(seats.all(|seat| config.has_shard(seat.shard)), "P5 a shard is gone", "{config:?}");
+    // A site holds part of a group only if neither could hold all of it, or if it had no ordered
+    // image to lose: it held only part before, or it is returning with a harmed disk.
+    let before = || earlier().map(|reign| &reign.config).rev();
+    for site in Site::BOTH.into_iter().filter(|it| config.has_site(*it) && !config.is_whole_at(*it))
+    {
+        let last_in = before().find(|old| old.has_site(site));
+        let was_out = before().next().is_some_and(|old| !old.has_site(site));
+        let is_harmed = |seat: Seat| evidence.harmed.contains(&(seat.node, group));
         require!(
-            seats.all(|seat| config.lead(seat.shard, site).is_some()),
+            config.is_crossed()
+                || last_in.is_some_and(|old| !old.is_whole_at(site))
+                || was_out && config.seats().filter(|seat| seat.site == site).any(is_harmed),
             "P5 a site has only part of a group",
             "{group:?} {config:?}"
         );

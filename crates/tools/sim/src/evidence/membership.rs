@@ -52,7 +52,8 @@ impl Membership {
         self.unbroken_since(|config| config.id.era == self.newest().id.era).unwrap_or_default()
     }
 
-    fn unbroken_since(&self, holds: impl Fn(&Config) -> bool) -> Option<Time> {
+    /// Since when every configuration has been one that `holds`, if the newest is.
+    pub(crate) fn unbroken_since(&self, holds: impl Fn(&Config) -> bool) -> Option<Time> {
         let latest = self.reigns.iter().rev().take_while(|reign| holds(&reign.config));
         latest.last().map(|reign| reign.since)
     }

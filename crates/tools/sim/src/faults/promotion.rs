@@ -30,7 +30,12 @@ impl Promotions {
         site: Site,
     ) {
         let known = evidence.membership(group).newest().id.era;
-        self.begin(world, evidence, group, Promotion { site, known, accept_older: false });
+        self.begin(
+            world,
+            evidence,
+            group,
+            Promotion { site, known, accept_older: false, emptied: Vec::new() },
+        );
     }
 
     fn begin(
@@ -62,7 +67,7 @@ impl Promotions {
     ) {
         let Some(round) = self.0.get_mut(&group) else { return };
         match refusal {
-            PromotionRefused::NoImage => {}
+            PromotionRefused::NoImage | PromotionRefused::ShardsWithoutImage(_) => {}
             PromotionRefused::OlderImages(_) => round.offered_older = true,
             PromotionRefused::UnknownGroup | PromotionRefused::CurrentCopyReachable(_) => return,
         }
@@ -77,7 +82,7 @@ impl Promotions {
             let announced = evidence.membership(group).newest().id.era;
             let era = dockets.map(|docket| docket.in_force().id.era).fold(announced, Ord::max);
             evidence.older_accepted.insert((group, era));
-            let promotion = Promotion { accept_older: true, ..round.promotion };
+            let promotion = Promotion { accept_older: true, ..round.promotion.clone() };
             self.begin(world, evidence, group, promotion);
         }
     }
@@ -88,7 +93,7 @@ impl Round {
     fn ask_next(&mut self, world: &mut World, group: GroupId) -> bool {
         let Some(witness) = self.witnesses.pop() else { return false };
         trace!(world, "manager", "{:?} of {group:?} by {witness:?}", self.promotion);
-        let order = WitnessInput::Promote(group, self.promotion);
+        let order = WitnessInput::Promote(group, self.promotion.clone());
         world.tell(Peer::Witness(witness), Input::Witness(order));
         true
     }

@@ -2,22 +2,24 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::heirs::Heir;
+use super::heirs::{Heir, shards_without};
 use super::{Case, Circumstances};
 use crate::config::{Era, Roster};
-use crate::ids::{NodeId, Site};
+use crate::ids::{NodeId, ShardIndex, Site};
 use crate::layout::Seat;
 use crate::membership::Fitness;
 use crate::status::{OlderImage, Rule};
 
 /// The operator's word that a group is to go on at `site`, and that the survivor is off.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Promotion {
     pub site: Site,
     /// The newest era that the manager has seen, of which the witness may not have heard.
     pub known: Era,
     /// Whether the word extends to an [`OlderImage`].
     pub accept_older: bool,
+    /// Shards whose volumes have all been deleted, so that they may start again on an empty copy.
+    pub emptied: Vec<ShardIndex>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -26,8 +28,10 @@ pub enum PromotionRefused {
     UnknownGroup,
     #[error("a current copy is reachable, so there is no need to lose anything")]
     CurrentCopyReachable(NodeId),
-    #[error("that site has no complete image of the group within the witness's reach")]
+    #[error("that site has no image of the group within the witness's reach")]
     NoImage,
+    #[error("neither site has an image of some of the group's shards within the witness's reach")]
+    ShardsWithoutImage(Vec<ShardIndex>),
     #[error("that site's best image lacks writes from while it was in sync")]
     OlderImages(Vec<OlderImage>),
 }
@@ -36,7 +40,7 @@ impl Case {
     /// Grants the group to the images at a site, in a new era that outranks every term.
     pub fn promote(
         &mut self,
-        Promotion { site, known, accept_older }: Promotion,
+        Promotion { site, known, accept_older, emptied }: Promotion,
         circumstances: &Circumstances,
     ) -> Result<(), PromotionRefused> {
         let base = self.in_force.as_ref().ok_or(PromotionRefused::UnknownGroup)?;
@@ -53,19 +57,34 @@ impl Case {
                 && base.could_go_on_with(|node| self.present(node).is_some())
                 && self.oaths_cover(&winners, |_| true)
         };
-        let needless = self.decides() && Site::BOTH.into_iter().any(can_go_on);
+        let serves_crossed = |seat: Seat| {
+            trusted(seat) && self.present(seat.node).is_some_and(|it| it.reaches_other_site)
+        };
+        let needless = self.decides()
+            && (Site::BOTH.into_iter().any(can_go_on)
+                || base.is_covered_by(&base.members, serves_crossed));
         let wrong_site = !base.has_site(site) && base.is_covered_by(&base.members, current);
         if let Some(seat) = base.members.iter().find(|s| current(**s) && (needless || wrong_site)) {
             return Err(PromotionRefused::CurrentCopyReachable(seat.node));
         }
 
-        let heirs = self.heirs(site, circumstances.vouchers).ok_or(PromotionRefused::NoImage)?;
+        let heirs = self.heirs(base, site, circumstances.vouchers);
+        if heirs.is_empty() {
+            return Err(PromotionRefused::NoImage);
+        }
+        let lost = shards_without(base, &heirs);
+        let restart = |shard| self.empty_copy(shard, site).filter(|_| emptied.contains(&shard));
+        let Some(empty) = lost.iter().copied().map(restart).collect::<Option<Vec<_>>>() else {
+            return Err(PromotionRefused::ShardsWithoutImage(lost));
+        };
         let older: Vec<_> = heirs.iter().filter_map(Heir::as_older).collect();
         if !older.is_empty() && !accept_older {
             return Err(PromotionRefused::OlderImages(older));
         }
 
-        let mut promoted = base.keeping(heirs.iter().map(|heir| heir.seat).collect());
+        let mut promoted =
+            base.keeping(heirs.iter().map(|it| it.seat).chain(empty.clone()).collect());
+        promoted.started_empty = empty.iter().map(|seat| seat.node).collect();
         self.note_leavers(&mut promoted, circumstances);
         let Roster { absent, leavers, .. } = &mut *promoted;
         for (seat, leaver) in absent.iter().zip(leavers) {
@@ -74,12 +93,12 @@ impl Case {
                 older.any(|heir| heir.seat.shard == seat.shard && heir.reach < leaver.reach);
         }
         // However the site left, its hosts may have seen writes that its images lack.
-        if !base.has_site(site) {
-            promoted.defeat(site);
+        for site in Site::BOTH {
+            if promoted.has_site(site) && !base.has_site(site) {
+                promoted.defeat(site);
+            }
         }
         let promotions = base.id.era.max(known).promotions.saturating_add(1);
-        // If the survivor's own site goes on, the other's image is no newer than it was.
-        promoted.exposed_since = base.exposed_since.filter(|_| base.has_site(site));
         self.start_term(circumstances);
         promoted.id.era = Era { promotions, term: self.term.expect("a term has just begun") };
         self.grant(promoted, Rule::Promotion, circumstances);

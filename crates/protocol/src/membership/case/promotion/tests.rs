@@ -33,7 +33,8 @@ fn base() -> Config {
         lot: 0,
         losses: [1, 0],
         last_defeat: [0; 2],
-        exposed_since: None,
+        exposed: Few::new(),
+        started_empty: Few::new(),
     })
 }
 
@@ -66,6 +67,7 @@ fn report(copy: &Allegiance, index: u64) -> Report {
         sealed: None,
         answered: Poll(0),
         suspects: Few::new(),
+        reaches_other_site: false,
         met: Few::new(),
         joiners: Vec::new(),
         backlog: None,
@@ -80,7 +82,11 @@ fn promote(copy: &mut Allegiance, witness: u8, nonce: u32, known: Era) -> Era {
     let (mut case, node) = (Case::remembered(base()), copy.node);
     let circumstances = circumstances(witness, nonce);
     case.hear(node, report(copy, 20));
-    case.promote(Promotion { site: Site::A, known, accept_older: false }, &circumstances).unwrap();
+    case.promote(
+        Promotion { site: Site::A, known, accept_older: false, emptied: Vec::new() },
+        &circumstances,
+    )
+    .unwrap();
     let ruling = case.ruling(node, circumstances.connected).unwrap();
     copy.apply(&copy.swear(&ruling).unwrap());
     let grant = copy.grant_to_adopt(&ruling).unwrap().clone();
@@ -122,7 +128,12 @@ fn the_newest_image_is_taken_and_an_older_one_only_by_consent() {
         let older = Vec::from_iter(older.map(|left| OlderImage { seat: seat(heir), left }));
         assert_eq!(case.older_images(circumstances.vouchers), older, "{ends:?}");
 
-        let order = |accept_older| Promotion { site: Site::A, known: Era::default(), accept_older };
+        let order = |accept_older| Promotion {
+            site: Site::A,
+            known: Era::default(),
+            accept_older,
+            emptied: Vec::new(),
+        };
         if !older.is_empty() {
             let refusal = case.promote(order(false), &circumstances);
             assert_eq!(refusal, Err(PromotionRefused::OlderImages(older.clone())), "{ends:?}");

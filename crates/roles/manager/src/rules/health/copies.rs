@@ -79,6 +79,9 @@ impl Evidence<'_> {
                 let names: Vec<_> = members.iter().map(|node| self.fleet.name(*node)).collect();
                 return format!("waits for {}", names.join(" and "));
             }
+            (Condition::Waiting, Some(CopyState::Waiting(Wait::OtherSite))) => {
+                "waits for the other site, which has the shards that its own has lost"
+            }
             (Condition::Waiting, _) => "waits for the witness",
         }
         .to_owned()
@@ -98,6 +101,7 @@ impl Evidence<'_> {
             Some(CopyState::Serving) => Vec::new(),
             None | Some(CopyState::Waiting(Wait::Disk)) => names(&[member]),
             Some(CopyState::Waiting(Wait::Members(members))) => names(members),
+            Some(CopyState::Waiting(Wait::OtherSite)) => vec!["link".to_owned()],
             Some(CopyState::Waiting(Wait::Witness)) => match self.docket {
                 Some(docket) if !docket.waiting_for.is_empty() => names(&docket.waiting_for),
                 _ => vec!["witness".to_owned()],

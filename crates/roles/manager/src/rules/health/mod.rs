@@ -44,9 +44,10 @@ pub(crate) fn view(state: &State, group: &Group) -> GroupView {
 
 /// The exposure that is going on, even if no write has been counted in it.
 pub(crate) fn exposure(memory: &Memory) -> Option<AtRisk> {
+    let first = memory.config.exposed.iter().min_by_key(|exposed| exposed.since)?;
     Some(AtRisk {
-        site: memory.config.sole_site()?,
-        since: clock::rfc3339(memory.config.exposed_since.unwrap_or_default()),
+        site: first.site,
+        since: clock::rfc3339(first.since),
         writes: memory.at_risk.writes,
         bytes: memory.at_risk.bytes,
     })
@@ -124,7 +125,7 @@ impl<'a> Evidence<'a> {
             GroupState::Unavailable
         } else if self.has_all_copies() {
             GroupState::InSync
-        } else if self.config().and_then(Config::sole_site).is_none() {
+        } else if self.config().is_none_or(|config| config.exposed.is_empty()) {
             GroupState::Degraded
         } else if self.resync().is_some() {
             GroupState::Resyncing

@@ -37,6 +37,7 @@ fn scene(copies_per_site: u8, shards: u16, members: &str) -> Scene {
         Group { founded: true, ..Group::new("g".parse().unwrap(), Site::A, options, seats) };
     let mut config = Config::first(&group.layout());
     config.members.retain(|seat| members.split(' ').any(|name| node(name) == seat.node));
+    config.note_exposure(Default::default());
     Scene {
         group,
         memory: Memory::new(&config),
@@ -238,7 +239,7 @@ fn counts_last_as_long_as_their_exposure() {
     type Change = fn(&mut Config);
     let changes: [(&str, Change, u64); 5] = [
         ("the same members again", |_| (), 7),
-        ("a later split", |config| config.losses[1] += 1, 0),
+        ("a later split", |config| config.exposed.clear(), 0),
         ("the survivor's own promotion", |config| config.id.era.promotions += 1, 7),
         (
             "the other site's promotion",
@@ -254,6 +255,7 @@ fn counts_last_as_long_as_their_exposure() {
         let (older, mut next) = (memory.config.clone(), memory.config.clone());
         next.id.epoch += 1;
         change(&mut next);
+        next.note_exposure(Default::default());
         memory.see_config(&next);
         memory.see_config(&older);
         assert_eq!((memory.at_risk.writes, memory.config), (writes, next), "{what}");

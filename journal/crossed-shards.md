@@ -1,0 +1,36 @@
+# One disk lost in each site, in different shards
+
+## The problem
+A group with two shards lost shard 0's disk at site a and shard 1's disk at site b. Every acknowledged write was still on a running node, yet the group never served
+again, and `group promote` was refused for both sites. The witness kept or promoted only whole sites, and neither site was whole. The manager gives a large group
+several shards unasked, so default settings were enough to lose it.
+
+## The trade-off
+When shard 0's node at site a fails, shard 1's node there is healthy. There are two things that it can do.
+
+| Shard 1 at site a | If site b is then destroyed | If only shard 1's disk at site b then fails |
+|---|---|---|
+| Leaves with shard 0 | Site a has one image of the group, in the order of writes (P4) | The writes to shard 1 since then are lost |
+| Stays in sync | Site a's shards stand at different moments, which breaks P4 | Nothing is lost |
+
+P4 is a promise, and the exposure is reported, so the first stays the rule. A copy could do both by mirroring into a new layer while it keeps the old image. That needs
+snapshots in the store, and is not built.
+
+## What was chosen
+A site may hold part of a group whenever that gives up no ordered image.
+
+1. **If neither site is whole, the group goes on with both.** Each shard is served by the site that has it, and hosts are forwarded. Exposure is counted for each shard.
+2. **Such a group serves only while the link works.** A shard then needs a lease from one of the group's nodes at the other site, and the witness's lease will not do. At a
+   split neither site serves, so P5 holds. The witness chooses such a configuration only if the copies say that they reach the other site. Otherwise two slow answers during a real split
+   would cost the group both its sites.
+3. **Once a shard's image at the absent site is known to be gone, the other shards return at once.** A node that comes back with an empty disk takes hours to
+   rebuild, and the site's other shards used to wait for it, although there was no longer an ordered image to protect.
+4. **A promotion takes the other site's image of each shard that the chosen site lacks.** The shards then stand at different moments, so this needs
+   `--accept-older-image`. A shard with no image anywhere can start again empty, but only after its volumes have been deleted, so that no volume reads as zeros by surprise.
+
+## What remains
+Suppose that the second disk fails while the first node is still down, and more than a second after it. Its shard's copy at the other site has then left with its site. The operator
+must promote, and loses that shard's writes since the first failure. `status` shows them as at risk all that time. Two copies a site avoid this.
+
+## An option that was not built
+The group could have refused all requests until one site was whole again. That needs no connections between shards, but a shard of some terabytes takes hours to copy.
