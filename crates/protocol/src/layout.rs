@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::extent::{SECTOR, VOLUME_SIZE_MAX};
+use crate::fence::FencePolicy;
 use crate::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use crate::tables::Few;
 
@@ -38,6 +39,8 @@ pub struct Layout {
     /// Volumes to create or grow. Absence from this list deletes nothing.
     pub volumes: Vec<VolumeSpec>,
     pub deleted_volumes: Vec<VolumeId>,
+    /// For the volumes whose policy is not the default. Absence from this list lifts nothing.
+    pub fences: Vec<(VolumeId, FencePolicy)>,
     /// Raised to have the copies compared.
     pub verify: u64,
     /// How long the background scrub takes for one pass over the group.
@@ -171,6 +174,7 @@ impl Layout {
             founded: _,
             volumes: _,
             deleted_volumes: _,
+            fences: _,
         } = *self;
         let (seats, vacating) = (Few::from_slice(seats), Few::from_slice(vacating));
         LayoutSettings { prefer, when_stale, resume, seats, vacating, verify, scrub_period, resync }

@@ -9,6 +9,7 @@ pub mod class;
 pub mod config;
 mod dice;
 pub mod extent;
+pub mod fence;
 pub mod gateway;
 pub mod ids;
 pub mod layout;

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use crate::extent::{Extent, Piece};
+use crate::fence::{FencePolicy, Fences, FencingToken, SessionChange, SessionId, SessionNumber};
+use crate::gateway::Failure;
 use crate::ids::{Boot, GatewayId, VolumeId, newtype};
 use crate::sabotage::{self, Bug};
 use crate::scrub::ScrubState;
@@ -58,16 +60,32 @@ pub enum Entry {
     },
     /// Records how far the scrub has got.
     Scrubbed(Box<ScrubState>),
+    /// Merges the layout's policy into the volume's fence state.
+    Fence {
+        volume: VolumeId,
+        policy: Box<FencePolicy>,
+    },
+    Session(Box<SessionUpdate>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {
     pub origin: Origin,
     pub volume: VolumeId,
+    pub token: FencingToken,
     #[serde(deserialize_with = "crate::slab::piece")]
     pub piece: Piece,
     /// Whether it is the first part of what the host sent, so that the host's write counts once.
     pub first: bool,
+}
+
+/// A gateway's word that a connection to an exclusive volume has begun or ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionUpdate {
+    pub origin: Origin,
+    pub volume: VolumeId,
+    pub number: SessionNumber,
+    pub change: SessionChange,
 }
 
 /// Tells a write that was sent again from a new one.
@@ -86,8 +104,16 @@ impl Entry {
         match self {
             Entry::Write(write) => write.volume == target && write.piece.extent().overlaps(extent),
             Entry::Resize { volume, .. } | Entry::Delete { volume } => *volume == target,
-            Entry::Compare { .. } | Entry::Scrubbed(_) => false,
+            Entry::Compare { .. }
+            | Entry::Fence { .. }
+            | Entry::Session(_)
+            | Entry::Scrubbed(_) => false,
         }
+    }
+
+    /// The bytes of a host's data that it carries.
+    pub(crate) fn payload(&self) -> u64 {
+        if let Entry::Write(write) = self { write.piece.payload() } else { 0 }
     }
 }
 
@@ -96,6 +122,8 @@ pub(crate) enum Settled {
     Write(View, Write),
     Created(VolumeId),
     Deleted(VolumeId),
+    /// The gateway that sent it is to be given this error.
+    Refused(Failure),
 }
 
 /// The writes of one gateway that have been applied and might yet be sent again.
@@ -155,6 +183,7 @@ pub struct Log {
     deleted: BTreeSet<VolumeId>,
     applied: BTreeMap<GatewayId, Applied>,
     scrub: Box<ScrubState>,
+    fences: BTreeMap<VolumeId, Fences>,
 }
 
 impl Log {
@@ -191,6 +220,11 @@ impl Log {
 
     pub(crate) fn scrub(&self) -> &ScrubState {
         &self.scrub
+    }
+
+    /// The committed fence state of those volumes that have any.
+    pub(crate) fn fences(&self) -> &BTreeMap<VolumeId, Fences> {
+        &self.fences
     }
 
     pub(crate) fn is_deleted(&self, volume: VolumeId) -> bool {
@@ -239,19 +273,23 @@ impl Log {
         self.view = view;
     }
 
-    /// Commits the next entry. Every member reaches the same verdict on it, so repeats and writes
-    /// to deleted volumes are dropped here and the sequencer need check nothing.
+    /// Commits the next entry. Every member reaches the same verdict on it, so repeats, fenced
+    /// writes and writes to deleted volumes are dropped here and the sequencer need check nothing.
     pub(crate) fn settle_next(&mut self) -> Option<Settled> {
         let (view, entry) = self.tail.entries.pop_front().expect("committed beyond the log");
         self.tail.base = Position { view, index: self.tail.base.index.next() };
         match entry {
-            Entry::Write(write) => {
-                let new = self.applied.entry(write.origin.gateway).or_default().admit(write.origin)
-                    || sabotage::active(Bug::ApplyRetryTwice);
-                (new && self.holds(write.volume, write.piece.extent()))
-                    .then_some(Settled::Write(view, write))
+            Entry::Write(write) => self.settle_write(view, write),
+            Entry::Session(update) => self.settle_session(&update).err().map(Settled::Refused),
+            Entry::Resize { volume, .. } | Entry::Fence { volume, .. }
+                if self.is_deleted(volume) =>
+            {
+                None
             }
-            Entry::Resize { volume, .. } if self.is_deleted(volume) => None,
+            Entry::Fence { volume, policy } => {
+                self.fences.entry(volume).or_default().follow(&policy);
+                None
+            }
             Entry::Resize { volume, size } => {
                 let before = self.volumes.get(&volume).copied();
                 self.volumes.insert(volume, size.max(before.unwrap_or(0)));
@@ -259,6 +297,7 @@ impl Log {
             }
             Entry::Delete { volume } => {
                 self.deleted.insert(volume);
+                self.fences.remove(&volume);
                 self.volumes.remove(&volume).map(|_| Settled::Deleted(volume))
             }
             Entry::Compare { .. } => None,
@@ -267,5 +306,37 @@ impl Log {
                 None
             }
         }
+    }
+
+    /// The token is checked first, or the repeat of a refused write would be taken for applied.
+    fn settle_write(&mut self, view: View, write: Write) -> Option<Settled> {
+        let Write { origin, volume, token, .. } = write;
+        let fits = self.holds(volume, write.piece.extent());
+        let fences = self.fences.get_mut(&volume);
+        if let Some(Err(fenced)) = fences.as_ref().map(|fences| fences.check(origin, token)) {
+            return Some(Settled::Refused(Failure::Fenced(fenced)));
+        }
+        let new = self.applied.entry(origin.gateway).or_default().admit(origin)
+            || sabotage::active(Bug::ApplyRetryTwice);
+        if !(new && fits) {
+            return None;
+        }
+        if let Some(fences) = fences {
+            fences.note_write(origin, token);
+        }
+        Some(Settled::Write(view, write))
+    }
+
+    fn settle_session(&mut self, update: &SessionUpdate) -> Result<(), Failure> {
+        let SessionUpdate { origin, volume, number, change } = update;
+        if !self.volumes.contains_key(volume) {
+            return Err(Failure::OutOfRange);
+        }
+        let (fences, id) =
+            (self.fences.entry(*volume).or_default(), SessionId::of(*origin, *number));
+        if self.applied.entry(origin.gateway).or_default().admit(*origin) {
+            fences.change_session(id, change);
+        }
+        fences.outcome_of(id, change)
     }
 }

@@ -10,7 +10,7 @@ use crate::extent::{Extent, Piece};
 use crate::gateway::{Failure, Outcome};
 use crate::ids::{Boot, GroupId, GroupKey, NodeId, Site, VolumeId, newtype};
 use crate::layout::Seat;
-use crate::log::{Entry, Index, Position, RequestId, Tail, View, Write};
+use crate::log::{Entry, Index, Position, RequestId, SessionUpdate, Tail, View, Write};
 use crate::membership::{Report, Ruling};
 use crate::node::Handover;
 use crate::session::Beat;
@@ -123,6 +123,11 @@ pub enum Request {
         write: Write,
         expires: Instant,
     },
+    /// It expires as a write does.
+    Session {
+        update: Box<SessionUpdate>,
+        expires: Instant,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -209,7 +214,7 @@ pub struct Opening {
 pub enum ViewNote {
     /// From the far lead to the sequencer, which answers each in turn with one of the next two.
     Forward {
-        write: Write,
+        entry: Entry,
         expires: Instant,
     },
     Numbered(Index),

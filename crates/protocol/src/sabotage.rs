@@ -21,6 +21,24 @@ pub enum Bug {
     ApplyRetryTwice,
     /// A write is numbered however late it arrives.
     IgnoreExpiry,
+    /// A write is accepted although its attachment has been revoked.
+    IgnoreRevocation,
+    /// The revocations of an old catalog replace those in the log.
+    ReviveAttachment,
+    /// A takeover does not fence the writer that it replaces.
+    SpareFormerWriter,
+    /// A takeover does not fence older sessions that have yet to write.
+    SpareOlderSessions,
+    /// A writer that reconnects fences the destination of its migration.
+    FenceStandby,
+    /// A client that lost a fenced session is given a new one that may take over.
+    ForgetLostSessions,
+    /// A connection from before its volume became exclusive is never fenced.
+    SessionlessBypass,
+    /// A promoted log does not repeat a takeover that only the lost survivor made.
+    ForgetLostTakeover,
+    /// A lead acknowledges a write that the log has refused.
+    AcknowledgeRefused,
     /// Resync writes into the image instead of the staged layer.
     ResyncInPlace,
     /// A block written while its chunk is in flight is taken for copied.
@@ -75,6 +93,15 @@ impl Bug {
         Bug::ReadPastTail,
         Bug::ApplyRetryTwice,
         Bug::IgnoreExpiry,
+        Bug::IgnoreRevocation,
+        Bug::ReviveAttachment,
+        Bug::SpareFormerWriter,
+        Bug::SpareOlderSessions,
+        Bug::FenceStandby,
+        Bug::ForgetLostSessions,
+        Bug::SessionlessBypass,
+        Bug::ForgetLostTakeover,
+        Bug::AcknowledgeRefused,
         Bug::ResyncInPlace,
         Bug::ForgetRedirtied,
         Bug::JoinerClaims,

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
+use crate::fence::FenceStatus;
 use crate::ids::{GroupId, GroupKey, NodeId, VolumeId};
 use crate::layout::{LayoutSettings, Seat};
 use crate::time::WallTime;
@@ -44,6 +45,8 @@ pub struct CopyStatus {
     pub state: CopyState,
     /// The committed volume table, with sizes.
     pub volumes: Vec<(VolumeId, u64)>,
+    /// The committed fence state, for the volumes that have any.
+    pub fences: Vec<(VolumeId, FenceStatus)>,
     /// This shard's share, while its members lie in one site.
     pub at_risk: Exposure,
     /// The absent copies for which this one is the source.

@@ -27,7 +27,13 @@ fn write(request: u64) -> Step {
     let (id, low_water) = (RequestId(request), RequestId(0));
     let origin = Origin { gateway: GatewayId(0), boot: Boot(1), id, low_water };
     let piece = Piece { offset: 0, content: Content::Data(vec![1; 512].into()) };
-    Step::Append(Entry::Write(Write { origin, volume: VOLUME, piece, first: true }))
+    Step::Append(Entry::Write(Write {
+        origin,
+        volume: VOLUME,
+        token: Default::default(),
+        piece,
+        first: true,
+    }))
 }
 
 /// The ledger of a copy that lost the other site, created a volume, and then took `steps`.

@@ -24,6 +24,16 @@ pub trait Backend {
         host: Option<&str>,
     ) -> impl Future<Output = Option<Export<Self::Volume>>>;
 
+    /// The client has chosen the export, and its handshake completes when this does. The error is
+    /// the reason that the client is given for a refusal.
+    fn open(&self, _: &Self::Volume) -> impl Future<Output = Result<(), &'static str>> {
+        std::future::ready(Ok(()))
+    }
+
+    /// The connection has ended, and not because its client said goodbye or closed it. So the
+    /// client may reconnect by itself, and send its unanswered writes again.
+    fn lost(&self, _: &Self::Volume) {}
+
     /// Waits until there is room for a request. Those behind it wait too.
     fn permit(&self, volume: &Self::Volume, need: Need) -> impl Future<Output = Self::Permit>;
 

@@ -17,6 +17,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::{AsyncWrite, Interest};
 use tokio::time::sleep;
 
+use crate::ConnectionError;
 use crate::socket::WriteHalf;
 
 /// Ample for a reset to come back from this machine or this site.
@@ -30,11 +31,26 @@ pub(crate) struct Line {
     sends: Cell<u64>,
     /// Requests have been read ahead, and count as if they were still in the socket.
     read_ahead: Cell<bool>,
+    failed: Cell<bool>,
 }
 
 impl Line {
     pub(crate) fn new(socket: WriteHalf) -> Rc<Line> {
-        Rc::new(Line { socket, sends: Cell::new(0), read_ahead: Cell::new(false) })
+        let (sends, read_ahead, failed) = Default::default();
+        Rc::new(Line { socket, sends, read_ahead, failed })
+    }
+
+    /// The kernel reports a timeout only once, and after that the socket looks as if its client
+    /// had closed it. So every error is noted here, as it may not be passed on.
+    pub(crate) fn note_error(&self, error: &io::Error) {
+        if !matches!(ConnectionError::from(io::Error::from(error.kind())), ConnectionError::Gone) {
+            self.failed.set(true);
+        }
+    }
+
+    /// Whether the connection has broken in some way that was not its client's doing.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.failed.get()
     }
 
     pub(crate) fn set_read_ahead(&self, any: bool) {
@@ -104,7 +120,7 @@ impl AsyncWrite for &Line {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 sent => {
                     self.sends.update(|sends| sends + 1);
-                    return Poll::Ready(sent);
+                    return Poll::Ready(sent.inspect_err(|error| self.note_error(error)));
                 }
             }
         }

@@ -80,15 +80,15 @@ fn split(command: Command) -> Vec<Command> {
         Command::Read(extent) if extent.len > PART_MAX => {
             cut(extent, PART_MAX).map(Command::Read).collect()
         }
-        Command::Write(Piece { offset, content: Content::Data(data) })
+        Command::Write(Piece { offset, content: Content::Data(data) }, token)
             if data.len() as u64 > BULK_PART =>
         {
             let write = |part: Extent| {
                 let bytes = (part.offset - offset) as usize..(part.end() - offset) as usize;
-                Command::Write(Piece {
-                    offset: part.offset,
-                    content: Content::Data(data.slice(bytes)),
-                })
+                Command::Write(
+                    Piece { offset: part.offset, content: Content::Data(data.slice(bytes)) },
+                    token,
+                )
             };
             cut(Extent { offset, len: data.len() as u64 }, BULK_PART).map(write).collect()
         }

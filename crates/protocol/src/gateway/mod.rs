@@ -28,6 +28,7 @@ use self::shards::Shards;
 use crate::class::Class;
 use crate::dice::Dice;
 use crate::extent::{Extent, Piece, Run};
+use crate::fence::{Fenced, FencingToken, SessionChange, SessionNumber};
 use crate::ids::{Boot, GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId, newtype};
 use crate::layout::Seat;
 use crate::message::Note;
@@ -57,8 +58,17 @@ pub struct VolumeAddress {
 pub enum Command {
     Read(Extent),
     /// Data or zeros.
-    Write(Piece),
+    Write(Piece, FencingToken),
     Map(Extent),
+    /// Answered by [`Outcome::Written`], or by [`Failure::Fenced`] if it opens a session that may
+    /// not write. The driver sends a volume's changes one at a time, to keep their order.
+    Session(SessionNumber, SessionChange),
+}
+
+impl Command {
+    fn is_logged(&self) -> bool {
+        matches!(self, Command::Write(..) | Command::Session(..))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,6 +91,10 @@ pub enum Failure {
     OutOfRange,
     #[error("the node's disk is nearly full")]
     NoSpace,
+    #[error(transparent)]
+    Fenced(Fenced),
+    #[error("the exclusive volume has too many connections")]
+    TooManySessions,
 }
 
 #[derive(Debug)]

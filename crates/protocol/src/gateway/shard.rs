@@ -8,7 +8,7 @@ use super::{Command, Failure};
 use crate::class::Class;
 use crate::ids::{Boot, GatewayId, GroupId, NodeId, Peer, Site, VolumeId};
 use crate::layout::Seat;
-use crate::log::{Origin, RequestId, Write};
+use crate::log::{Origin, RequestId, SessionUpdate, Write};
 use crate::message::{Note, PART_MAX, Reply, Request, Route};
 use crate::session::Sessions;
 use crate::time::{Instant, REQUEST_LIFE, with_drift};
@@ -91,8 +91,8 @@ impl Pending {
     fn payload(&self) -> u64 {
         match &self.part.command {
             Command::Read(extent) => extent.len,
-            Command::Write(piece) => piece.payload(),
-            Command::Map(_) => 0,
+            Command::Write(piece, _) => piece.payload(),
+            Command::Map(_) | Command::Session(..) => 0,
         }
     }
 
@@ -247,7 +247,7 @@ impl Shard {
     }
 
     fn next_to_send(&self, now: Instant, class: Class, links: &Links) -> Option<RequestId> {
-        let is_write = |id| matches!(self.pending[id].part.command, Command::Write(_));
+        let is_write = |id| self.pending[id].part.command.is_logged();
         self.unsent[class].iter().find(|id| now >= links.writes_from || !is_write(id)).copied()
     }
 
@@ -256,19 +256,24 @@ impl Shard {
         let pending = self.pending.get_mut(&id).expect("an unsent request is pending");
         self.unsent[pending.class()].remove(&id);
         let volume = pending.volume;
+        let origin = Origin { gateway: links.id, boot: links.boot, id, low_water };
+        let mut expiry = || {
+            // It must have expired by its deadline, or its error would have to wait.
+            let life = REQUEST_LIFE.min((pending.arrived + DEADLINE).since(now));
+            pending.live_until = pending.live_until.max(now + with_drift(life));
+            links.sessions.peer_clock(Peer::Node(to)) + life
+        };
         let request = match pending.part.command.clone() {
             Command::Read(extent) => Request::Read(volume, extent),
             Command::Map(extent) => Request::Map(volume, extent),
-            Command::Write(piece) => {
-                // It must have expired by its deadline, or its error would have to wait.
-                let life = REQUEST_LIFE.min((pending.arrived + DEADLINE).since(now));
-                pending.live_until = pending.live_until.max(now + with_drift(life));
-                let origin = Origin { gateway: links.id, boot: links.boot, id, low_water };
-                Request::Write {
-                    write: Write { origin, volume, piece, first: pending.part.first },
-                    expires: links.sessions.peer_clock(Peer::Node(to)) + life,
-                }
-            }
+            Command::Write(piece, token) => Request::Write {
+                write: Write { origin, volume, token, piece, first: pending.part.first },
+                expires: expiry(),
+            },
+            Command::Session(number, change) => Request::Session {
+                update: Box::new(SessionUpdate { origin, volume, number, change }),
+                expires: expiry(),
+            },
         };
         links.sessions.send(Peer::Node(to), self.group, Note::Request(id, request));
         pending.flight = Some((to, now));
@@ -292,6 +297,11 @@ impl Shard {
             Reply::Done(outcome) => {
                 jobs.finish_part(pending.part.tag, Ok(outcome));
                 self.pending.remove(&id);
+            }
+            // The log will refuse any other copy of it too, so none has to expire first.
+            Reply::Failed(failure @ Failure::Fenced(_)) => {
+                pending.live_until = now;
+                self.fail(now, jobs, id, failure);
             }
             Reply::Failed(failure) => self.fail(now, jobs, id, failure),
             Reply::Retry => _ = self.unsent[pending.class()].insert(id),

@@ -11,6 +11,8 @@ use super::damage::LogDamage;
 use super::resync::{Missed, MissedStep, Staging, StagingStep};
 use crate::config::{Config, Era};
 use crate::extent::Piece;
+use crate::fence::{FencePolicy, WantedFences};
+use crate::gateway::Failure;
 use crate::ids::{GroupId, NodeId, VolumeId};
 use crate::layout::{Layout, ResyncLimit, Seat};
 use crate::log::{Entry, Index, Log, Settled, Tail, View, Write};
@@ -96,6 +98,7 @@ impl Ledger {
             Record::Layout(node, layout) => match self.copy_mut(layout.group) {
                 Some(copy) => {
                     copy.layout.clone_from(layout);
+                    copy.wanted_fences.follow(layout);
                     copy.missed.retain(|node, _| {
                         layout.seats_in(copy.seat.shard).any(|seat| seat.node == *node)
                     });
@@ -134,6 +137,12 @@ impl Ledger {
         self.copy(group).map(|copy| copy.log.end().index)
     }
 
+    /// The policy that a copy would put into its log, from all the layouts that it has had.
+    pub fn wanted_fences(&self, group: GroupId, volume: VolumeId) -> Option<&FencePolicy> {
+        let mut wanted = self.copy(group)?.wanted_fences.iter();
+        wanted.find(|(id, _)| *id == volume).map(|(_, policy)| policy)
+    }
+
     pub(super) fn snapshot(&self) -> Unencoded {
         let ledger = self.clone();
         Unencoded::new(move || {
@@ -166,6 +175,7 @@ impl Ledger {
 pub(super) struct Copy {
     pub(super) seat: Seat,
     pub(super) layout: Layout,
+    pub(super) wanted_fences: WantedFences,
     pub(super) allegiance: Allegiance,
     pub(super) log: Log,
     /// The era whose history the log belongs to.
@@ -177,6 +187,9 @@ pub(super) struct Copy {
     /// What each absent copy has missed. Boxed, since a tree makes room for eleven at once.
     pub(super) missed: BTreeMap<NodeId, Box<Missed>>,
     pub(super) staging: Option<Staging>,
+    /// The entries that the latest commit refused, for the lead that has to answer them.
+    #[serde(skip)]
+    pub(super) refused: Vec<(Index, Failure)>,
 }
 
 /// The writes that only this site holds.
@@ -218,6 +231,7 @@ impl Copy {
         Some(Copy {
             seat: layout.seat_of(node)?,
             layout: layout.clone(),
+            wanted_fences: WantedFences::of(layout),
             allegiance: match layout.founded {
                 false => Allegiance::founder(node, Config::first(layout)),
                 true => Allegiance::blank(node),
@@ -229,6 +243,7 @@ impl Copy {
             deposed: false,
             missed: BTreeMap::new(),
             staging: None,
+            refused: Vec::new(),
         })
     }
 
@@ -261,6 +276,7 @@ impl Copy {
     }
 
     pub(super) fn commit(&mut self, index: Index, changes: &mut Vec<Change>) {
+        self.refused.clear();
         while self.log.committed().index < index {
             let Some(settled) = self.log.settle_next() else { continue };
             self.missed.values_mut().for_each(|missed| missed.note(&settled));
@@ -270,6 +286,7 @@ impl Copy {
                     changes.push(Change::Write { volume: write.volume, piece: write.piece });
                 }
                 Settled::Deleted(volume) => changes.push(Change::DropVolume { volume }),
+                Settled::Refused(why) => self.refused.push((self.log.committed().index, why)),
                 Settled::Created(_) => {}
             }
         }
@@ -337,6 +354,7 @@ mod tests {
             founded: false,
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
+            fences: Vec::new(),
             verify: 0,
             scrub_period: crate::scrub::DEFAULT_PERIOD,
             resync: Default::default(),

@@ -28,6 +28,7 @@ pub(crate) fn layout() -> Layout {
         founded: false,
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
+        fences: Vec::new(),
         verify: 0,
         scrub_period: twinsite_protocol::scrub::DEFAULT_PERIOD,
         resync: Default::default(),

@@ -44,6 +44,7 @@ impl World {
             founded: false,
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
+            fences: Vec::new(),
             verify: 0,
             scrub_period: twinsite_protocol::scrub::DEFAULT_PERIOD,
             vacating: Vec::new(),

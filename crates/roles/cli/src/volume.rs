@@ -8,7 +8,8 @@ use anyhow::Context;
 use indicatif::ProgressBar;
 use serde_json::json;
 use twinsite_api::Name;
-use twinsite_api::admin::{Client, CreateVolume, Import, Imported, VolumeView};
+use twinsite_api::admin::{Client, CreateVolume, Import, Imported, SetVolume, VolumeView};
+use twinsite_protocol::fence::Access;
 
 use crate::confirm::Consent;
 use crate::output::{Format, count, some_of, table};
@@ -34,6 +35,8 @@ enum Command {
         /// Such as 512MiB or 67GiB; a multiple of 512 bytes.
         #[arg(long, value_parser = size::parse)]
         size: u64,
+        #[arg(long, value_enum, default_value = "shared")]
+        access: AccessArg,
     },
     /// List the volumes.
     List {
@@ -49,6 +52,20 @@ enum Command {
         #[arg(long, value_parser = size::parse)]
         size: u64,
     },
+    /// Make a volume shared or exclusive.
+    Set {
+        name: Name,
+        #[arg(long, value_enum)]
+        access: AccessArg,
+    },
+    /// Let hosts write to an exclusive volume again after they have lost a fenced connection.
+    ///
+    /// Stop the old clients first. Connections that are fenced stay so.
+    Unfence {
+        name: Name,
+        #[command(flatten)]
+        consent: Consent,
+    },
     /// Let a host use a volume. A volume may be attached to many.
     Attach {
         name: Name,
@@ -57,6 +74,8 @@ enum Command {
         host: Name,
     },
     /// Stop a host from using a volume, even on connections that it has open.
+    ///
+    /// Once it has returned, no write made under that attachment lands, wherever it was held up.
     Detach {
         name: Name,
         #[arg(long)]
@@ -80,10 +99,28 @@ enum Command {
     },
 }
 
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum AccessArg {
+    /// Every connection may write, through any gateway.
+    Shared,
+    /// One gateway writes at a time. A newer connection's first write fences the older ones.
+    Exclusive,
+}
+
+impl From<AccessArg> for Access {
+    fn from(arg: AccessArg) -> Access {
+        match arg {
+            AccessArg::Shared => Access::Shared,
+            AccessArg::Exclusive => Access::Exclusive,
+        }
+    }
+}
+
 pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Result<()> {
     match command {
-        Command::Create { name, group, size } => {
-            let volume = client.create_volume(&CreateVolume { name, group, size_bytes: size })?;
+        Command::Create { name, group, size, access } => {
+            let request = CreateVolume { name, group, size_bytes: size, access: access.into() };
+            let volume = client.create_volume(&request)?;
             format.print(&volume, |VolumeView { name, group, .. }| {
                 format!("Created volume {name}, of {}, in group {group}.", size::show(size))
             })
@@ -95,6 +132,21 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         Command::Grow { name, size } => format.print(&client.grow_volume(&name, size)?, |volume| {
             format!("Volume {name} now has {}.", size::show(volume.size_bytes))
         }),
+        Command::Set { name, access } => {
+            let volume = client.set_volume(&name, &SetVolume { access: access.into() })?;
+            format.print(&volume, |volume| format!("Volume {name} is now {}.", volume.access))
+        }
+        Command::Unfence { name, consent } => {
+            consent.ask(&name, || {
+                Ok(format!(
+                    "An old client of volume {name} that is still running could then reconnect, \
+                     take over and send its unanswered writes again."
+                ))
+            })?;
+            format.print(&client.unfence(&name)?, |_| {
+                format!("Unfenced volume {name}. Its hosts may write by new connections.")
+            })
+        }
         Command::Attach { name, host } => format
             .print(&client.attach(&name, &host)?, |_| format!("Attached volume {name} to {host}.")),
         Command::Detach { name, host, consent } => {
@@ -102,10 +154,7 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
                 Ok(format!("Whatever uses volume {name} on {host} will get I/O errors at once."))
             })?;
             format.print(&client.detach(&name, &host)?, |_| {
-                format!(
-                    "Detached volume {name} from {host}. A gateway that is out of reach obeys \
-                     when it returns."
-                )
+                format!("Detached volume {name} from {host}. No write made under that attachment can land now.")
             })
         }
         Command::Delete { name, consent } => {
@@ -158,7 +207,20 @@ fn list(volumes: &[VolumeView]) -> String {
             size::show(volume.size_bytes),
             if volume.pending { "change pending" } else { "ready" }.to_owned(),
             volume.hosts.iter().map(Name::as_str).collect::<Vec<_>>().join(", "),
+            access(volume),
         ]
     });
-    table(["VOLUME", "GROUP", "SIZE", "STATE", "HOSTS"], rows)
+    table(["VOLUME", "GROUP", "SIZE", "STATE", "HOSTS", "ACCESS"], rows)
+}
+
+fn access(VolumeView { name, access, writer, fenced, .. }: &VolumeView) -> String {
+    let mut words = access.to_string();
+    if let Some(writer) = writer {
+        words += &format!(", written through {writer}");
+    }
+    if !fenced.is_empty() {
+        let fenced = some_of(fenced.iter().map(String::as_str));
+        words += &format!("; fenced until it disconnects or `volume unfence {name}`: {fenced}");
+    }
+    words
 }

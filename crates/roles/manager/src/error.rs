@@ -135,6 +135,17 @@ pub(crate) enum Error {
     )]
     Uncommitted { group: Name, volume: Name, reason: String },
     #[error(
+        "the detachment of volume {volume} from {host} is recorded, but is not yet in force, so \
+         writes of that host may still land: group {group} has not committed it ({reason}). It \
+         takes effect once the group serves; repeat this command to wait for that"
+    )]
+    DetachUncommitted { group: Name, volume: Name, host: Name, reason: String },
+    #[error(
+        "group {group} was not promoted, because its nodes at site {site} have yet to hear which \
+         hosts are fenced; try again"
+    )]
+    FencesUnheard { group: Name, site: Site },
+    #[error(
         "no witness answered the promotion of group {0}; start one, then see `twinsite status`"
     )]
     NoWitness(Name),

@@ -26,7 +26,7 @@ struct Arguments {
     #[arg(long, conflicts_with_all = ["from", "seeds"])]
     seed: Option<u64>,
     /// Print what happens. The second column is the topic: seed, phase, fault, heal, process, net,
-    /// send, recv, record, store, disk, witness, config, status, manager, request, answer or FAILED.
+    /// send, recv, record, store, disk, witness, config, status, manager, fence, request, answer or FAILED.
     #[arg(long, requires = "seed")]
     trace: bool,
     /// Trace heartbeats too.

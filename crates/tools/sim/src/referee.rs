@@ -8,7 +8,7 @@ use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus};
 use crate::agenda::Time;
 use crate::check::{
     Verdict, Violation, p1_durable, p2_exposure, p3_fresh_reads, p4_write_order, p5_one_winner,
-    p6_short_stall, p7_isolation, p8_humble_resync, p9_recovery, require,
+    p6_short_stall, p7_isolation, p8_humble_resync, p9_recovery, p10_fences, require,
 };
 use crate::coverage::Mark;
 use crate::evidence::{Evidence, Image, Inquest, Reign};
@@ -59,6 +59,7 @@ impl Referee {
         if evidence.is_deleted(request.address.group) {
             return Ok(());
         }
+        p10_fences::on_success(world, evidence, &request, outcome)?;
         p3_fresh_reads::on_outcome(evidence, &request, outcome, now)?;
         p5_one_winner::on_success(evidence, &request)?;
         if let Some(server) = server {
@@ -93,6 +94,7 @@ impl Referee {
                 p4_write_order::on_promotion(inquest)?;
             }
         }
+        p10_fences::on_copy(world, evidence, copy);
         p5_one_winner::on_copy(evidence, copy)?;
         p8_humble_resync::on_copy(evidence, copy)?;
         p9_recovery::on_copy(evidence, copy)
@@ -204,6 +206,7 @@ impl Referee {
         evidence.old_heirs.retain(|(_, of)| *of != group);
         let membership = evidence.membership(group);
         let left = config.members.iter().filter_map(|seat| membership.absent_since(seat.node));
+        let heirs = config.members.clone().into_iter().map(|seat| seat.node);
         let mut split = left.min().unwrap_or(world.now);
         // What is left on a harmed disk, or from another era, is whatever it is. But it must stay that.
         let forked = left_early && !membership.era_began().is_zero();
@@ -224,6 +227,7 @@ impl Referee {
         if left_early {
             world.coverage.count(Mark::new("promotion", "LeftEarly"));
         }
+        p10_fences::on_promotion(world, evidence, group, heirs, split);
         evidence.history.forfeit(group, split, world.now);
         Ok(())
     }

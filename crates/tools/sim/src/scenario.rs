@@ -24,6 +24,8 @@ pub(crate) struct Scenario {
     pub(crate) seats: Vec<Vec<Seat>>,
     /// Whether the manager moves copies, adds shards and changes the preferred site.
     pub(crate) moves: bool,
+    /// Whether there is one more volume, whose hosts move between gateways and are detached.
+    pub(crate) fenced_volume: bool,
     pub(crate) weather: Weather,
     /// When faults may begin, and when they all end.
     pub(crate) storm: std::ops::Range<Time>,
@@ -175,7 +177,19 @@ impl Scenario {
         }
         let pattern = dice.chance(0.7).then(|| dice.one_of(&Pattern::ALL));
         let storm = start..end;
-        Scenario { topology, layouts, seats, moves, weather, storm, load, pattern, medium }
+        let fenced_volume = stormy && dice.chance(0.3);
+        Scenario {
+            topology,
+            layouts,
+            seats,
+            moves,
+            fenced_volume,
+            weather,
+            storm,
+            load,
+            pattern,
+            medium,
+        }
     }
 
     /// Rot is mended at the first read, so it meets a resync only if there is much of both.
@@ -193,6 +207,7 @@ impl Scenario {
             layouts: vec![layout],
             seats,
             moves: true,
+            fenced_volume: false,
             weather: Weather::Stormy { faults, gap, ambush },
             storm: ms(3000)..dice.within(ms(8000)..=ms(20_000)),
             load: dice.one_of(&[Load::Small, Load::Large]),
@@ -211,6 +226,7 @@ impl Scenario {
         let faults = others.chain([Fault::BadFile, Fault::BadFile, Fault::PowerLoss]).collect();
         let (gap, ambush) = (dice.spread(ms(1500)..=ms(4000)), dice.one_of(&[0.0, 0.02, 0.06]));
         Scenario {
+            fenced_volume: false,
             topology,
             seats: vec![layout.seats.clone()],
             layouts: vec![layout],
@@ -232,6 +248,7 @@ impl Scenario {
             seats: vec![layout.seats.clone()],
             layouts: vec![layout],
             moves: false,
+            fenced_volume: false,
             weather: Weather::Benign(Fault::Blip),
             storm: ms(3000)..ms(7000),
             load: Load::Small,
@@ -294,6 +311,7 @@ pub(crate) fn plain_layout(group: GroupId) -> Layout {
         founded: false,
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
+        fences: Vec::new(),
         verify: 0,
         scrub_period: twinsite_protocol::scrub::DEFAULT_PERIOD,
         vacating: Vec::new(),

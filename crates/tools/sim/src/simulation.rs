@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use twinsite_protocol::config::Config;
 use twinsite_protocol::extent::{Extent, SECTOR};
+use twinsite_protocol::fence::FencingToken;
 use twinsite_protocol::ids::{GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::status::{CopyStatus, GroupStatus};
 
-use crate::actors::{Clients, Manager};
+use crate::actors::{Clients, Hosts, Manager};
 use crate::agenda::{Time, ms};
 use crate::check::{Verdict, Violation, p2_exposure, p6_short_stall, p9_recovery, require};
 use crate::coverage::{self, Mark};
@@ -38,6 +39,7 @@ pub(crate) struct Simulation {
     evidence: Evidence,
     referee: Referee,
     clients: Clients,
+    hosts: Hosts,
     manager: Manager,
     nemesis: Nemesis,
 }
@@ -52,6 +54,7 @@ impl Simulation {
         Simulation {
             referee: Referee::default(),
             clients: Clients::new(scenario.storm.end + ms(1000), scenario.load),
+            hosts: Hosts::new(&scenario),
             manager: Manager::new(&scenario),
             nemesis: Nemesis::new(&mut world, &scenario),
             evidence: Evidence::new(scenario),
@@ -66,6 +69,7 @@ impl Simulation {
         trace!(self.world, "phase", "the storm is over");
         self.converge()?;
         trace!(self.world, "phase", "converged");
+        Hosts::probe(&mut self.world, &mut self.evidence);
         self.probe(Verb::Write)?;
         self.verify()?;
         self.probe(Verb::Read)?;
@@ -100,7 +104,11 @@ impl Simulation {
                     Extent { offset: 0, len: if verb == Verb::Read { size } else { SECTOR } };
                 self.world.advance(self.world.now);
                 let (world, evidence) = (&mut self.world, &mut self.evidence);
-                probes.push(Clients::issue(world, evidence, gateway, volume, verb, extent));
+                let (through, verb) = (
+                    (gateway, FencingToken::default()),
+                    evidence.connections.permitted(volume, verb),
+                );
+                probes.push(Clients::issue(world, evidence, through, volume, verb, extent));
                 self.take_notices()?;
             }
         }
@@ -141,9 +149,9 @@ impl Simulation {
     fn run_until(&mut self, end: Time) -> Verdict {
         loop {
             self.take_notices()?;
-            let Simulation { world, evidence, clients, manager, nemesis, .. } = self;
+            let Simulation { world, evidence, clients, hosts, manager, nemesis, .. } = self;
             let next = world.next_at().min(clients.next_at()).min(manager.next_at());
-            let next = next.min(nemesis.next_at());
+            let next = next.min(hosts.next_at()).min(nemesis.next_at());
             world.advance(next.min(end));
             if next >= end {
                 return Ok(());
@@ -151,6 +159,8 @@ impl Simulation {
                 world.step();
             } else if next == clients.next_at() {
                 clients.step(world, evidence);
+            } else if next == hosts.next_at() {
+                hosts.step(world, evidence, manager);
             } else if next == manager.next_at() {
                 manager.step(world, evidence);
             } else {
@@ -180,7 +190,12 @@ impl Simulation {
                 }
                 self.manager.on_start(world, evidence, peer);
             }
-            Notice::Stopped(peer) => referee.on_stop(world, evidence, peer)?,
+            Notice::Stopped(peer) => {
+                if let Peer::Gateway(gateway) = peer {
+                    self.hosts.on_stop(world, evidence, gateway);
+                }
+                referee.on_stop(world, evidence, peer)?;
+            }
             Notice::Paused(peer) => referee.on_pause(peer),
             Notice::Resumed(peer) => referee.on_resume(world, peer),
             Notice::Aborted(node) => self.nemesis.on_abort(world, Peer::Node(node)),
@@ -204,6 +219,9 @@ impl Simulation {
                     self.nemesis.promotions.on_refusal(world, evidence, group, refusal);
                 }
                 self.mark(Peer::Witness(witness), Mark::of("promotion", &result));
+            }
+            Notice::Answer { tag, result, .. } if Hosts::owns(tag) => {
+                self.hosts.on_answer(world, evidence, tag, result);
             }
             Notice::Answer { tag, result, from } => {
                 referee.on_answer(world, evidence, tag, &result, from)?;
@@ -232,6 +250,7 @@ impl Simulation {
             }
             self.referee.on_copy(&mut self.world, &mut self.evidence, copy)?;
             self.manager.on_copy(&mut self.world, &mut self.evidence, copy);
+            Hosts::on_copy(&mut self.world, &mut self.evidence, &mut self.manager, copy);
         }
         Ok(())
     }

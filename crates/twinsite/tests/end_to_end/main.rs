@@ -7,6 +7,7 @@ mod compression;
 mod console;
 mod doctor;
 mod documents;
+mod fences;
 mod guests;
 mod harness;
 mod lab_commands;

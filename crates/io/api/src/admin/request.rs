@@ -2,6 +2,7 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use twinsite_protocol::fence::Access;
 use twinsite_protocol::ids::Site;
 use twinsite_protocol::layout::WhenStale;
 
@@ -48,6 +49,13 @@ pub struct CreateVolume {
     pub name: Name,
     pub group: Name,
     pub size_bytes: u64,
+    #[serde(default)]
+    pub access: Access,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct SetVolume {
+    pub access: Access,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]

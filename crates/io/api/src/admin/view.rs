@@ -2,6 +2,7 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use twinsite_protocol::fence::Access;
 use twinsite_protocol::ids::Site;
 use twinsite_protocol::status::Rule;
 
@@ -82,6 +83,8 @@ pub struct GroupView {
     pub witness_ready: bool,
     /// Sites whose hosts are kept out until `group resume`.
     pub held_sites: Vec<Site>,
+    /// Exclusive volumes that fence a client's new connections until `volume unfence`.
+    pub fenced_volumes: Vec<Name>,
     /// What needs attention even if the group is in sync, in words.
     pub warnings: Vec<String>,
     /// What ex-survivors keep from before a promotion.
@@ -215,7 +218,13 @@ pub struct VolumeView {
     pub size_bytes: u64,
     /// Those that it is attached to.
     pub hosts: Vec<Name>,
-    /// A creation, growth or deletion has been ordered and is not known to be committed.
+    pub access: Access,
+    /// The gateway through which an exclusive volume was last written.
+    pub writer: Option<String>,
+    /// The clients that have a fenced connection, each as `GATEWAY` or `HOST at GATEWAY`. One that
+    /// loses it without closing it is fenced again when it reconnects, until `volume unfence`.
+    pub fenced: Vec<String>,
+    /// A change has been ordered and is not known to be committed.
     pub pending: bool,
 }
 

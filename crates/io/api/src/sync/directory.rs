@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use twinsite_protocol::fence::{AccessEpoch, AttachmentEpoch};
 use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::ids::VolumeId;
 use twinsite_protocol::layout::Seat;
@@ -28,7 +29,8 @@ pub struct Listing {
     /// Of the layout that the seats are from. An old catalog's must not replace newer ones.
     pub revision: u64,
     /// The gateways and NBD clients that it is attached to.
-    pub hosts: BTreeSet<Name>,
+    pub hosts: BTreeMap<Name, AttachmentEpoch>,
+    pub access: AccessEpoch,
 }
 
 impl Directory {
@@ -42,6 +44,7 @@ impl Directory {
                 if let Some(known) = self.volumes.get(&name) {
                     if known.address == listing.address {
                         listing.size = listing.size.max(known.size);
+                        listing.access = listing.access.max(known.access);
                         if known.revision > listing.revision {
                             (listing.seats, listing.revision) =
                                 (known.seats.clone(), known.revision);

@@ -54,9 +54,14 @@ impl<'a, B: Backend> Negotiation<'a, B> {
                 ending = Some(Ending::Leave);
             }
             Some(ClientOption::List) => self.list(&mut out),
-            Some(ClientOption::Info(inquiry)) => drop(self.describe(&inquiry, &mut out).await),
+            Some(ClientOption::Info(inquiry)) => {
+                if let Some(export) = self.find(inquiry.export, &mut out).await {
+                    self.describe(&inquiry, &export, &mut out);
+                }
+            }
             Some(ClientOption::Go(inquiry)) => {
-                if let Some(export) = self.describe(&inquiry, &mut out).await {
+                if let Some(export) = self.open(inquiry.export, &mut out).await {
+                    self.describe(&inquiry, &export, &mut out);
                     ending = Some(Ending::Transmit(self.session(inquiry.export, export)));
                 }
             }
@@ -98,6 +103,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
             .find(name, self.security.host())
             .await
             .ok_or_else(|| unknown_export(name.as_bytes()))?;
+        self.backend.open(&export.volume).await.map_err(ConnectionError::Refused)?;
         out.put_u64(export.size);
         out.put_u16(self.export_flags());
         out.put_bytes(0, if self.padded { PADDING } else { 0 });
@@ -111,8 +117,14 @@ impl<'a, B: Backend> Negotiation<'a, B> {
         out.ack();
     }
 
-    async fn describe(&self, asked: &Inquiry<'_>, out: &mut Replies) -> Option<Export<B::Volume>> {
-        let export = self.find(asked.export, out).await?;
+    /// Tells the client if the export cannot be used.
+    async fn open(&self, name: &str, out: &mut Replies) -> Option<Export<B::Volume>> {
+        let export = self.find(name, out).await?;
+        let opened = self.backend.open(&export.volume).await;
+        opened.inspect_err(|reason| out.error(option_reply::UNKNOWN, reason)).ok().map(|()| export)
+    }
+
+    fn describe(&self, asked: &Inquiry<'_>, export: &Export<B::Volume>, out: &mut Replies) {
         let sizes = [BLOCK_MIN, BLOCK_PREFERRED, PAYLOAD_MAX].map(u32::to_be_bytes);
         let (size, flags) = (export.size.to_be_bytes(), self.export_flags().to_be_bytes());
         out.add(option_reply::INFO, &[&info::EXPORT.to_be_bytes(), &size, &flags]);
@@ -121,7 +133,6 @@ impl<'a, B: Backend> Negotiation<'a, B> {
             out.add(option_reply::INFO, &[&info::NAME.to_be_bytes(), asked.export.as_bytes()]);
         }
         out.ack();
-        Some(export)
     }
 
     async fn list_contexts(&self, asked: &Contexts<'_>, out: &mut Replies) {

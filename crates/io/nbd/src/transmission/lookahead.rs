@@ -84,7 +84,7 @@ impl<'a, R: AsyncRead + Unpin> Lookahead<'a, R> {
             None => {}
             Some(Ok(piece)) if piece.len() == PIECE => self.keep(piece.freeze()),
             Some(Ok(piece)) if !piece.is_empty() => self.keep(Bytes::copy_from_slice(&piece)),
-            Some(end) => self.end = Some(end.map(drop)),
+            Some(end) => self.end = Some(end.map(drop).inspect_err(|it| self.note_error(it))),
         }
     }
 
@@ -95,6 +95,10 @@ impl<'a, R: AsyncRead + Unpin> Lookahead<'a, R> {
 }
 
 impl<R> Lookahead<'_, R> {
+    fn note_error(&self, error: &io::Error) {
+        self.line.inspect(|line| line.note_error(error));
+    }
+
     fn owe(&mut self, borrowed: usize) {
         self.allowance.update(|left| left + self.borrowed - borrowed);
         self.borrowed = borrowed;
@@ -115,7 +119,7 @@ impl<R: AsyncRead + Unpin> AsyncRead for Lookahead<'_, R> {
             }
             let read = ready!(Pin::new(&mut this.reader).poll_read(cx, out));
             this.arrived = Instant::now();
-            return Poll::Ready(read);
+            return Poll::Ready(read.inspect_err(|error| this.note_error(error)));
         };
         this.arrived = *arrived;
         let mut repaid = piece.len().min(out.remaining());

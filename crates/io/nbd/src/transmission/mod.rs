@@ -20,6 +20,7 @@ pub use self::outbox::Reply;
 pub(crate) use self::receiver::Caller;
 use self::receiver::Receiver;
 use crate::handshake::Session;
+use crate::line::Line;
 use crate::{Backend, ConnectionError, Limits};
 
 pub(crate) async fn run<B: Backend>(
@@ -30,12 +31,17 @@ pub(crate) async fn run<B: Backend>(
     caller: Caller<'_>,
     limits: Limits,
 ) -> Result<(), ConnectionError> {
-    let outbox = Outbox::new(caller.id, limits, caller.hoard.clone());
+    let (outbox, line) = (Outbox::new(caller.id, limits, caller.hoard.clone()), caller.line);
     let mut receiver = Receiver::new(reader, backend, session, caller, &outbox);
-    tokio::select! {
+    let ended = tokio::select! {
         // Replies first: somebody is waiting for them, and they make room for requests.
         biased;
         cut_off = outbox.deliver(writer) => Err(cut_off),
         ended = receiver.run() => ended,
+    };
+    let by_client = matches!(ended, Ok(()) | Err(ConnectionError::Gone));
+    if !by_client || line.is_some_and(Line::has_failed) {
+        backend.lost(receiver.volume());
     }
+    ended
 }

@@ -47,6 +47,10 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
         Receiver { intake, backend, session, elders }
     }
 
+    pub(super) fn volume(&self) -> &B::Volume {
+        &self.session.volume
+    }
+
     /// Ends well once the client has said goodbye and every request before that is finished.
     pub(super) async fn run(&mut self) -> Result<(), ConnectionError> {
         let (outbox, terms) = (self.intake.outbox, self.session.terms);

@@ -108,6 +108,7 @@ impl Replica {
             config: copy.allegiance.in_force.clone().filter(|_| durable || copy.layout.founded),
             state: self.state(now, copy, host),
             volumes: copy.log.volumes().iter().map(|(volume, size)| (*volume, *size)).collect(),
+            fences: copy.log.fences().iter().map(|(id, fences)| (*id, fences.status())).collect(),
             at_risk: self.at_risk(copy),
             resyncs: self.sources.status(now, copy),
             verify: scrub.and_then(|scrub| scrub.requested()),

@@ -36,6 +36,7 @@ fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
         founded: false,
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
+        fences: Vec::new(),
         verify: 0,
         scrub_period: crate::scrub::DEFAULT_PERIOD,
         resync: Default::default(),

@@ -50,8 +50,8 @@ pub(super) struct OpenView {
     established: bool,
     durable: Option<Index>,
     unsynced: VecDeque<(Lsn, Index)>,
-    /// Writes on their way to the sequencer, in the order sent.
-    forwarded: VecDeque<(Admitted, Write)>,
+    /// Gateways' entries on their way to the sequencer, in the order sent.
+    forwarded: VecDeque<(Admitted, Entry)>,
     follows_layout: bool,
     service: Service,
     mender: Mender,
@@ -114,19 +114,26 @@ impl OpenView {
         cx.send(to, Note::InView(self.id, note));
     }
 
-    /// Starts a write of this lead's on its way. `expires` is on our clock.
-    fn propose(&mut self, cx: &mut Cx, admitted: Admitted, write: Write, expires: Instant) {
+    /// Starts a gateway's entry on its way. `expires` is on our clock.
+    fn propose(&mut self, cx: &mut Cx, admitted: Admitted, entry: Entry, expires: Instant) {
         if !cx.copy.at_risk.is_exposed() {
-            cx.host.resync.note_live(write.piece.payload());
+            cx.host.resync.note_live(entry.payload());
         }
         if self.sequencer == cx.host.id {
-            let index = self.append(cx, Entry::Write(write), None);
+            let index = self.number(cx, entry, None);
             return self.service.await_commit(index, admitted);
         }
         let expires =
             cx.host.sessions.peer_clock(Peer::Node(self.sequencer)) + expires.since(cx.now);
-        self.send(cx, self.sequencer, ViewNote::Forward { write: write.clone(), expires });
-        self.forwarded.push_back((admitted, write));
+        self.send(cx, self.sequencer, ViewNote::Forward { entry: entry.clone(), expires });
+        self.forwarded.push_back((admitted, entry));
+    }
+
+    /// As the sequencer, appends a gateway's entry. The layout's fences go first, since a log that
+    /// has been promoted may lack some that were already in force.
+    fn number(&mut self, cx: &mut Cx, entry: Entry, author: Option<NodeId>) -> Index {
+        self.follow_layout(cx);
+        self.append(cx, entry, author)
     }
 
     /// Passes an entry on and journals it. Its `author` has the payload and needs only the number.
@@ -155,13 +162,17 @@ impl OpenView {
         let next = cx.copy.log.end().index.next();
         let sequencing = self.sequencer == cx.host.id;
         match note {
-            ViewNote::Forward { write, expires } if sequencing => match has_expired(cx, expires) {
-                true => self.send(cx, from, ViewNote::Expired),
-                false => _ = self.append(cx, Entry::Write(write), Some(from)),
-            },
+            ViewNote::Forward { entry: entry @ (Entry::Write(_) | Entry::Session(_)), expires }
+                if sequencing =>
+            {
+                match has_expired(cx, expires) {
+                    true => self.send(cx, from, ViewNote::Expired),
+                    false => _ = self.number(cx, entry, Some(from)),
+                }
+            }
             ViewNote::Numbered(index) if index == next => {
-                let (admitted, write) = self.forwarded.pop_front().ok_or(OutOfStep)?;
-                self.append(cx, Entry::Write(write), None);
+                let (admitted, entry) = self.forwarded.pop_front().ok_or(OutOfStep)?;
+                self.append(cx, entry, None);
                 self.service.await_commit(index, admitted);
             }
             ViewNote::Expired => {
@@ -217,6 +228,7 @@ impl OpenView {
             }
         }
         cx.record(Step::Commit(comparison.map_or(limit, |(index, ..)| index)));
+        self.service.note_refusals(&cx.copy.refused);
         if let Some((index, volume, from)) = comparison {
             let purpose = Purpose::View(self.id, ViewQuery::Compare(index, volume));
             cx.query(verify::digest_query(volume, from), purpose);
@@ -235,14 +247,23 @@ impl OpenView {
         self.schedule_scrub(cx);
         let (layout, log) = (&cx.copy.layout, &cx.copy.log);
         let ours = layout.volumes.iter().filter(|spec| spec.shard == cx.copy.seat.shard);
+        let fences = cx.copy.wanted_fences.iter().filter(|(volume, wanted)| {
+            let is_new = || !log.is_deleted(*volume) && ours.clone().any(|it| it.id == *volume);
+            log.fences().get(volume).is_none_or(|it| !it.policy().includes(wanted))
+                && (log.volumes().contains_key(volume) || is_new())
+        });
+        let fences =
+            fences.map(|(volume, policy)| Entry::Fence { volume, policy: policy.clone().into() });
         let resizes = ours
+            .clone()
             .filter(|spec| {
                 !log.is_deleted(spec.id) && log.volumes().get(&spec.id) < Some(&spec.size)
             })
             .map(|spec| Entry::Resize { volume: spec.id, size: spec.size });
         let doomed = layout.deleted_volumes.iter().filter(|volume| !log.is_deleted(**volume));
         let deletions = doomed.map(|volume| Entry::Delete { volume: *volume });
-        for entry in resizes.chain(deletions).collect::<Vec<_>>() {
+        // Fences come first, so that a volume that is created exclusive is never shared.
+        for entry in fences.chain(resizes).chain(deletions).collect::<Vec<_>>() {
             self.append(cx, entry, None);
         }
     }

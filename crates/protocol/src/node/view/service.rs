@@ -8,7 +8,7 @@ use crate::class::{BULK_PART, Class};
 use crate::extent::{Content, Extent, Piece};
 use crate::gateway::{Failure, Outcome};
 use crate::ids::{NodeId, VolumeId};
-use crate::log::{Index, Write};
+use crate::log::{Entry, Index};
 use crate::message::{PART_MAX, Reply, Request};
 use crate::node::host::{Caller, Cx};
 use crate::node::replica::Purpose;
@@ -30,6 +30,16 @@ pub(super) struct Admitted {
     cost: u64,
     class: Class,
     at: Instant,
+    /// Set when its entry is applied, if the log refuses it.
+    refusal: Option<Failure>,
+}
+
+/// A gateway's entry that waits to be admitted.
+struct Proposal {
+    caller: Caller,
+    volume: VolumeId,
+    entry: Entry,
+    expires: Instant,
 }
 
 impl Admitted {
@@ -50,7 +60,7 @@ enum Read {
 
 #[derive(Default)]
 pub(super) struct Service {
-    new_writes: [Lines<(Caller, Write, Instant)>; 2],
+    new_writes: [Lines<Proposal>; 2],
     new_reads: Vec<Read>,
     uncommitted: [u64; 2],
     numbered: VecDeque<(Index, Admitted)>,
@@ -61,6 +71,16 @@ pub(super) struct Service {
 impl Service {
     pub(super) fn await_commit(&mut self, index: Index, admitted: Admitted) {
         self.numbered.push_back((index, admitted));
+    }
+
+    pub(super) fn note_refusals(&mut self, refused: &[(Index, Failure)]) {
+        for (index, failure) in refused {
+            if let Ok(at) = self.numbered.binary_search_by_key(index, |(index, _)| *index)
+                && !sabotage::active(Bug::AcknowledgeRefused)
+            {
+                self.numbered[at].1.refusal = Some(*failure);
+            }
+        }
     }
 
     pub(super) fn turn_back(&mut self, cx: &mut Cx, admitted: Admitted) {
@@ -75,7 +95,7 @@ impl Service {
 
     pub(super) fn close(self, cx: &mut Cx) {
         self.numbered.into_iter().for_each(|(_, admitted)| admitted.give_up(cx));
-        for (caller, ..) in self.new_writes.into_iter().flat_map(Lines::into_items) {
+        for Proposal { caller, .. } in self.new_writes.into_iter().flat_map(Lines::into_items) {
             cx.reply(caller, Reply::Retry);
         }
         for read in self.new_reads.into_iter().chain(self.parked.into_iter().map(|(_, read)| read))
@@ -87,11 +107,11 @@ impl Service {
     }
 
     /// Gives the next line its turn. What has expired in it goes back, and does not use the turn up.
-    fn next_live_write(&mut self, cx: &mut Cx, class: Class) -> Option<(Caller, Write, Instant)> {
+    fn next_live_write(&mut self, cx: &mut Cx, class: Class) -> Option<Proposal> {
         let lines = &mut self.new_writes[class];
         let mut next = lines.pop()?;
-        while has_expired(cx, next.2) {
-            cx.reply(next.0, Reply::Retry);
+        while has_expired(cx, next.expires) {
+            cx.reply(next.caller, Reply::Retry);
             next = lines.pop_again()?;
         }
         Some(next)
@@ -112,9 +132,10 @@ impl Service {
                 Class::Bulk if is_local => cx.host.sluice.complete_alone(cx.now, done.cost),
                 Class::Bulk => cx.host.sluice.complete(cx.now, done.cost, done.at),
             }
-            let reply = match cx.copy.log.is_deleted(done.volume) {
-                true => Reply::Failed(Failure::OutOfRange),
-                false => Reply::Done(Outcome::Written),
+            let reply = match done.refusal {
+                _ if cx.copy.log.is_deleted(done.volume) => Reply::Failed(Failure::OutOfRange),
+                Some(failure) => Reply::Failed(failure),
+                None => Reply::Done(Outcome::Written),
             };
             cx.reply(done.caller, reply);
         }
@@ -142,10 +163,16 @@ impl OpenView {
         {
             return cx.reply(caller, Reply::Retry);
         }
+        let mut enqueue = |volume, entry: Entry, expires| {
+            let class = Class::of(entry.payload());
+            new_writes[class].push(volume, Proposal { caller, volume, entry, expires });
+        };
         match request {
             Request::Write { write, expires } if is_writable(&write.piece) => {
-                new_writes[Class::of(write.piece.payload())]
-                    .push(write.volume, (caller, write, expires));
+                enqueue(write.volume, Entry::Write(write), expires);
+            }
+            Request::Session { update, expires } if update.change.is_well_formed() => {
+                enqueue(update.volume, Entry::Session(update), expires);
             }
             Request::Read(volume, extent) if extent.len <= PART_MAX => {
                 new_reads.push(Read::Data(caller, volume, extent));
@@ -220,23 +247,27 @@ impl OpenView {
             if admitted_bytes >= BULK_PART || !room {
                 return cx.host.writers[class].push(cx.group);
             }
-            let Some((caller, write, expires)) = self.service.next_live_write(cx, class) else {
+            let Some(Proposal { caller, volume, entry, expires }) =
+                self.service.next_live_write(cx, class)
+            else {
                 continue;
             };
-            if !cx.copy.log.will_hold(write.volume, write.piece.extent()) {
+            if let Entry::Write(write) = &entry
+                && !cx.copy.log.will_hold(volume, write.piece.extent())
+            {
                 cx.reply(caller, Reply::Failed(Failure::OutOfRange));
-            } else if cx.host.nearly_full && write.piece.payload() > 0 {
+            } else if cx.host.nearly_full && entry.payload() > 0 {
                 cx.reply(caller, Reply::Failed(Failure::NoSpace));
             } else {
-                let cost = crate::window::cost(write.piece.payload());
+                let cost = crate::window::cost(entry.payload());
                 admitted_bytes += cost;
                 self.service.uncommitted[class] += cost;
                 match class {
                     Class::Small => cx.host.write_window.take(cost),
                     Class::Bulk => cx.host.sluice.take(cx.now, cost),
                 }
-                let admitted = Admitted { caller, volume: write.volume, cost, class, at: cx.now };
-                self.propose(cx, admitted, write, expires);
+                let admitted = Admitted { caller, volume, cost, class, at: cx.now, refusal: None };
+                self.propose(cx, admitted, entry, expires);
             }
         }
     }

@@ -158,6 +158,9 @@ fn notes(group: &GroupView, all_paused: bool) -> String {
     for site in &group.held_sites {
         notes.push(format!("held until `group resume {} --site {site}`", group.name));
     }
+    for volume in &group.fenced_volumes {
+        notes.push(format!("a reconnecting host is fenced until `volume unfence {volume}`"));
+    }
     if group.given_up_bytes > 0 {
         let bytes = size::show(group.given_up_bytes);
         notes.push(format!("{bytes} given up, see `group given-up {}`", group.name));

@@ -39,6 +39,7 @@ fn group(number: usize, state: GroupState, conditions: [Condition; 2]) -> GroupV
         reason: (state != InSync).then(|| "a reason that is long ".repeat(9)),
         witness_ready: true,
         held_sites: Vec::new(),
+        fenced_volumes: Vec::new(),
         warnings: Vec::new(),
         given_up_bytes: 0,
         priority: 0,

@@ -8,7 +8,7 @@ use twinsite_api::sync::Directory;
 use crate::sealed;
 
 /// The number is the format's. A cache in another is not found, and so counts as empty.
-const FILE: &str = "directory-2";
+const FILE: &str = "directory-3";
 
 /// A cache that is missing or damaged counts as empty. The manager fills it again.
 pub(super) fn load(dir: &Path) -> Directory {

@@ -80,7 +80,14 @@ pub(super) mod tests {
                 VolumeAddress { group: GroupId(1), shard: ShardIndex(0), volume: VolumeId(id) };
             (
                 name.parse().unwrap(),
-                Listing { address, size, seats: Vec::new(), revision: 1, hosts: [].into() },
+                Listing {
+                    address,
+                    size,
+                    seats: Vec::new(),
+                    revision: 1,
+                    hosts: [].into(),
+                    access: Default::default(),
+                },
             )
         };
         Directory { volumes: volumes.iter().map(listed).collect(), deleted: [].into() }

@@ -11,32 +11,36 @@ use tokio::net::UnixListener;
 use twinsite_api::sync::Listing;
 use twinsite_identity::Credential;
 use twinsite_nbd::{Listener, Tls};
+use twinsite_protocol::fence::AttachmentEpoch;
 use twinsite_settings::{GatewaySettings, NbdAddress, NbdTls};
 
 use crate::process;
 
-pub(super) enum Admission {
-    Everybody,
-    /// A volume goes to the hosts that it is attached to. If this gateway is one, it goes to all.
-    Attached {
-        gateway: String,
-    },
+/// A volume goes to the hosts that it is attached to. If this gateway is one, it goes to all.
+pub(super) struct Admission {
+    pub(super) gateway: String,
+    pub(super) serve_unattached: bool,
 }
 
 impl Admission {
     pub(super) fn new(settings: &GatewaySettings, credential: &Credential) -> Admission {
         let gateway = credential.identity().name().to_owned();
-        if settings.serve_unattached {
-            Admission::Everybody
-        } else {
-            Admission::Attached { gateway }
-        }
+        Admission { gateway, serve_unattached: settings.serve_unattached }
     }
 
     /// `host` is the name in the client's certificate.
-    pub(super) fn allows(&self, Listing { hosts, .. }: &Listing, host: Option<&str>) -> bool {
-        let Admission::Attached { gateway } = self else { return true };
-        hosts.contains(gateway.as_str()) || host.is_some_and(|host| hosts.contains(host))
+    pub(super) fn allows(&self, listing: &Listing, host: Option<&str>) -> bool {
+        self.serve_unattached || self.attachment(listing, host).is_some()
+    }
+
+    /// The attachment that a new connection writes under: its host's own, or else the gateway's.
+    pub(super) fn attachment(
+        &self,
+        listing: &Listing,
+        host: Option<&str>,
+    ) -> Option<AttachmentEpoch> {
+        let own = host.and_then(|host| listing.hosts.get(host));
+        own.or_else(|| listing.hosts.get(self.gateway.as_str())).copied()
     }
 }
 

@@ -2,10 +2,11 @@
 
 use twinsite_nbd as nbd;
 use twinsite_protocol::extent::{Content, Extent, Piece};
+use twinsite_protocol::fence::{Fenced, FencingToken};
 use twinsite_protocol::gateway::{Command, Failure, Outcome};
 
-pub(super) fn command(command: nbd::Command) -> Command {
-    let write = |offset, content| Command::Write(Piece { offset, content });
+pub(super) fn command(command: nbd::Command, token: FencingToken) -> Command {
+    let write = |offset, content| Command::Write(Piece { offset, content }, token);
     match command {
         nbd::Command::Read { offset, len } => Command::Read(Extent { offset, len }),
         nbd::Command::Write { offset, data } => write(offset, Content::Data(data)),
@@ -45,11 +46,30 @@ fn chunk(piece: Piece) -> Result<nbd::Chunk, nbd::Failure> {
 }
 
 fn failure(failure: Failure) -> nbd::Failure {
-    nbd::Failure::Io(match failure {
+    match failure {
+        Failure::NoSpace => nbd::Failure::NoSpace(reason(failure)),
+        _ => nbd::Failure::Io(reason(failure)),
+    }
+}
+
+pub(super) fn reason(failure: Failure) -> &'static str {
+    match failure {
         Failure::Unavailable => "no current copy serves this site",
         Failure::Lost => "the data failed its checksum and no other copy has it",
         // The NBD server has checked the range already.
         Failure::OutOfRange => "the volume has been deleted",
-        Failure::NoSpace => return nbd::Failure::NoSpace("the node's disk is nearly full"),
-    })
+        Failure::NoSpace => "the node's disk is nearly full",
+        Failure::Fenced(Fenced::Detached) => "the volume has been detached from this host",
+        Failure::Fenced(Fenced::Replaced) => {
+            "another connection has taken over as the writer of this exclusive volume"
+        }
+        Failure::Fenced(Fenced::Reconnected) => {
+            "this host lost a connection that was fenced; stop the old client, run `twinsite \
+             volume unfence` and connect again"
+        }
+        Failure::TooManySessions => {
+            "this exclusive volume has too many connections; close some, or drop the dead ones \
+             with `twinsite volume unfence`"
+        }
+    }
 }

@@ -1,14 +1,17 @@
 //! A group as the operator wants it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
 use twinsite_api::admin::{GroupOptions, ResumeMode};
 use twinsite_identity::group_id_of;
+use twinsite_protocol::fence::{Access, AttachmentEpoch, FencePolicy, Revocations};
 use twinsite_protocol::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::layout::{Layout, Resume, ResyncPolicy, Seat, VolumeSpec};
+
+use crate::clock;
 use twinsite_protocol::scrub;
 
 /// A revision lower than that of any layout.
@@ -58,9 +61,17 @@ pub(crate) struct Volume {
     /// gateways are told nothing of the volume until a copy in service reports it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unconfirmed: bool,
-    /// Those that it is attached to. Only gateways are told, so a change is no revision.
+    /// Those that it is attached to. Only gateways are told, so an attachment is no revision.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub hosts: BTreeMap<Name, AttachmentEpoch>,
+    #[serde(default, skip_serializing_if = "FencePolicy::is_default")]
+    pub fence: FencePolicy,
+    /// Whether an operator has changed `fence` in a way that is not known to be committed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub fence_pending: bool,
+    /// The hosts whose detachment is part of that change.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub hosts: BTreeSet<Name>,
+    pub detaching: BTreeSet<Name>,
 }
 
 /// What is left of a deleted group. Only this makes a node let go of data.
@@ -135,7 +146,7 @@ impl Group {
         self.seats.sort();
     }
 
-    pub(crate) fn add_volume(&mut self, name: Name, shard: ShardIndex, size: u64) {
+    pub(crate) fn add_volume(&mut self, name: Name, shard: ShardIndex, size: u64) -> &mut Volume {
         let spec = VolumeSpec { id: VolumeId(rand::random()), shard, size };
         self.volumes.push(Volume {
             name,
@@ -143,8 +154,12 @@ impl Group {
             committed: None,
             deleted_in: None,
             unconfirmed: false,
-            hosts: BTreeSet::new(),
+            hosts: BTreeMap::new(),
+            fence: FencePolicy::default(),
+            fence_pending: false,
+            detaching: BTreeSet::new(),
         });
+        self.volumes.last_mut().expect("it has just been added")
     }
 
     pub(crate) fn resume(&self) -> Resume {
@@ -164,6 +179,7 @@ impl Group {
         let (deleting, kept): (Vec<_>, Vec<_>) =
             confirmed.partition(|volume| volume.deleted_in.is_some());
         let deleted = self.deleted_volumes.iter().map(|(id, _)| *id);
+        let fenced = kept.iter().filter(|volume| !volume.fence.is_default());
         Layout {
             group: self.id,
             key: self.key,
@@ -175,6 +191,7 @@ impl Group {
             founded: self.founded,
             volumes: kept.iter().map(|volume| volume.spec).collect(),
             deleted_volumes: deleted.chain(deleting.iter().map(|volume| volume.spec.id)).collect(),
+            fences: fenced.map(|volume| (volume.spec.id, volume.fence.clone())).collect(),
             verify: self.verify,
             scrub_period: self.scrub_period(),
             resync: ResyncPolicy { priority: self.priority, paused: self.resync_paused },
@@ -202,6 +219,37 @@ impl Volume {
 
     /// Whether something has been ordered that is not known to be committed.
     pub(crate) fn is_pending(&self) -> bool {
-        self.deleted_in.is_some() || self.committed != Some(self.spec.size)
+        self.deleted_in.is_some() || self.committed != Some(self.spec.size) || self.fence_pending
+    }
+
+    /// Above every epoch that is known here. It is at least the time of day, so that a catalog
+    /// that is old does not use an epoch again.
+    fn next_epoch(&self) -> AttachmentEpoch {
+        let unused = self.hosts.values().map(|epoch| epoch.0.saturating_add(1));
+        AttachmentEpoch(
+            unused.fold(self.fence.revoked.bound().0.max(clock::wall_time().0), u64::max),
+        )
+    }
+
+    pub(crate) fn attach(&mut self, host: Name) {
+        let epoch = self.next_epoch();
+        self.hosts.entry(host).or_insert(epoch);
+    }
+
+    /// Revokes every epoch so far but those of the other hosts, and so also any that this host was
+    /// given by a catalog that has been lost. Returns false if it is not attached or detaching.
+    pub(crate) fn detach(&mut self, host: &Name) -> bool {
+        let bound = self.next_epoch();
+        if self.hosts.remove(host).is_some() {
+            self.fence.revoked.merge(&Revocations::below(bound, self.hosts.values().copied()));
+            self.fence_pending = true;
+            self.detaching.insert(host.clone());
+        }
+        self.detaching.contains(host)
+    }
+
+    pub(crate) fn set_access(&mut self, access: Access) {
+        self.fence_pending |= self.fence.access.access() != access;
+        self.fence.access = self.fence.access.with(access);
     }
 }

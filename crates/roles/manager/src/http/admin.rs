@@ -65,6 +65,8 @@ pub(super) fn patient_routes() -> ApiRouter<Manager> {
         get_with "/volumes/{volume}" volume: "Show a volume",
         delete_with "/volumes/{volume}" delete_volume: "Delete a volume and all its data",
         post_with "/volumes/{volume}/grow" grow_volume: "Make a volume larger",
+        post_with "/volumes/{volume}/set" set_volume: "Make a volume shared or exclusive",
+        post_with "/volumes/{volume}/unfence" unfence: "Let clients that lost a fenced connection connect afresh",
         post_with "/volumes/{volume}/hosts/{host}" attach: "Let a host use a volume",
         delete_with "/volumes/{volume}/hosts/{host}" detach: "Stop a host from using a volume",
         get_with "/catalog" back_up: "Take a backup of the catalog",
@@ -215,6 +217,18 @@ async fn grow_volume(
     body: Body<GrowVolume>,
 ) -> Answer<VolumeView> {
     to_the_end(volumes::grow(manager, name?.0, body?.size_bytes)).await
+}
+
+async fn set_volume(
+    Acting(manager): Acting,
+    name: Named,
+    body: Body<SetVolume>,
+) -> Answer<VolumeView> {
+    to_the_end(hosts::set(manager, name?.0, body?.access)).await
+}
+
+async fn unfence(Acting(manager): Acting, name: Named) -> Answer<VolumeView> {
+    to_the_end(hosts::unfence(manager, name?.0)).await
 }
 
 async fn attach(Acting(manager): Acting, names: TwiceNamed) -> Answer<VolumeView> {

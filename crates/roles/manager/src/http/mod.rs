@@ -107,6 +107,8 @@ fn status_of(error: &Error) -> StatusCode {
         | Unavailable { .. }
         | Uncommitted { .. }
         | MembersUnheard(_)
+        | DetachUncommitted { .. }
+        | FencesUnheard { .. }
         | Stranded
         | CatalogDown
         | NoWitness(_)

@@ -1,52 +1,98 @@
-//! Attaches volumes to hosts. It concerns only gateways, so it works while a group does not.
-
-use std::collections::BTreeSet;
+//! Says which hosts may use a volume, and how.
+//!
+//! Attaching concerns only gateways, so it works while a group does not. The other commands change
+//! the volume's fences, and return once its shard has committed that.
 
 use twinsite_api::Name;
 use twinsite_api::admin::VolumeView;
+use twinsite_protocol::fence::Access;
 
-use super::volumes::await_gateways;
-use super::{inspect, record};
+use super::volumes::{await_commit, await_gateways};
+use super::{await_service, inspect, record};
+use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::rules::fences;
 use crate::state::State;
 
 pub(crate) async fn attach(manager: Manager, name: Name, host: Name) -> Result<VolumeView, Error> {
     let event = format!("volume {name} attached to {host}");
-    let add = move |hosts: &mut BTreeSet<Name>| {
-        hosts.insert(host.clone());
+    let attach = move |volume: &mut Volume| {
+        volume.attach(host);
         Ok(())
     };
-    change(&manager, name, add, event).await
+    let _hurry = manager.hurry();
+    change(&manager, &name, attach, event).await?;
+    await_gateways(&manager).await;
+    inspect::volume(&manager.state(), &name)
 }
 
-/// A host that is not attached is an error, or a misspelt name would leave the real one in.
+/// It is recorded even if the group is down, since gateways can still obey it. A host that is not
+/// attached is an error, or a misspelt name would leave the real one in.
 pub(crate) async fn detach(manager: Manager, name: Name, host: Name) -> Result<VolumeView, Error> {
-    let (volume, event) = (name.clone(), format!("volume {name} detached from {host}"));
-    let remove = move |hosts: &mut BTreeSet<Name>| {
-        let absent = || Error::NotAttached { volume: volume.clone(), host: host.clone() };
-        hosts.remove(&host).then_some(()).ok_or_else(absent)
+    let (detached, event) = (host.clone(), format!("volume {name} detached from {host}"));
+    let detach = move |volume: &mut Volume| match volume.detach(&detached) {
+        true => Ok(()),
+        false => Err(Error::NotAttached { volume: volume.name.clone(), host: detached }),
     };
-    change(&manager, name, remove, event).await
+    commit(&manager, &name, detach, event).await.map_err(|error| match error {
+        Error::Uncommitted { group, volume, reason } => {
+            Error::DetachUncommitted { group, volume, host, reason }
+        }
+        other => other,
+    })
 }
 
-async fn change(
+pub(crate) async fn set(manager: Manager, name: Name, access: Access) -> Result<VolumeView, Error> {
+    let group = manager.state().wanted.volume(&name)?.0.name.clone();
+    await_service(&manager, &group).await?;
+    let set = move |volume: &mut Volume| {
+        volume.set_access(access);
+        Ok(())
+    };
+    commit(&manager, &name, set, format!("volume {name} set to {access} access")).await
+}
+
+pub(crate) async fn unfence(manager: Manager, name: Name) -> Result<VolumeView, Error> {
+    let group = manager.state().wanted.volume(&name)?.0.name.clone();
+    await_service(&manager, &group).await?;
+    let unfence = |volume: &mut Volume| {
+        volume.fence.unfence_requests = volume.fence.unfence_requests.saturating_add(1);
+        volume.fence_pending = true;
+        Ok(())
+    };
+    commit(&manager, &name, unfence, format!("volume {name} unfenced")).await
+}
+
+async fn commit(
     manager: &Manager,
-    name: Name,
-    change: impl Fn(&mut BTreeSet<Name>) -> Result<(), Error> + Send + 'static,
+    name: &Name,
+    edit: impl FnOnce(&mut Volume) -> Result<(), Error> + Send + 'static,
     event: String,
 ) -> Result<VolumeView, Error> {
-    let edited = name.clone();
-    let edit = move |state: &State| {
-        let mut group = state.wanted.volume(&edited)?.0.clone();
-        let volume = group.volumes.iter_mut().find(|volume| volume.name == edited);
-        change(&mut volume.expect("it was found in this group").hosts)?;
-        let owner = group.name.clone();
-        Ok((vec![group.into()], owner))
-    };
     let _hurry = manager.hurry();
-    let group = manager.edit(edit).await?;
-    record(manager, Some(&group), event);
-    await_gateways(manager).await;
-    inspect::volume(&manager.state(), &name)
+    let group = change(manager, name, edit, event).await?;
+    await_commit(manager, &[group.id], |volume| volume == name).await?;
+    inspect::volume(&manager.state(), name)
+}
+
+/// The edit starts from what the shard has committed, which an old catalog may not have.
+async fn change(
+    manager: &Manager,
+    name: &Name,
+    edit: impl FnOnce(&mut Volume) -> Result<(), Error> + Send + 'static,
+    event: String,
+) -> Result<Group, Error> {
+    let edited = name.clone();
+    let plan = move |state: &State| {
+        let before = state.wanted.volume(&edited)?.0;
+        let mut group = fences::follow(state, before).unwrap_or_else(|| before.clone());
+        let volume = group.volumes.iter_mut().find(|volume| volume.name == edited);
+        edit(volume.expect("it was found in this group"))?;
+        let group = fences::revised(state, before, group);
+        Ok((vec![group.clone().into()], group))
+    };
+    let group = manager.edit(plan).await?;
+    record(manager, Some(&group.name), event);
+    Ok(group)
 }

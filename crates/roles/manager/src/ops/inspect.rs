@@ -1,5 +1,6 @@
 //! The commands that change nothing.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use twinsite_api::Name;
@@ -9,13 +10,15 @@ use twinsite_api::admin::{
 };
 use twinsite_api::sync::Reach;
 use twinsite_identity::{Credential, Identity, Role};
-use twinsite_protocol::ids::{Peer, Site};
+use twinsite_protocol::fence::FenceStatus;
+use twinsite_protocol::ids::{Peer, Site, VolumeId};
 use twinsite_protocol::time::{LEASE, with_drift};
 
 use crate::catalog::{Group, Volume};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::rules::fences;
 use crate::rules::health::{self, Evidence};
 use crate::state::{Measured, SILENCE, State};
 
@@ -119,7 +122,10 @@ pub(crate) fn loss(state: &State, name: &Name) -> Result<Loss, Error> {
 }
 
 pub(crate) fn volume(state: &State, name: &Name) -> Result<VolumeView, Error> {
-    state.wanted.volume(name).map(|(group, volume)| volume_view(group, volume))
+    state
+        .wanted
+        .volume(name)
+        .map(|(group, volume)| volume_view(state, group, volume, &fences::statuses(state, group)))
 }
 
 pub(crate) fn volumes(state: &State, group: Option<&Name>) -> Result<Vec<VolumeView>, Error> {
@@ -129,7 +135,10 @@ pub(crate) fn volumes(state: &State, group: Option<&Name>) -> Result<Vec<VolumeV
     };
     let mut views = Vec::new();
     for group in groups {
-        views.extend(group.volumes.iter().map(|volume| volume_view(group, volume)));
+        let statuses = fences::statuses(state, group);
+        views.extend(
+            group.volumes.iter().map(|volume| volume_view(state, group, volume, &statuses)),
+        );
     }
     views.sort_by(|one, other| (&one.group, &one.name).cmp(&(&other.group, &other.name)));
     Ok(views)
@@ -169,13 +178,27 @@ pub(crate) async fn wait_in_sync(manager: Manager, timeout: Duration) -> Result<
     })
 }
 
-fn volume_view(group: &Group, volume: &Volume) -> VolumeView {
+fn volume_view(
+    state: &State,
+    group: &Group,
+    volume: &Volume,
+    statuses: &HashMap<VolumeId, &FenceStatus>,
+) -> VolumeView {
+    let name = |gateway| state.name_of(Peer::Gateway(gateway));
+    let fenced = statuses.get(&volume.spec.id).into_iter().flat_map(|status| &status.fenced);
+    let fenced = fenced.map(|client| match &client.host {
+        Some(host) => format!("{host} at {}", name(client.gateway)),
+        None => name(client.gateway),
+    });
     VolumeView {
         name: volume.name.clone(),
         group: group.name.clone(),
         shard: volume.spec.shard.0,
         size_bytes: volume.spec.size,
-        hosts: volume.hosts.iter().cloned().collect(),
+        hosts: volume.hosts.keys().cloned().collect(),
+        access: volume.fence.access.access(),
+        writer: volume.fence.writer().map(name),
+        fenced: fenced.collect(),
         pending: volume.is_pending(),
     }
 }

@@ -10,6 +10,7 @@ use twinsite_protocol::witness::{Promotion, PromotionRefused};
 use super::{inspect, reason, record};
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::rules::fences;
 use crate::rules::health::{self, Evidence};
 use crate::rules::revisions;
 use crate::state::State;
@@ -63,6 +64,7 @@ async fn obtain_grant(
 ) -> Result<Option<String>, Error> {
     let (began, mut older) = (manager.now(), None);
     loop {
+        await_fences(manager, name, group, site).await?;
         let known = manager.state().config(group).map(|config| config.id.era).unwrap_or_default();
         let promotion =
             Promotion { site, known, accept_older: older.is_some(), emptied: Vec::new() };
@@ -85,6 +87,30 @@ async fn obtain_grant(
             None => Error::PromotionRefused { group, refusal },
         });
     }
+}
+
+/// The copies that are promoted must have the newest layout, which holds the fences that their logs
+/// may lack. They put those into the log before they number a write.
+async fn await_fences(
+    manager: &Manager,
+    name: &Name,
+    id: GroupId,
+    site: Site,
+) -> Result<(), Error> {
+    let orders = |state: &State| {
+        let Some(group) = state.wanted.get(id) else { return Some(Vec::new()) };
+        let has_fences = group.volumes.iter().any(|volume| !volume.fence.is_default());
+        let seats = group.holders().filter(|seat| has_fences && seat.site == site);
+        let versions = seats.map(|seat| (seat.node, state.orders.version_for(seat.node)));
+        (!fences::is_unsaved(state, group)).then(|| Vec::from_iter(versions))
+    };
+    let unheard = || Error::FencesUnheard { group: name.clone(), site };
+    let orders = manager.until(manager.patience() / 2, orders).await.ok_or_else(unheard)?;
+    let obeyed = |state: &State| {
+        let mut in_reach = orders.iter().filter(|(node, _)| state.reports.hears(*node, state.now));
+        in_reach.all(|(node, version)| state.reports.obeyed_by(*node) >= *version).then_some(())
+    };
+    manager.until(manager.patience() / 2, obeyed).await.ok_or_else(unheard)
 }
 
 fn older_images(state: &State, refusal: &PromotionRefused) -> Option<String> {

@@ -14,12 +14,12 @@ use crate::rules::revisions;
 use crate::state::State;
 
 pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<VolumeView, Error> {
-    let CreateVolume { name, group, size_bytes } = request;
+    let CreateVolume { name, group, size_bytes, access } = request;
     let (volume, owner) = (name.clone(), group.clone());
     let plan = move |state: &State| {
         check_new(state, &volume, size_bytes)?;
         let mut group = revisions::next(state, state.wanted.founded_group(&owner)?)?;
-        group.add_volume(volume.clone(), lightest_shard(&group), size_bytes);
+        group.add_volume(volume.clone(), lightest_shard(&group), size_bytes).set_access(access);
         Ok(group)
     };
     check_new(&manager.state(), &name, size_bytes)?;

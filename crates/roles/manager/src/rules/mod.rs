@@ -1,5 +1,6 @@
 //! The manager's decisions, as functions of what it knows.
 
+pub(crate) mod fences;
 pub(crate) mod given_up;
 pub(crate) mod health;
 pub(crate) mod placement;

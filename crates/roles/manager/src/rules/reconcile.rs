@@ -3,7 +3,7 @@
 //! Commands only write down what is wanted. Everything that follows from a report happens here, so
 //! it happens even if the command timed out or the manager restarted meanwhile.
 
-use super::{revisions, seating, volumes};
+use super::{fences, revisions, seating, volumes};
 use crate::catalog::{Edit, Group, Key, Record};
 use crate::state::State;
 
@@ -30,6 +30,7 @@ fn advance(state: &State, group: &Group) -> Option<Group> {
     let followed = state.config(group.id).and_then(|config| seating::follow(group, config));
     (followed.filter(|_| revisions::is_current(state, group)))
         .or_else(|| volumes::settle(state, group))
+        .or_else(|| fences::follow(state, group))
 }
 
 /// A group that the catalog shows as half founded is deleted only if its nodes bear that out: all

@@ -57,6 +57,7 @@ impl Orders {
                 seats: seats.clone(),
                 revision: group.revision,
                 hosts: volume.hosts.clone(),
+                access: volume.fence.access,
             };
             self.gateways.set(id, GatewayOrder::Publish(volume.name.clone(), listing));
         }

@@ -185,7 +185,12 @@ impl Deployment {
 
     /// In group `g`.
     pub(crate) fn create_volume(&self, volume: &str, size_bytes: u64) -> Result<(), Error> {
-        let request = CreateVolume { name: name(volume), group: name("g"), size_bytes };
+        let request = CreateVolume {
+            name: name(volume),
+            group: name("g"),
+            size_bytes,
+            access: Default::default(),
+        };
         self.client.create_volume(&request).map(drop)
     }
 

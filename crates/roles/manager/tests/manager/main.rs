@@ -4,6 +4,7 @@ mod access;
 mod catalog;
 mod deployment;
 mod failures;
+mod fences;
 mod provisioning;
 mod resync;
 mod world;

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use twinsite_api::sync::{Directory, NodeOrder, WitnessOrder};
 use twinsite_protocol::config::Config;
+use twinsite_protocol::fence::FenceStatus;
 use twinsite_protocol::ids::{GroupId, NodeId, Site, VolumeId};
 use twinsite_protocol::layout::{Layout, ResyncLimit};
 use twinsite_protocol::status::*;
@@ -34,6 +35,7 @@ pub(crate) struct World {
 pub(crate) struct Group {
     pub config: Config,
     pub volumes: HashMap<VolumeId, u64>,
+    pub fences: HashMap<VolumeId, FenceStatus>,
     /// What each shard has counted.
     pub at_risk: Exposure,
     pub at_risk_by_witness: Exposure,
@@ -55,6 +57,7 @@ impl World {
                 self.groups.entry(layout.group).or_insert_with(|| Group {
                     config: Config::first(&layout),
                     volumes: HashMap::new(),
+                    fences: HashMap::new(),
                     at_risk: Exposure::default(),
                     at_risk_by_witness: Exposure::default(),
                     resyncs: Vec::new(),
@@ -84,6 +87,7 @@ impl World {
                 config: (!is_blank).then(|| group.config.clone()),
                 state: if serves { CopyState::Serving } else { CopyState::Out },
                 volumes: group.volumes.iter().map(|(id, size)| (*id, *size)).collect(),
+                fences: group.fences.iter().map(|(id, it)| (*id, it.clone())).collect(),
                 at_risk: if serves { group.at_risk } else { Exposure::default() },
                 resyncs: if serves { group.resyncs.clone() } else { Vec::new() },
                 verify: (group.config.sequencer(seat.shard) == Some(node))
@@ -151,6 +155,9 @@ impl Group {
         for volume in &layout.volumes {
             let size = self.volumes.entry(volume.id).or_default();
             *size = volume.size.max(*size);
+        }
+        for (volume, policy) in &layout.fences {
+            self.fences.entry(*volume).or_default().policy.merge(policy);
         }
         for volume in &layout.deleted_volumes {
             self.volumes.remove(volume);

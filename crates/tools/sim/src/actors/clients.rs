@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use twinsite_protocol::extent::{BLOCK, Content, Extent, Piece, SECTOR};
+use twinsite_protocol::fence::FencingToken;
 use twinsite_protocol::gateway::{Command, GatewayInput, Tag};
 use twinsite_protocol::ids::{GatewayId, Peer, VolumeId};
 
@@ -124,7 +125,15 @@ impl Clients {
     ) {
         let gateway = GatewayId(world.dice.within(0..=world.topology.gateways - 1));
         if world.is_up(Peer::Gateway(gateway)) && evidence.history.open.len() < OPEN_REQUESTS_MAX {
-            let tag = Clients::issue(world, evidence, gateway, volume, verb, extent);
+            let verb = evidence.connections.permitted(volume, verb);
+            let tag = Clients::issue(
+                world,
+                evidence,
+                (gateway, FencingToken::default()),
+                volume,
+                verb,
+                extent,
+            );
             if evidence.scenario.is_stormy() && world.dice.chance(0.03) {
                 let patience = world.dice.spread(us(100)..=ms(2000));
                 self.agenda.add(world.now + patience, Urge::Abandon(tag));
@@ -135,7 +144,7 @@ impl Clients {
     pub(crate) fn issue(
         world: &mut World,
         evidence: &mut Evidence,
-        gateway: GatewayId,
+        (gateway, token): (GatewayId, FencingToken),
         volume: VolumeId,
         verb: Verb,
         extent: Extent,
@@ -151,13 +160,13 @@ impl Clients {
         let pattern = pattern.unwrap_or_else(|| world.dice.one_of(&sector::Pattern::ALL));
         let command = match verb {
             Verb::Read => Command::Read(extent),
-            Verb::Write => Command::Write(sector::fill(tag, extent, pattern)),
+            Verb::Write => Command::Write(sector::fill(tag, extent, pattern), token),
             // A host may also write zeros as ordinary data.
             Verb::Zero if extent.len < LARGE && world.dice.chance(0.3) => {
                 let content = Content::Data(vec![0; extent.len as usize].into());
-                Command::Write(Piece { content, ..zeros })
+                Command::Write(Piece { content, ..zeros }, token)
             }
-            Verb::Zero => Command::Write(zeros),
+            Verb::Zero => Command::Write(zeros, token),
             Verb::Map => Command::Map(extent),
         };
         let input = GatewayInput::Request(tag, address, command, Duration::ZERO);

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use twinsite_protocol::extent::{BLOCK, SECTOR};
+use twinsite_protocol::fence::{Access, AccessEpoch, FencePolicy};
 use twinsite_protocol::gateway::{GatewayInput, VolumeAddress};
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, VolumeId, WitnessId};
 use twinsite_protocol::layout::{Layout, Resume, ResyncLimit, VolumeSpec};
@@ -156,6 +157,14 @@ impl Manager {
             });
             create_volume(evidence, group, ShardIndex(shard % shards), blocks * BLOCK);
         }
+        if evidence.scenario.fenced_volume && evidence.connections.volume.is_none() {
+            let volume = create_volume(evidence, group, ShardIndex(0), 3 * BLOCK);
+            let access = if world.dice.chance(0.7) { Access::Exclusive } else { Access::Shared };
+            let access = AccessEpoch::default().with(access);
+            let policy = FencePolicy { access, ..FencePolicy::default() };
+            evidence.layouts[group.0 as usize].fences.push((volume, policy));
+            evidence.connections.volume = Some(volume);
+        }
         self.publish(world, evidence, group);
     }
 
@@ -226,7 +235,7 @@ impl Manager {
         self.agenda.add(world.now + world.dice.within(ms(100)..=ms(6000)), Task::Brief(node));
     }
 
-    fn publish(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {
+    pub(super) fn publish(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {
         let layout = &mut evidence.layouts[group.0 as usize];
         layout.revision += 1;
         trace!(world, "manager", "{layout:?}");
@@ -265,9 +274,15 @@ fn direct(world: &mut World, evidence: &Evidence, gateway: GatewayId) {
     }
 }
 
-fn create_volume(evidence: &mut Evidence, group: GroupId, shard: ShardIndex, size: u64) {
+fn create_volume(
+    evidence: &mut Evidence,
+    group: GroupId,
+    shard: ShardIndex,
+    size: u64,
+) -> VolumeId {
     let id = VolumeId(evidence.history.volumes.len() as u64);
     evidence.layouts[group.0 as usize].volumes.push(VolumeSpec { id, shard, size });
     let address = VolumeAddress { group, shard, volume: id };
     evidence.history.volumes.push(Volume { address, size: 0, deleted: false, registers: vec![] });
+    id
 }

@@ -2,6 +2,7 @@
 //!
 //! [`Evidence`]: crate::evidence::Evidence
 
+pub(crate) mod p10_fences;
 pub(crate) mod p1_durable;
 pub(crate) mod p2_exposure;
 pub(crate) mod p3_fresh_reads;

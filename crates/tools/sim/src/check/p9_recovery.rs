@@ -107,7 +107,8 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
     let promoted = !evidence.membership(request.address.group).era_began().is_zero();
     let possible = match failure {
         Failure::Unavailable => true,
-        Failure::NoSpace => false,
+        Failure::NoSpace | Failure::TooManySessions => false,
+        Failure::Fenced(fenced) => return super::p10_fences::on_refusal(evidence, request, fenced),
         Failure::Lost => !evidence.rot.is_empty(),
         // A promotion may have lost a volume's creation or growth, until the manager repeats it.
         Failure::OutOfRange => promoted || evidence.history.volume(request.address.volume).deleted,

@@ -141,6 +141,12 @@ impl History {
         }
     }
 
+    /// The write's connection has been fenced since this time, or if it is `NEVER` is no longer.
+    pub(crate) fn revoke(&mut self, tag: Tag, since: Time) {
+        let request = *self.request(tag);
+        self.written_by(request).iter_mut().for_each(|register| register.revoke(tag, since));
+    }
+
     /// A gateway died, so its open requests will never be answered.
     pub(crate) fn orphan(&mut self, gateway: GatewayId, now: Time) {
         for tag in std::mem::take(&mut self.open) {

@@ -1,5 +1,6 @@
 //! What can be known from outside the machines: requests, reports and disks.
 
+mod connections;
 mod departures;
 mod history;
 mod image;
@@ -15,6 +16,7 @@ use twinsite_protocol::ids::{GroupId, NodeId, WitnessId};
 use twinsite_protocol::layout::{Layout, Seat};
 use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus};
 
+pub(crate) use self::connections::{Cause, Connection, Connections, Fence};
 use self::departures::Departures;
 pub(crate) use self::history::{History, Request, Verb, Volume};
 pub(crate) use self::image::Image;
@@ -27,6 +29,7 @@ use crate::world::World;
 pub(crate) struct Evidence {
     pub(crate) scenario: Scenario,
     pub(crate) history: History,
+    pub(crate) connections: Connections,
     /// What the manager wants now, indexed by group. Only the last group is ever deleted.
     pub(crate) layouts: Vec<Layout>,
     /// Indexed by group.
@@ -54,6 +57,7 @@ impl Evidence {
     pub(crate) fn new(scenario: Scenario) -> Evidence {
         Evidence {
             history: History::default(),
+            connections: Connections::default(),
             layouts: scenario.layouts.clone(),
             memberships: scenario.layouts.iter().map(Membership::new).collect(),
             copies: scenario.topology.nodes().map(|_| Vec::new()).collect(),

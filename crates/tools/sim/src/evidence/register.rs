@@ -29,6 +29,8 @@ struct Version {
     current: Time,
     /// If it takes effect at all, it does so before every write issued after this.
     fenced: Time,
+    /// The same, because its connection was fenced. A promotion may take that back.
+    revoked: Time,
     /// The same, but only for writes through its own gateway.
     orphaned: Time,
     /// If it takes effect at all, it has done so by this time.
@@ -45,7 +47,7 @@ pub(crate) enum Anomaly {
 
 impl Version {
     fn new(write: Option<Tag>, value: Value, gateway: GatewayId, issued: Time) -> Version {
-        let [known, fenced, orphaned, deadline] = [NEVER; 4];
+        let [known, fenced, revoked, orphaned, deadline] = [NEVER; 5];
         Version {
             write,
             value,
@@ -54,6 +56,7 @@ impl Version {
             known,
             current: issued,
             fenced,
+            revoked,
             orphaned,
             deadline,
         }
@@ -63,7 +66,8 @@ impl Version {
     fn precedes(&self, other: &Version) -> bool {
         let orphaned = if self.gateway == other.gateway { self.orphaned } else { NEVER };
         self.write != other.write
-            && (self.known < other.current || self.fenced.min(orphaned) < other.issued)
+            && (self.known < other.current
+                || self.fenced.min(self.revoked).min(orphaned) < other.issued)
     }
 
     fn seen(mut self, from: Time, until: Time) -> Version {
@@ -92,6 +96,10 @@ impl Register {
     /// The write failed: it may yet take effect, but not on top of one issued from now on.
     pub(crate) fn fence(&mut self, write: Tag, now: Time) {
         self.version(write).fenced = now;
+    }
+
+    pub(crate) fn revoke(&mut self, write: Tag, since: Time) {
+        self.version(write).revoked = since;
     }
 
     /// The write's gateway died. It may not land on top of a write of that gateway's next run.

@@ -146,7 +146,12 @@ impl Race {
     fn request(&mut self, address: VolumeAddress, piece: impl FnOnce(Tag) -> Piece) -> Tag {
         self.writes += 1;
         let tag = Tag(self.writes);
-        let input = GatewayInput::Request(tag, address, Command::Write(piece(tag)), Duration::ZERO);
+        let input = GatewayInput::Request(
+            tag,
+            address,
+            Command::Write(piece(tag), Default::default()),
+            Duration::ZERO,
+        );
         self.world.tell(GATEWAY, Input::Gateway(input));
         tag
     }

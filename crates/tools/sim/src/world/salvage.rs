@@ -1,6 +1,7 @@
 //! Reading a copy of a node's disk, with no node running on it.
 
 use twinsite_protocol::extent::{Extent, Piece};
+use twinsite_protocol::fence::FencePolicy;
 use twinsite_protocol::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::log::Index;
 use twinsite_protocol::node::{Node, NodeOptions};
@@ -28,6 +29,11 @@ impl Salvage {
 
     pub(super) fn log_end(&self, group: GroupId) -> Option<Index> {
         self.recovered.ledger.log_end(group)
+    }
+
+    /// The fences that a copy would put into its log.
+    pub(crate) fn wanted_fences(&self, group: GroupId, volume: VolumeId) -> FencePolicy {
+        self.recovered.ledger.wanted_fences(group, volume).cloned().unwrap_or_default()
     }
 
     /// The groups of which a node would find volumes on the disk.

@@ -67,6 +67,29 @@ fn a_guest_writes_through_a_cut_a_kill_and_a_migration_to_the_other_site() {
 }
 
 #[test]
+fn a_guest_with_an_exclusive_volume_migrates_there_and_back_and_outlasts_its_gateway() {
+    let lab = Lab::with_volume("2GiB");
+    lab.admin("volume set v --access exclusive").succeeds();
+    let mut guest = Guest::boot(&lab, "a", &["v"]);
+    start_writing(&mut guest, "/dev/vdb");
+
+    for site in ["b", "a"] {
+        let gateway = format!("{site}-gateway-0");
+        guest.migrate(&lab, site, wait_for_files);
+        wait_for_files(&mut guest);
+        eventually("the writer has moved", || {
+            let volume = &lab.report("volume list")["volumes"][0];
+            volume["writer"] == gateway && volume["fenced"] == json!([])
+        });
+        lab.control(&format!("kill {gateway}")).succeeds();
+        lab.control(&format!("start {gateway}")).succeeds();
+        wait_for_files(&mut guest);
+        assert_eq!(guest.monitor.disk_errors(), 0);
+    }
+    stop_and_verify(&lab, guest);
+}
+
+#[test]
 fn a_guest_outlasts_its_gateway_and_is_paused_while_its_site_is_fenced() {
     let lab = Lab::with_volume("2GiB");
     let mut guest = Guest::boot(&lab, "b", &["v"]);

@@ -141,6 +141,14 @@ impl Client {
         self.post(&format!("volumes/{volume}/grow"), &request, Some(CHANGE_TIMEOUT))
     }
 
+    pub fn set_volume(&self, volume: &Name, request: &SetVolume) -> Result<VolumeView, Error> {
+        self.post(&format!("volumes/{volume}/set"), request, Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn unfence(&self, volume: &Name) -> Result<VolumeView, Error> {
+        self.post(&format!("volumes/{volume}/unfence"), &(), Some(CHANGE_TIMEOUT))
+    }
+
     /// `host` is the name of a gateway, or the name in an NBD client's certificate.
     pub fn attach(&self, volume: &Name, host: &Name) -> Result<VolumeView, Error> {
         self.post(&format!("volumes/{volume}/hosts/{host}"), &(), Some(CHANGE_TIMEOUT))

@@ -1,15 +1,20 @@
 //! Where the NBD server's tasks and the machine's task meet. They share a thread.
 
+mod queue;
+mod sessions;
+mod visit;
+
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::rc::{Rc, Weak};
-use std::task::{Context, Waker};
+use std::task::Context;
 
 use tokio::sync::watch;
 use twinsite_api::sync::{Directory, Listing};
 use twinsite_nbd::{self as nbd, Backend, ConnectionId, Export, Need, Reply};
 use twinsite_net::{Host, Network, clock};
+use twinsite_protocol::fence::Fenced;
 use twinsite_protocol::gateway::{
     Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
 };
@@ -19,6 +24,8 @@ use twinsite_protocol::message::Message;
 use twinsite_protocol::time::Instant;
 use twinsite_vigil::Vigil;
 
+use self::queue::InputQueue;
+use self::visit::{OpenVolume, Visit};
 use super::directory::Volumes;
 use super::entrance::Admission;
 use super::translate;
@@ -31,14 +38,12 @@ const THRONG: usize = 256;
 pub(super) struct Desk {
     volumes: Volumes,
     admission: Admission,
-    attached: RefCell<HashMap<VolumeAndHost, Weak<Attachment>>>,
+    open: RefCell<HashMap<VolumeId, Weak<OpenVolume>>>,
     /// What the machine has been told. It hears only of groups that hosts have used.
     seats: RefCell<HashMap<GroupId, Seating>>,
     turnstile: Turnstile,
-    last_tag: Cell<u64>,
     running: RefCell<HashMap<Tag, Running>>,
-    inputs: RefCell<Vec<GatewayInput>>,
-    driver: Cell<Option<Waker>>,
+    queue: Rc<InputQueue>,
     monitor: RefCell<Monitor>,
     vigil: RefCell<Vigil>,
     /// When the first request since the last turn came. Those after it share the reading.
@@ -48,8 +53,6 @@ pub(super) struct Desk {
 
 /// With the revision that the seats are from.
 type Seating = (u64, Vec<Seat>);
-
-type VolumeAndHost = (VolumeId, Option<String>);
 
 /// A request that the machine has. Only the machine knows when a write can no longer land, so
 /// nothing but its answer ends one.
@@ -61,21 +64,6 @@ struct Running {
     data_bytes: u64,
 }
 
-/// A volume that has connections from one host, or from clients that have proved no name.
-struct Attachment {
-    name: String,
-    address: VolumeAddress,
-    deleted: Cell<bool>,
-    detached: Cell<bool>,
-}
-
-/// One connection's use of a volume.
-pub(super) struct Visit {
-    attachment: Rc<Attachment>,
-    has_written: Cell<bool>,
-    last_turn: Cell<Option<std::time::Instant>>,
-}
-
 impl Desk {
     pub(super) fn new(
         volumes: Volumes,
@@ -83,17 +71,15 @@ impl Desk {
         monitor: Monitor,
         vigil: Vigil,
     ) -> Desk {
-        let (attached, seats, turnstile, last_tag, running, inputs, driver) = Default::default();
+        let (open, seats, turnstile, running, queue) = Default::default();
         Desk {
             volumes,
             admission,
-            attached,
+            open,
             seats,
             turnstile,
-            last_tag,
             running,
-            inputs,
-            driver,
+            queue,
             monitor: monitor.into(),
             vigil: vigil.into(),
             arrived: Cell::new(None),
@@ -107,17 +93,15 @@ impl Desk {
         while volumes.changed().await {
             let directory = volumes.current();
             let mut idle = HashSet::from_iter(self.seats.borrow().keys().copied());
-            self.attached.borrow_mut().retain(|(_, host), attachment| {
-                let Some(attachment) = attachment.upgrade() else { return false };
-                idle.remove(&attachment.address.group);
-                match directory.volumes.get(attachment.name.as_str()) {
-                    Some(listing) if listing.address == attachment.address => {
-                        attachment.detached.set(!self.admission.allows(listing, host.as_deref()));
-                        self.seat(listing);
-                    }
-                    _ => attachment.deleted.set(true),
+            self.open.borrow_mut().retain(|_, volume| {
+                let Some(volume) = volume.upgrade() else { return false };
+                idle.remove(&volume.address.group);
+                let listing = directory.volumes.get(volume.name.as_str());
+                match listing.filter(|listing| listing.address == volume.address) {
+                    Some(listing) => self.follow_listing(&volume, listing),
+                    None => volume.deleted.set(true),
                 }
-                !attachment.deleted.get()
+                !volume.deleted.get()
             });
             self.reseat_idle(idle, &directory);
         }
@@ -135,18 +119,25 @@ impl Desk {
         }
         for emptied in idle {
             self.seats.borrow_mut().remove(&emptied);
-            self.tell(GatewayInput::Seats(emptied, Vec::new()));
+            self.queue.push(GatewayInput::Seats(emptied, Vec::new()));
         }
     }
 
-    fn attach(&self, name: &str, host: Option<&str>, address: VolumeAddress) -> Rc<Attachment> {
-        let mut attached = self.attached.borrow_mut();
-        let known = attached.entry((address.volume, host.map(Into::into))).or_default();
+    fn follow_listing(&self, volume: &OpenVolume, listing: &Listing) {
+        self.seat(listing);
+        for visit in volume.visits() {
+            visit.detached.set(!self.admission.allows(listing, visit.host.as_deref()));
+            visit.follow_access(listing);
+        }
+    }
+
+    fn open_volume(&self, name: &str, address: VolumeAddress) -> Rc<OpenVolume> {
+        let mut open = self.open.borrow_mut();
+        let known = open.entry(address.volume).or_default();
         known.upgrade().unwrap_or_else(|| {
-            let (deleted, detached) = Default::default();
-            let attachment = Rc::new(Attachment { name: name.into(), address, deleted, detached });
-            *known = Rc::downgrade(&attachment);
-            attachment
+            let volume = Rc::new(OpenVolume::new(name, address, self.queue.clone()));
+            *known = Rc::downgrade(&volume);
+            volume
         })
     }
 
@@ -158,30 +149,26 @@ impl Desk {
         }
         let before = told.insert(address.group, (*revision, seats.clone()));
         if before.is_none_or(|(_, before)| before != *seats) {
-            self.tell(GatewayInput::Seats(address.group, seats.clone()));
+            self.queue.push(GatewayInput::Seats(address.group, seats.clone()));
         }
     }
 
     /// A host that reconnects may have left a connection that still looks alive from here. So what
     /// a connection first writes must follow every write that its host has under way.
-    fn finish_earlier_writes(&self, attachment: &Rc<Attachment>) {
-        if Rc::strong_count(attachment) > 1 {
+    fn finish_earlier_writes(&self, visit: &Visit) {
+        let visits = visit.volume.visits();
+        if visits.iter().filter(|other| other.host == visit.host).count() > 1 {
             let mut running = self.running.borrow_mut();
             let permits = running.values_mut().map(|running| &mut running.permit);
-            permits.filter(|it| it.volume() == attachment.address.volume).for_each(Permit::disown);
-        }
-    }
-
-    fn tell(&self, input: GatewayInput) {
-        self.inputs.borrow_mut().push(input);
-        if let Some(driver) = self.driver.take() {
-            driver.wake();
+            permits
+                .filter(|it| it.volume() == visit.volume.address.volume)
+                .for_each(Permit::disown);
         }
     }
 }
 
 impl Backend for Desk {
-    type Volume = Visit;
+    type Volume = Rc<Visit>;
     type Permit = Permit;
 
     fn list(&self, host: Option<&str>) -> Vec<String> {
@@ -190,24 +177,38 @@ impl Backend for Desk {
         allowed.map(|(name, _)| name.to_string()).collect()
     }
 
-    async fn find(&self, name: &str, host: Option<&str>) -> Option<Export<Visit>> {
+    async fn find(&self, name: &str, host: Option<&str>) -> Option<Export<Rc<Visit>>> {
         let listing =
             self.volumes.find(name, |listing| self.admission.allows(listing, host)).await?;
         self.seat(&listing);
-        let attachment = self.attach(name, host, listing.address);
-        let volume = Visit { attachment, has_written: false.into(), last_turn: None.into() };
+        let attachment = self.admission.attachment(&listing, host);
+        let volume =
+            self.open_volume(name, listing.address).visit(host, attachment, listing.access);
         Some(Export { size: listing.size, volume })
     }
 
-    fn permit(&self, visit: &Visit, need: Need) -> impl Future<Output = Permit> {
-        if need.writes && !visit.has_written.replace(true) {
-            self.finish_earlier_writes(&visit.attachment);
-        }
-        self.turnstile.pass(visit.attachment.address, need, &visit.last_turn)
+    async fn open(&self, visit: &Rc<Visit>) -> Result<(), &'static str> {
+        visit.open().await.map_err(|failure| match failure {
+            Failure::Unavailable => {
+                "this exclusive volume takes no connection now: no current copy serves this site"
+            }
+            other => translate::reason(other),
+        })
     }
 
-    fn is_overdue(&self, visit: &Visit, need: Need) -> bool {
-        self.turnstile.is_overdue(visit.attachment.address, need)
+    fn lost(&self, visit: &Rc<Visit>) {
+        visit.lose();
+    }
+
+    fn permit(&self, visit: &Rc<Visit>, need: Need) -> impl Future<Output = Permit> {
+        if need.writes && !visit.has_written.replace(true) {
+            self.finish_earlier_writes(visit);
+        }
+        self.turnstile.pass(visit.volume.address, need, &visit.last_turn)
+    }
+
+    fn is_overdue(&self, visit: &Rc<Visit>, need: Need) -> bool {
+        self.turnstile.is_overdue(visit.volume.address, need)
     }
 
     fn refused(&self, need: Need) {
@@ -215,32 +216,30 @@ impl Backend for Desk {
         self.monitor.borrow_mut().answered(need.writes, arrived, None);
     }
 
-    fn submit(&self, visit: &Visit, command: nbd::Command, reply: Reply, permit: Permit) {
-        let volume = &visit.attachment;
+    fn submit(&self, visit: &Rc<Visit>, command: nbd::Command, reply: Reply, permit: Permit) {
+        let volume = &visit.volume;
         if volume.deleted.get() {
             return reply.send(translate::answer(Err(Failure::OutOfRange)));
         }
-        if volume.detached.get() {
-            return reply
-                .send(Err(nbd::Failure::Io("the volume has been detached from this host")));
+        if visit.detached.get() {
+            return reply.send(translate::answer(Err(Failure::Fenced(Fenced::Detached))));
         }
-        self.last_tag.update(|last| last + 1);
-        let tag = Tag(self.last_tag.get());
+        let tag = self.queue.new_tag();
         let arrived = self.arrived.get().unwrap_or_else(clock::now);
         self.arrived.set(Some(arrived));
         let (writes, data_bytes) = translate::work(&command);
-        let (command, waited) = (translate::command(command), reply.waited());
+        let (command, waited) = (translate::command(command, visit.token.get()), reply.waited());
         let running =
             Running { reply, permit, arrived: arrived.before(waited), writes, data_bytes };
         self.running.borrow_mut().insert(tag, running);
-        self.tell(GatewayInput::Request(tag, volume.address, command, waited));
+        self.queue.push(GatewayInput::Request(tag, volume.address, command, waited));
     }
 
     fn abandon(&self, connection: ConnectionId) {
         for (&tag, running) in self.running.borrow_mut().iter_mut() {
             if running.reply.connection() == connection {
                 running.permit.disown();
-                self.tell(GatewayInput::Abandon(tag));
+                self.queue.push(GatewayInput::Abandon(tag));
             }
         }
     }
@@ -259,8 +258,7 @@ impl Host<Gateway> for &Desk {
         cx: &mut Context<'_>,
         inputs: &mut Vec<GatewayInput>,
     ) -> Result<(), Infallible> {
-        self.driver.set(Some(cx.waker().clone()));
-        inputs.append(&mut self.inputs.borrow_mut());
+        self.queue.drain_into(inputs, cx.waker());
         Ok(())
     }
 
@@ -275,7 +273,9 @@ impl Host<Gateway> for &Desk {
     }
 
     fn output(&mut self, GatewayOutput::Done(tag, result): GatewayOutput) {
-        let running = self.running.borrow_mut().remove(&tag).expect("a request is answered once");
+        let Some(running) = self.running.borrow_mut().remove(&tag) else {
+            return self.queue.answer_call(tag, result);
+        };
         let answer = translate::answer(result);
         let bytes = answer.is_ok().then_some(running.data_bytes);
         self.monitor.borrow_mut().answered(running.writes, running.arrived, bytes);

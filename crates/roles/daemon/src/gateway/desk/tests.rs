@@ -85,7 +85,7 @@ async fn with_desk(test: impl AsyncFnOnce(Rc<Desk>, watch::Sender<Directory>, Cl
         let (manager, directory) = watch::channel(directory_of(&[("v", 1, 4096)]));
         let desk = Rc::new(Desk::new(
             Volumes::new(directory),
-            Admission::Everybody,
+            Admission { gateway: "gateway".into(), serve_unattached: true },
             Monitor::default(),
             Vigil::new(false),
         ));

@@ -16,7 +16,7 @@ use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::layout::Seat;
 use twinsite_protocol::status::{self, CopyState, CopyStatus, GroupStatus, Wait};
 
-use super::{given_up, warnings};
+use super::{fences, given_up, warnings};
 use crate::catalog::{Finding, Group, Memory};
 use crate::clock;
 use crate::state::{Fleet, Meter, Moment, State};
@@ -108,6 +108,7 @@ impl<'a> Evidence<'a> {
             },
             witness_ready: self.docket.is_some_and(|docket| docket.waiting_for.is_empty()),
             held_sites,
+            fenced_volumes: fences::barring(group, &self.copies),
             warnings: self.warnings(),
             given_up_bytes: self.given_up_bytes(),
             priority: group.priority,

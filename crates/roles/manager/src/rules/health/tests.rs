@@ -55,6 +55,7 @@ impl Scene {
     fn says(mut self, names: &str, state: CopyState) -> Scene {
         for name in names.split(' ') {
             self.copies.push(CopyStatus {
+                fences: Vec::new(),
                 key: Default::default(),
                 group: self.group.id,
                 seat: self.group.layout().seat_of(node(name)).unwrap(),

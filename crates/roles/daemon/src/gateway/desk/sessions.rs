@@ -1,0 +1,104 @@
+//! Opens and closes, in a shard's log, the sessions of connections to exclusive volumes.
+//!
+//! Each session has a task, which outlives its connection until the log has heard how that ended.
+//! A volume's changes are sent one at a time, in the order in which they happened. So the log knows
+//! that a client has lost a connection before it opens that client's next one, and while a shard is
+//! unavailable no further handshake gets far enough to leave a task behind.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::sync::{MutexGuard, oneshot};
+use tokio::task::spawn_local;
+use twinsite_protocol::fence::{AccessEpoch, Ending, SessionChange, SessionNumber};
+use twinsite_protocol::gateway::{Command, Failure};
+
+use super::visit::OpenVolume;
+
+/// The pause before a change that found its shard unavailable is sent again.
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+/// A connection's hold on its session. Dropping it says that the client has closed the connection.
+pub(super) struct Session(oneshot::Sender<Ending>);
+
+impl Session {
+    pub(super) fn lose(self) {
+        // The task has ended already if the volume has been deleted.
+        let _ = self.0.send(Ending::Lost);
+    }
+}
+
+/// A session that has been opened, and the error that its writes will get if it is fenced already.
+type Opened = (Session, Option<Failure>);
+
+impl OpenVolume {
+    /// Returns once the session is in the log. It is safe to give up waiting.
+    pub(super) async fn open_session(
+        self: Rc<Self>,
+        number: SessionNumber,
+        host: Option<String>,
+    ) -> Result<Opened, Failure> {
+        let (mut handshake, opened) = oneshot::channel();
+        spawn_local(async move {
+            let turn = tokio::select! {
+                biased;
+                () = handshake.closed() => return,
+                turn = self.session_turn.lock() => turn,
+            };
+            let (sender, ended) = oneshot::channel();
+            let result = match self.send(number, SessionChange::Open { host }).await {
+                Ok(()) => Ok((Session(sender), None)),
+                Err(fenced @ Failure::Fenced(_)) => Ok((Session(sender), Some(fenced))),
+                Err(failure) => Err(failure),
+            };
+            let is_open = result.is_ok();
+            if handshake.send(result).is_ok() && is_open {
+                self.close_after(ended, number, turn).await;
+            } else {
+                // An attempt that failed may have reached the log all the same.
+                self.send_until_answered(number, SessionChange::Close(Ending::Unused)).await;
+            }
+        });
+        opened.await.expect("the task answers whoever still waits")
+    }
+
+    /// For a connection that was made in the epoch `since`, before the volume became exclusive.
+    pub(super) fn register_session(
+        self: Rc<Self>,
+        number: SessionNumber,
+        host: Option<String>,
+        since: AccessEpoch,
+    ) -> Session {
+        let (sender, ended) = oneshot::channel();
+        spawn_local(async move {
+            let turn = self.session_turn.lock().await;
+            self.send_until_answered(number, SessionChange::Register { host, since }).await;
+            self.close_after(ended, number, turn).await;
+        });
+        Session(sender)
+    }
+
+    async fn close_after(
+        &self,
+        ended: oneshot::Receiver<Ending>,
+        number: SessionNumber,
+        turn: MutexGuard<'_, ()>,
+    ) {
+        drop(turn);
+        let ending = ended.await.unwrap_or(Ending::ByClient);
+        let _turn = self.session_turn.lock().await;
+        self.send_until_answered(number, SessionChange::Close(ending)).await;
+    }
+
+    async fn send(&self, number: SessionNumber, change: SessionChange) -> Result<(), Failure> {
+        self.queue.call(self.address, Command::Session(number, change)).await.map(drop)
+    }
+
+    async fn send_until_answered(&self, number: SessionNumber, change: SessionChange) {
+        while !self.deleted.get()
+            && self.send(number, change.clone()).await == Err(Failure::Unavailable)
+        {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+}

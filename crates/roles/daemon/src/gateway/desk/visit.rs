@@ -1,0 +1,123 @@
+//! One connection's use of a volume, and the token that its writes carry.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use tokio::sync::Mutex;
+use twinsite_api::sync::Listing;
+use twinsite_protocol::fence::{
+    Access, AccessEpoch, AttachmentEpoch, Connection, FencingToken, SessionNumber,
+};
+use twinsite_protocol::gateway::{Failure, VolumeAddress};
+
+use super::queue::InputQueue;
+use super::sessions::Session;
+
+/// With the lookup before it, this fits in the time that one step of a handshake may take.
+const OPEN_PATIENCE: Duration = Duration::from_secs(7);
+
+/// A volume that has connections, or sessions that have yet to be closed.
+pub(super) struct OpenVolume {
+    pub(super) name: String,
+    pub(super) address: VolumeAddress,
+    pub(super) deleted: Cell<bool>,
+    pub(super) queue: Rc<InputQueue>,
+    /// Held by the session whose change is being sent.
+    pub(super) session_turn: Mutex<()>,
+    visits: RefCell<Vec<Weak<Visit>>>,
+}
+
+pub(in crate::gateway) struct Visit {
+    pub(super) volume: Rc<OpenVolume>,
+    /// The name in the client's certificate.
+    pub(super) host: Option<String>,
+    /// Whether the directory has ceased to admit the host. The log has the last word on writes.
+    pub(super) detached: Cell<bool>,
+    pub(super) token: Cell<FencingToken>,
+    pub(super) has_written: Cell<bool>,
+    pub(super) last_turn: Cell<Option<std::time::Instant>>,
+    /// The name of its session, if it comes to need one.
+    number: SessionNumber,
+    session: RefCell<Option<Session>>,
+}
+
+impl OpenVolume {
+    pub(super) fn new(name: &str, address: VolumeAddress, queue: Rc<InputQueue>) -> Self {
+        let (deleted, session_turn, visits) = Default::default();
+        OpenVolume { name: name.into(), address, deleted, queue, session_turn, visits }
+    }
+
+    pub(super) fn visits(&self) -> Vec<Rc<Visit>> {
+        self.visits.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    pub(super) fn visit(
+        self: Rc<Self>,
+        host: Option<&str>,
+        attachment: Option<AttachmentEpoch>,
+        access: AccessEpoch,
+    ) -> Rc<Visit> {
+        let visit = Rc::new(Visit {
+            volume: self.clone(),
+            host: host.map(Into::into),
+            detached: Cell::new(false),
+            token: FencingToken { attachment, connection: Connection::Sessionless(access) }.into(),
+            has_written: Cell::new(false),
+            last_turn: Cell::new(None),
+            number: SessionNumber(self.queue.new_tag().0),
+            session: RefCell::new(None),
+        });
+        let mut visits = self.visits.borrow_mut();
+        visits.retain(|visit| visit.strong_count() > 0);
+        visits.push(Rc::downgrade(&visit));
+        visit
+    }
+}
+
+impl Visit {
+    fn sessionless_since(&self) -> Option<AccessEpoch> {
+        let Connection::Sessionless(since) = self.token.get().connection else { return None };
+        Some(since)
+    }
+
+    /// Opens a session if the volume was exclusive when the connection looked it up.
+    pub(super) async fn open(&self) -> Result<(), Failure> {
+        if self.sessionless_since().is_none_or(|since| since.access() == Access::Shared) {
+            return Ok(());
+        }
+        self.token.update(|it| FencingToken { connection: Connection::Session(self.number), ..it });
+        let opening = self.volume.clone().open_session(self.number, self.host.clone());
+        let opened = tokio::time::timeout(OPEN_PATIENCE, opening).await;
+        let (session, fenced) = opened.unwrap_or(Err(Failure::Unavailable))?;
+        self.session.replace(Some(session));
+        if let Some(reason) = fenced {
+            let volume = &self.volume.name;
+            tracing::warn!(
+                host = self.host,
+                "a new connection to volume {volume} may not write: {reason}; once the old client \
+                 has been stopped, run `twinsite volume unfence {volume}` and connect again"
+            );
+        }
+        Ok(())
+    }
+
+    /// Tells the log of a sessionless connection once its volume has become exclusive.
+    pub(super) fn follow_access(&self, listing: &Listing) {
+        if let Some(since) = self.sessionless_since()
+            && listing.access.access() == Access::Exclusive
+            && since < listing.access
+        {
+            let register =
+                || self.volume.clone().register_session(self.number, self.host.clone(), since);
+            self.session.borrow_mut().get_or_insert_with(register);
+        }
+    }
+
+    /// The connection has ended, and its client did not end it.
+    pub(super) fn lose(&self) {
+        if let Some(session) = self.session.take() {
+            session.lose();
+        }
+    }
+}

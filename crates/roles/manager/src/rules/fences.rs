@@ -1,0 +1,99 @@
+//! Keeps the catalog's fence policies level with those that the shards have committed.
+//!
+//! A policy only moves forwards, so what nodes report is merged into the catalog. That corrects a
+//! catalog that is old, and keeps each takeover for a copy that may be promoted without it.
+
+use std::collections::HashMap;
+
+use twinsite_api::Name;
+use twinsite_api::admin::CatalogState;
+use twinsite_protocol::fence::FenceStatus;
+use twinsite_protocol::ids::VolumeId;
+use twinsite_protocol::status::{CopyState, CopyStatus};
+
+use super::revisions;
+use crate::catalog::{Group, Volume};
+use crate::state::State;
+
+/// What members last said, however long ago. The takeovers of a history that a promotion has
+/// abandoned are left out, since they would fence the hosts of the new one.
+fn members<'a>(state: &'a State, group: &'a Group) -> impl Iterator<Item = &'a CopyStatus> {
+    let era = state.config(group.id).map(|config| config.id.era);
+    state.reports.copies(group).map(|copy| copy.status).filter(move |copy| {
+        copy.state != CopyState::Out && copy.config.as_ref().map(|config| config.id.era) == era
+    })
+}
+
+/// The group as it should be recorded, if the reports change that.
+pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
+    let mut changed: Option<Group> = None;
+    let mut places: Option<HashMap<VolumeId, usize>> = None;
+    for copy in members(state, group) {
+        for (id, FenceStatus { policy, .. }) in &copy.fences {
+            let places = places.get_or_insert_with(|| {
+                group.volumes.iter().enumerate().map(|(at, it)| (it.spec.id, at)).collect()
+            });
+            let Some(&at) = places.get(id) else { continue };
+            let volume = &changed.as_ref().unwrap_or(group).volumes[at];
+            let confirms = volume.fence_pending
+                && copy.state == CopyState::Serving
+                && policy.includes(&volume.fence);
+            if !confirms && volume.fence.includes(policy) {
+                continue;
+            }
+            let Volume { fence, fence_pending, hosts, detaching, .. } =
+                &mut changed.get_or_insert_with(|| group.clone()).volumes[at];
+            fence.merge(policy);
+            hosts.retain(|_, epoch| !fence.revoked.contains(*epoch));
+            if confirms {
+                *fence_pending = false;
+                detaching.clear();
+            }
+        }
+    }
+    changed.map(|changed| revised(state, group, changed))
+}
+
+/// Gives `changed` a new revision if its fences differ. A record that the members have not shown to
+/// be current keeps its revision: nodes that have that one still take the fences, and nodes that
+/// have a newer layout are not overridden.
+pub(crate) fn revised(state: &State, before: &Group, changed: Group) -> Group {
+    let is_news = changed.layout().fences != before.layout().fences;
+    if is_news && revisions::is_current(state, before) {
+        revisions::raised(&changed)
+    } else {
+        changed
+    }
+}
+
+/// Each volume's fence state, from the member that has seen the most takeovers. The members that
+/// are heard now go before those that are not.
+pub(crate) fn statuses<'a>(
+    state: &'a State,
+    group: &'a Group,
+) -> HashMap<VolumeId, &'a FenceStatus> {
+    let reported = members(state, group).flat_map(|copy| {
+        let is_heard = state.reports.hears(copy.seat.node, state.now);
+        copy.fences.iter().map(move |(volume, status)| (is_heard, *volume, status))
+    });
+    let mut reported = Vec::from_iter(reported);
+    reported.sort_by_key(|(is_heard, _, status)| {
+        (*is_heard, status.policy.takeover.as_ref().map(|last| last.number))
+    });
+    reported.into_iter().map(|(_, volume, status)| (volume, status)).collect()
+}
+
+/// The volumes that keep out a client which may be reconnecting, according to `copies`.
+pub(crate) fn barring(group: &Group, copies: &[&CopyStatus]) -> Vec<Name> {
+    let serving = copies.iter().filter(|copy| copy.state == CopyState::Serving);
+    let barring = serving.flat_map(|copy| &copy.fences).filter(|(_, status)| status.bars_a_client);
+    let ids = Vec::from_iter(barring.map(|(volume, _)| *volume));
+    let volumes = group.volumes.iter().filter(|volume| ids.contains(&volume.spec.id));
+    volumes.map(|volume| volume.name.clone()).collect()
+}
+
+/// Whether the catalog has yet to take in something that has been reported. A catalog that is down
+/// is not waited for.
+pub(crate) fn is_unsaved(state: &State, group: &Group) -> bool {
+    state.catalog != CatalogState::Down && follow(state, group).is_some()
+}

@@ -1,0 +1,59 @@
+//! Detaching and exclusive access, when the shard is slow or the catalog is old.
+
+use twinsite_api::admin::{GroupOptions, SetVolume};
+use twinsite_manager::PATIENCE;
+use twinsite_protocol::fence::{Access, AttachmentEpoch, FencePolicy};
+
+use crate::deployment::*;
+
+fn epoch_of(lab: &Deployment, host: &str) -> Option<AttachmentEpoch> {
+    lab.world().directory.volumes["v"].hosts.get(host).copied()
+}
+
+fn committed(lab: &Deployment) -> FencePolicy {
+    lab.world().only_group().fences.values().next().cloned().unwrap_or_default().policy
+}
+
+#[test]
+fn detach_succeeds_only_once_the_shard_has_committed_it() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.restart_manager(SHORT);
+    let (volume, host) = (name("v"), name("h"));
+    lab.client.attach(&volume, &host).unwrap();
+    eventually(true, || epoch_of(&lab, "h").is_some());
+    let epoch = epoch_of(&lab, "h").unwrap();
+    lab.world().commits_stall = true;
+    for _repeated in 0..2 {
+        assert_refused(lab.client.detach(&volume, &host), "recorded, but is not yet in force");
+    }
+    assert_refused(lab.client.detach(&volume, &name("other")), "not attached");
+    assert_eq!(epoch_of(&lab, "h"), None);
+
+    lab.world().commits_stall = false;
+    eventually(false, || lab.client.volume(&volume).unwrap().pending);
+    assert!(committed(&lab).revoked.contains(epoch));
+}
+
+#[test]
+fn an_old_catalog_takes_back_no_fence_and_attaches_with_a_live_epoch() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let (volume, host) = (name("v"), name("h"));
+    lab.client.attach(&volume, &host).unwrap();
+    let revoked = epoch_of(&lab, "h").unwrap();
+    lab.manager = None;
+    let old = std::fs::read(lab.catalog_file()).unwrap();
+    lab.restart_manager(PATIENCE);
+    lab.client.detach(&volume, &host).unwrap();
+    lab.client.set_volume(&volume, &SetVolume { access: Access::Exclusive }).unwrap();
+
+    lab.manager = None;
+    std::fs::write(lab.catalog_file(), old).unwrap();
+    lab.restart_manager(PATIENCE);
+    eventually((Vec::new(), Access::Exclusive), || {
+        lab.client.volume(&volume).map(|view| (view.hosts, view.access)).unwrap()
+    });
+    lab.client.attach(&volume, &host).unwrap();
+    let policy = committed(&lab);
+    assert!(policy.revoked.contains(revoked));
+    assert!(!policy.revoked.contains(epoch_of(&lab, "h").unwrap()));
+}

@@ -1,0 +1,204 @@
+//! P10: no write of a host that has been detached or replaced lands, and no other host is fenced.
+//!
+//! It works out from the order of requests and answers alone which connections must be fenced by
+//! now. Their later writes must be refused, and their earlier ones may not land on later writes.
+
+use twinsite_protocol::fence::{Access, Fenced};
+use twinsite_protocol::gateway::Outcome;
+use twinsite_protocol::ids::{GroupId, NodeId};
+use twinsite_protocol::status::{CopyState, CopyStatus};
+
+use super::{Verdict, require};
+use crate::agenda::{NEVER, Time};
+use crate::coverage::Mark;
+use crate::evidence::sector::{self, Value};
+use crate::evidence::{Cause, Connection, Evidence, Fence, Request};
+use crate::trace::trace;
+use crate::world::World;
+
+/// What a serving copy reports is what the operator's commands wait for.
+pub(crate) fn on_copy(world: &mut World, evidence: &mut Evidence, copy: &CopyStatus) {
+    let is_current = copy.config.as_ref() == Some(evidence.membership(copy.group).newest());
+    let reported = copy.fences.first().filter(|_| is_current && copy.state == CopyState::Serving);
+    let Some(policy) = reported.map(|(_, status)| &status.policy) else { return };
+    if policy.access.access() == Access::Exclusive {
+        let since = &mut evidence.connections.exclusive_since;
+        *since = world.now.min(*since);
+    }
+    for index in 0..evidence.connections.all.len() {
+        let epoch = evidence.connections.all[index].token.attachment;
+        if let Some(epoch) = epoch.filter(|epoch| policy.revoked.contains(*epoch)) {
+            fence(world, evidence, index, Cause::Detachment(epoch));
+        }
+    }
+}
+
+/// A session has been opened. It is fenced if its client has lost one that was.
+pub(crate) fn on_open(world: &mut World, evidence: &mut Evidence, index: usize) {
+    let connections = &evidence.connections;
+    let requested = connections.all[index].requested;
+    let is_bar = |lost: &Connection| {
+        let Some(Fence { since, cause: Cause::Takeover(_) }) = lost.fence else { return false };
+        // One that connected before the takeover has taken its place, and may have closed.
+        let resumes = |it: &Connection| (lost.ended..since).contains(&it.requested);
+        lost.has_session()
+            && !lost.by_client
+            && !lost.in_doubt
+            && lost.end_logged.max(since) < requested
+            && !connections.siblings(index).any(resumes)
+    };
+    if !connections.unfence_ordered && connections.siblings(index).any(is_bar) {
+        fence(world, evidence, index, Cause::Reconnection);
+    }
+}
+
+pub(crate) fn on_success(
+    world: &mut World,
+    evidence: &mut Evidence,
+    request: &Request,
+    outcome: &Outcome,
+) -> Verdict {
+    if let Outcome::Read(pieces) = outcome {
+        for (_, value) in pieces.iter().flat_map(sector::values) {
+            if let Value::Written(tag) = value
+                && let Some(write) = evidence.history.requests.get(tag.0 as usize)
+            {
+                let fence = fence_before(evidence, write);
+                require!(fence.is_none(), "P10 a fenced write landed", "{write}: {fence:?}");
+            }
+        }
+    }
+    let Some(&index) = evidence.connections.writes.get(&request.tag) else { return Ok(()) };
+    let fence = fence_before(evidence, request);
+    require!(fence.is_none(), "P10 a fenced write was acknowledged", "{request}: {fence:?}");
+    if request.issued > evidence.connections.exclusive_since {
+        take_over(world, evidence, index, request);
+    }
+    Ok(())
+}
+
+fn fence_before(evidence: &Evidence, write: &Request) -> Option<Fence> {
+    evidence.connections.of_write(write.tag)?.fence.filter(|fence| fence.since < write.issued)
+}
+
+/// An acknowledged write has fenced the other gateways' earlier writers, and their sessionless
+/// connections. It has also fenced their older sessions, unless it may be a reconnection.
+fn take_over(world: &mut World, evidence: &mut Evidence, index: usize, write: &Request) {
+    let writer = &mut evidence.connections.all[index];
+    writer.became_writer = writer.became_writer.min(world.now);
+    let (connections, group) = (&evidence.connections, write.address.group);
+    let writer = &connections.all[index];
+    let is_older = |other: &Connection| {
+        let had_closed = |it: &Connection| it.by_client && it.end_logged < other.requested;
+        other.opened < writer.requested
+            && writer.has_session()
+            && !writer.in_doubt
+            && connections.siblings(index).all(|it| had_closed(it) && !it.in_doubt)
+    };
+    let is_replaced = |other: &Connection| {
+        other.gateway != writer.gateway
+            && !other.in_doubt
+            && (other.became_writer < write.issued || !other.has_session() || is_older(other))
+    };
+    let replaced = (0..connections.all.len()).filter(|it| is_replaced(&connections.all[*it]));
+    // The lead reports before it answers. Two histories may count their takeovers differently.
+    let heard = evidence.layout(group).fences[0].1.takeover.as_ref().map(|last| last.number);
+    let heard = heard.filter(|_| evidence.membership(group).era_began().is_zero());
+    for other in Vec::from_iter(replaced) {
+        fence(world, evidence, other, Cause::Takeover(heard));
+    }
+}
+
+fn fence(world: &mut World, evidence: &mut Evidence, index: usize, cause: Cause) {
+    if evidence.connections.all[index].fence.is_none() {
+        trace!(world, "fence", "connection {index} is fenced by {cause:?}");
+        world.coverage.count(Mark::of("fence", &cause));
+        set_fence(evidence, index, Some(Fence { since: world.now, cause }));
+    }
+}
+
+fn set_fence(evidence: &mut Evidence, index: usize, fence: Option<Fence>) {
+    evidence.connections.all[index].fence = fence;
+    for (tag, _) in evidence.connections.writes.iter().filter(|(_, of)| **of == index) {
+        evidence.history.revoke(*tag, fence.map_or(NEVER, |fence| fence.since));
+    }
+}
+
+/// A fence holds if the promoted copies were in sync when it was made, or have it in their layout.
+pub(crate) fn on_promotion(
+    world: &mut World,
+    evidence: &mut Evidence,
+    group: GroupId,
+    heirs: impl Iterator<Item = NodeId>,
+    split: Time,
+) {
+    let Some(volume) = evidence.connections.volume else { return };
+    if evidence.history.volume(volume).address.group != group {
+        return;
+    }
+    let policies =
+        Vec::from_iter(heirs.map(|node| world.salvage(node).wanted_fences(group, volume)));
+    let is_in_layout = |cause| {
+        policies.iter().all(|policy| match cause {
+            Cause::Detachment(epoch) => policy.revoked.contains(epoch),
+            Cause::Takeover(Some(number)) => {
+                policy.takeover.as_ref().is_some_and(|last| last.number >= number)
+            }
+            Cause::Takeover(None) | Cause::Reconnection => false,
+        })
+    };
+    evidence.connections.exclusive_since = NEVER;
+    for index in 0..evidence.connections.all.len() {
+        let connection = &mut evidence.connections.all[index];
+        connection.in_doubt = true;
+        match connection.fence.filter(|fence| fence.since >= split) {
+            Some(fence) if is_in_layout(fence.cause) => {
+                world.coverage.count(Mark::new("fence", "KeptByLayout"));
+            }
+            Some(_) => set_fence(evidence, index, None),
+            None => {}
+        }
+    }
+}
+
+/// A write is refused only for a reason.
+pub(crate) fn on_refusal(evidence: &Evidence, write: &Request, fenced: Fenced) -> Verdict {
+    let connections = &evidence.connections;
+    let possible = connections.writes.get(&write.tag).is_some_and(|&index| {
+        let connection = &connections.all[index];
+        if fenced == Fenced::Detached {
+            return connection.token.attachment.is_some_and(|it| connections.revoked.contains(it));
+        }
+        let promoted = !evidence.membership(write.address.group).era_began().is_zero();
+        let has_rivals = rival_writes(evidence, connection).next().is_some();
+        promoted || !connection.is_open() || (has_rivals && !is_destination(evidence, index, write))
+    });
+    require!(possible, "P10 a host was fenced for no reason", "{write}: {fenced:?}");
+    Ok(())
+}
+
+fn rival_writes<'a>(evidence: &'a Evidence, of: &Connection) -> impl Iterator<Item = &'a Request> {
+    let (gateway, tags) = (of.gateway, evidence.connections.writes.keys());
+    tags.map(|tag| evidence.history.request(*tag)).filter(move |write| write.gateway != gateway)
+}
+
+/// Whether this is the first write of a live migration's destination: it connected beside the only
+/// writer so far, and writes now that the other has every answer.
+fn is_destination(evidence: &Evidence, index: usize, write: &Request) -> bool {
+    let connections = &evidence.connections;
+    let destination = &connections.all[index];
+    let is_source = |source: &Connection| {
+        let is_done = |rival: &Request| {
+            rival.gateway == source.gateway && rival.answer.is_some_and(|(at, _)| at < write.issued)
+        };
+        source.has_session()
+            && source.became_writer < destination.requested
+            && source.ended > destination.opened
+            && rival_writes(evidence, destination).all(is_done)
+    };
+    let first = connections.writes.iter().find(|(_, of)| **of == index).map(|(tag, _)| *tag);
+    destination.has_session()
+        && first == Some(write.tag)
+        && connections.siblings(index).next().is_none()
+        && connections.all.iter().any(is_source)
+}

@@ -1,0 +1,147 @@
+//! P10: once a host has been detached or replaced as the exclusive writer, no write of its lands.
+
+use serde_json::{Value, json};
+
+use crate::harness::nbd::{Connection, EIO, Failure, WRITE};
+use crate::harness::{Expect, KIB, Lab, MIB, eventually, noise};
+
+const BLOCK: u64 = 4 * KIB;
+const REFUSED: Result<(), Failure> = Err(Failure::Refused(EIO));
+
+fn exclusive_lab() -> Lab {
+    let lab = Lab::up("");
+    lab.admin("group create g --prefer a").succeeds();
+    lab.admin("volume create v --group g --size 8MiB --access exclusive").succeeds();
+    lab
+}
+
+fn write(host: &mut Connection, seed: u64) -> Result<(), Failure> {
+    host.write(0, &noise(seed, BLOCK))
+}
+
+#[track_caller]
+fn connect(lab: &Lab, site: &str) -> Connection {
+    let mut host = None;
+    eventually("the gateway takes the connection", || {
+        host = Connection::open(&lab.gateway(site), "v").ok();
+        host.is_some()
+    });
+    host.unwrap()
+}
+
+#[track_caller]
+fn writer(lab: &Lab, site: &str, seed: u64) -> Connection {
+    let mut host = connect(lab, site);
+    write(&mut host, seed).unwrap();
+    host
+}
+
+fn volume(lab: &Lab) -> Value {
+    lab.report("volume list")["volumes"][0].clone()
+}
+
+fn restart_gateway(lab: &Lab, site: &str) {
+    lab.control(&format!("kill {site}-gateway-0")).succeeds();
+    lab.control(&format!("start {site}-gateway-0")).succeeds();
+}
+
+/// Freezes gateway a with a write of `old` in its socket, and thaws it after `move_on`, which
+/// returns a connection that has written the same block with seed 2.
+fn hold_a_write_back(lab: &Lab, mut old: Connection, move_on: impl FnOnce() -> Connection) {
+    lab.control("pause a-gateway-0").succeeds();
+    old.send(WRITE, 0, BLOCK, &noise(1, BLOCK)).unwrap();
+    let mut new = move_on();
+    lab.control("resume a-gateway-0").succeeds();
+    assert_eq!(old.reply().unwrap().1, EIO);
+    assert!(new.read(0, BLOCK).unwrap() == noise(2, BLOCK), "the old write landed");
+    assert_eq!(write(&mut old, 3), REFUSED);
+}
+
+#[test]
+fn a_write_held_back_in_a_detached_gateway_does_not_land() {
+    let lab = Lab::with_volume("8MiB");
+    lab.admin("volume attach v --host a-gateway-0").succeeds();
+    hold_a_write_back(&lab, writer(&lab, "a", 0), || {
+        lab.admin("volume detach v --host a-gateway-0").succeeds();
+        // An old connection does not inherit the new attachment.
+        lab.admin("volume attach v --host a-gateway-0").succeeds();
+        writer(&lab, "b", 2)
+    });
+    eventually("a new connection writes", || write(&mut connect(&lab, "a"), 4).is_ok());
+}
+
+#[test]
+fn nor_does_the_first_write_of_an_older_connection_to_an_exclusive_volume() {
+    let lab = exclusive_lab();
+    hold_a_write_back(&lab, connect(&lab, "a"), || writer(&lab, "b", 2));
+}
+
+#[test]
+fn a_host_moves_there_and_back_with_no_command_and_a_reader_fences_nobody() {
+    let lab = exclusive_lab();
+    let (_before, mut destination) = (writer(&lab, "a", 0), connect(&lab, "b"));
+    destination.read(0, BLOCK).unwrap();
+    restart_gateway(&lab, "a");
+    let mut source = writer(&lab, "a", 1);
+    write(&mut destination, 2).unwrap();
+    assert_eq!(write(&mut source, 3), REFUSED);
+    assert!(source.read(0, BLOCK).unwrap() == noise(2, BLOCK));
+    eventually("the fence is listed", || volume(&lab)["fenced"] == json!(["a-gateway-0"]));
+    drop(source);
+    eventually("the session is closed", || volume(&lab)["fenced"] == json!([]));
+
+    restart_gateway(&lab, "a");
+    let _back = writer(&lab, "a", 4);
+    assert_eq!(write(&mut destination, 5), REFUSED);
+    std::fs::write(lab.path("image"), noise(6, 8 * MIB)).unwrap();
+    lab.run("nbdcopy", &format!("--connections 4 --threads 4 image {}", lab.uri("b", "v")))
+        .succeeds();
+    eventually("the writer is listed", || volume(&lab)["writer"] == "b-gateway-0");
+}
+
+#[test]
+fn a_fenced_client_that_reconnects_after_its_gateway_died_is_fenced_until_unfence() {
+    let lab = Lab::with_volume("8MiB");
+    let mut old = writer(&lab, "a", 0);
+    lab.admin("volume set v --access exclusive").succeeds();
+    write(&mut old, 1).unwrap();
+    let mut new = writer(&lab, "b", 2);
+    eventually("the fence is listed", || volume(&lab)["fenced"] == json!(["a-gateway-0"]));
+    restart_gateway(&lab, "a");
+    let mut stale = connect(&lab, "a");
+    assert_eq!(write(&mut stale, 3), REFUSED);
+    write(&mut new, 4).unwrap();
+    for command in ["status", "volume list"] {
+        eventually("the way out is named", || {
+            lab.admin(command).succeeds().contains("volume unfence v")
+        });
+    }
+
+    lab.admin("volume unfence v").succeeds();
+    assert_eq!(write(&mut stale, 5), REFUSED);
+    writer(&lab, "a", 6);
+    assert_eq!(write(&mut new, 7), REFUSED);
+}
+
+#[test]
+fn fences_that_only_the_lost_survivor_committed_hold_after_a_promotion() {
+    let lab = exclusive_lab();
+    lab.admin("volume create w --group g --size 8MiB").succeeds();
+    lab.admin("volume attach w --host b-gateway-0").succeeds();
+    let (mut replaced, mut detached) = (writer(&lab, "b", 0), lab.connect("b", "w"));
+    lab.split(&[("g", "a")]);
+    lab.run("qemu-img", &format!("info {}", lab.uri("b", "v")))
+        .fails_saying("takes no connection now");
+    let _taker = writer(&lab, "a", 1);
+    eventually("the manager has heard", || volume(&lab)["writer"] == "a-gateway-0");
+    lab.admin("volume detach w --host b-gateway-0").succeeds();
+
+    lab.control("kill a").succeeds();
+    eventually("the survivor is missed", || lab.group("g")["state"] == "unavailable");
+    lab.admin("group promote g --site b --accept-data-loss").succeeds();
+    for host in [&mut replaced, &mut detached] {
+        eventually("the site serves", || host.read(0, BLOCK).is_ok());
+        assert_eq!(write(host, 2), REFUSED);
+    }
+    writer(&lab, "b", 3);
+}
