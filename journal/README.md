@@ -57,6 +57,7 @@ written when the decision was made, so its figures are of that day. The present 
 - [mutual-tls](mutual-tls.md): what a certificate says, and what TLS costs a write.
 - [rotating-credentials](rotating-credentials.md): a new authority without a restart.
 - [three-way-handshake](three-way-handshake.md): why an old hello cannot replace a live connection.
+- [evicting-handshakes](evicting-handshakes.md): idle sockets lock nobody out.
 - [patience-for-handshakes](patience-for-handshakes.md): the livelock that a short timeout caused.
 - [spare-beats](spare-beats.md): why two lost packets no longer split a group.
 - [blips](blips.md): a second's silence, and why it used to give errors.

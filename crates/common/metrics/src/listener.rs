@@ -15,15 +15,12 @@ use axum::serve::Listener;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use tokio::net::TcpListener;
-use tokio::task::JoinSet;
+use tokio::net::{TcpListener, TcpStream};
+use twinsite_handshakes::{Handshakes, Slot, maximize_backlog};
 
 use crate::Page;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-
-/// More wait in the kernel's backlog.
-const CONNECTIONS_MAX: usize = 32;
 
 /// For a connection, which carries one request.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -50,6 +47,7 @@ pub fn serve(address: SocketAddr, role: &'static str, subject: impl Subject) -> 
     };
     let listener = std::net::TcpListener::bind(address).map_err(explain)?;
     listener.set_nonblocking(true)?;
+    maximize_backlog(&listener)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listener = {
         let _inside = runtime.enter();
@@ -65,20 +63,24 @@ pub fn serve(address: SocketAddr, role: &'static str, subject: impl Subject) -> 
     std::thread::Builder::new().name("metrics".into()).spawn(serve).map(drop)
 }
 
-/// Strangers must not be able to use up the files of a process that carries writes.
+/// Nobody authenticates here, so a connection can be evicted for as long as it lasts. That keeps
+/// strangers from using up the files of a process that carries writes.
 async fn accept_forever(mut listener: TcpListener, routes: Router) {
-    let mut connections = JoinSet::new();
+    let slots = Handshakes::default();
     loop {
-        while connections.try_join_next().is_some() {}
-        if connections.len() >= CONNECTIONS_MAX {
-            connections.join_next().await;
-        }
-        let (stream, _) = Listener::accept(&mut listener).await;
-        let service = TowerToHyperService::new(routes.clone());
-        let mut http = http1::Builder::new();
-        let exchange = http.keep_alive(false).serve_connection(TokioIo::new(stream), service);
-        connections.spawn(tokio::time::timeout(PATIENCE, exchange));
+        let (stream, from) = Listener::accept(&mut listener).await;
+        let (slot, routes) = (slots.admit(Some(from.ip())), routes.clone());
+        tokio::spawn(tokio::time::timeout(PATIENCE, async move {
+            slot.run(answer(stream, routes, &slot)).await
+        }));
     }
+}
+
+async fn answer(stream: TcpStream, routes: Router, slot: &Slot) -> io::Result<()> {
+    slot.wait_until_started(&stream).await?;
+    let (stream, service) = (TokioIo::new(stream), TowerToHyperService::new(routes));
+    let exchange = http1::Builder::new().keep_alive(false).serve_connection(stream, service);
+    exchange.await.map_err(io::Error::other)
 }
 
 async fn metrics(role: &str, subject: Arc<dyn Subject>) -> impl IntoResponse {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::task::JoinSet;
+use twinsite_handshakes::{Evicted, Handshakes, Slot};
 
 use crate::handshake::{Ending, Handshake, Security, Session, within};
 use crate::line::{Elder, Line};
@@ -22,6 +23,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// [overdue](Backend::is_overdue).
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
+    /// With those in their handshake, which are bounded far lower and so cannot fill it.
     pub connections: usize,
     /// Of one connection. A request counts until its reply has been written to the socket.
     pub requests: usize,
@@ -64,7 +66,7 @@ where
     let (hoard, allowance) = (Hoard::new(limits.hoard), Rc::new(limits.lookahead.into()));
     let lines = RefCell::default();
     let server = Rc::new(Server { backend, tls, limits, hoard, allowance, lines });
-    let mut connections = JoinSet::new();
+    let (slots, mut connections) = (Handshakes::default(), JoinSet::new());
     let mut id = ConnectionId(0);
     loop {
         tokio::select! {
@@ -72,7 +74,8 @@ where
                 match accepted {
                     Ok(accepted) => {
                         id.0 += 1;
-                        connections.spawn_local(server.clone().attend(accepted, id));
+                        let slot = slots.admit(accepted.address);
+                        connections.spawn_local(server.clone().attend(accepted, id, slot));
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept an NBD connection");
@@ -98,12 +101,16 @@ struct Server<B> {
 impl<B: Backend> Server<B> {
     async fn attend(
         self: Rc<Self>,
-        Accepted { reader, writer, client }: Accepted,
+        Accepted { reader, writer, client, .. }: Accepted,
         id: ConnectionId,
+        slot: Slot,
     ) {
-        match self.converse(reader, &Line::new(writer), id).await {
-            Ok(()) | Err(ConnectionError::Gone) => tracing::debug!(%client, "an NBD client left"),
-            Err(error) => tracing::warn!(%client, %error, "closed an NBD connection"),
+        match slot.run(self.converse(reader, &Line::new(writer), id, &slot)).await {
+            Err(Evicted) => tracing::debug!(%client, "evicted an NBD client in its handshake"),
+            Ok(Ok(()) | Err(ConnectionError::Gone)) => {
+                tracing::debug!(%client, "an NBD client left")
+            }
+            Ok(Err(error)) => tracing::warn!(%client, %error, "closed an NBD connection"),
         }
     }
 
@@ -112,6 +119,7 @@ impl<B: Backend> Server<B> {
         mut reader: impl AsyncRead + Unpin,
         line: &Rc<Line>,
         id: ConnectionId,
+        slot: &Slot,
     ) -> Result<(), ConnectionError> {
         let (mut writer, timeout) = (&**line, self.limits.handshake_timeout);
         let security = match &self.tls {
@@ -120,10 +128,14 @@ impl<B: Backend> Server<B> {
             Some(_) => Security::Offered,
         };
         let handshake = Handshake::begin(&mut reader, &mut writer, timeout).await?;
+        slot.mark_started();
         match handshake.negotiate(&mut reader, &mut writer, &*self.backend, security).await? {
             Ending::Leave => Ok(()),
-            Ending::StartTls => self.converse_in_tls(handshake, reader, line, id).await,
-            Ending::Transmit(session) => self.transmit(session, reader, writer, line, id).await,
+            Ending::StartTls => self.converse_in_tls(handshake, reader, line, id, slot).await,
+            Ending::Transmit(session) => {
+                slot.release();
+                self.transmit(session, reader, writer, line, id).await
+            }
         }
     }
 
@@ -133,6 +145,7 @@ impl<B: Backend> Server<B> {
         reader: impl AsyncRead + Unpin,
         line: &Rc<Line>,
         id: ConnectionId,
+        slot: &Slot,
     ) -> Result<(), ConnectionError> {
         let tls = self.tls.as_ref().expect("TLS starts only where it is offered");
         let timeout = self.limits.handshake_timeout;
@@ -142,6 +155,7 @@ impl<B: Backend> Server<B> {
         let ending =
             handshake.negotiate(&mut reader, &mut writer, &*self.backend, security).await?;
         if let Ending::Transmit(session) = ending {
+            slot.release();
             self.transmit(session, reader, &mut writer, line, id).await?;
         }
         within(timeout, async { Ok(writer.shutdown().await?) }).await

@@ -1,6 +1,7 @@
 //! The two kinds of socket that hosts come by.
 
 use std::io::{self, IoSlice};
+use std::net::IpAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -22,6 +23,7 @@ pub(crate) struct Accepted {
     pub(crate) writer: WriteHalf,
     /// For the log.
     pub(crate) client: String,
+    pub(crate) address: Option<IpAddr>,
 }
 
 impl Listener {
@@ -34,12 +36,12 @@ impl Listener {
                 }
                 let (reader, writer) = stream.into_split();
                 let (reader, writer) = (Box::new(reader), WriteHalf::Tcp(writer));
-                Accepted { reader, writer, client: client.to_string() }
+                Accepted { reader, writer, client: client.to_string(), address: Some(client.ip()) }
             }
             Listener::Unix(listener) => {
                 let (reader, writer) = listener.accept().await?.0.into_split();
                 let (reader, writer) = (Box::new(reader), WriteHalf::Unix(writer));
-                Accepted { reader, writer, client: "local".into() }
+                Accepted { reader, writer, client: "local".into(), address: None }
             }
         })
     }

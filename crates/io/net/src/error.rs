@@ -32,6 +32,8 @@ pub enum Error {
     #[error("the handshake timed out")]
     TimedOut,
     #[error(transparent)]
+    Evicted(#[from] twinsite_handshakes::Evicted),
+    #[error(transparent)]
     Hello(#[from] HelloError),
     #[error("{expected:?} was dialled, but {found:?} is at that address")]
     Misdirected { expected: Peer, found: Peer },
@@ -44,9 +46,9 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether a crash or a cut explains it, as opposed to a bug or a wrong setting.
+    /// Whether a crash, a cut or a crowd explains it, as opposed to a bug or a wrong setting.
     pub fn is_routine(&self) -> bool {
-        matches!(self, Error::Io(_) | Error::Closed | Error::TimedOut)
+        matches!(self, Error::Io(_) | Error::Closed | Error::TimedOut | Error::Evicted(_))
     }
 }
 

@@ -4,14 +4,11 @@ use std::io;
 
 use tokio::net::TcpListener;
 
-/// The kernel lowers it to `net.core.somaxconn`.
-const BACKLOG: i32 = i32::MAX;
-
 /// Every node calls a witness or a manager at the moment that it starts. With the usual backlog of
 /// 128 the kernel would ignore most of them, and they would try again only a second later.
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
     let listener = TcpListener::bind(address).await?;
-    rustix::net::listen(&listener, BACKLOG)?;
+    twinsite_handshakes::maximize_backlog(&listener)?;
     Ok(listener)
 }
 

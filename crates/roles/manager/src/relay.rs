@@ -31,6 +31,6 @@ pub fn run(manager: Client, &Args { port }: &Args) -> anyhow::Result<()> {
             std::io::stdout(),
             "Until Ctrl-C, the console is at http://{address}/#token={token}"
         )?;
-        Ok(axum::serve(listener, http::relay(manager, &token)).await?)
+        match http::serve_plain(listener, http::relay(manager, &token)).await {}
     })
 }

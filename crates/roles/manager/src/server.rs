@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use axum::serve::ListenerExt;
 use tokio::net::TcpListener;
 use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -119,9 +118,7 @@ async fn serve_locally(local: &LocalApi, office: Office) -> anyhow::Result<()> {
         "the viewer's token is the same as the admin's; draw another"
     );
     let listener = listen(&local.listen.to_string()).await?;
-    // Only a connection that has already failed refuses the option.
-    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-    tokio::spawn(axum::serve(listener, http::local_entrance(office, tokens)).into_future());
+    tokio::spawn(http::serve_plain(listener, http::local_entrance(office, tokens)));
     Ok(())
 }
 

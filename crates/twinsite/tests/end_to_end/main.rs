@@ -10,6 +10,7 @@ mod documents;
 mod fences;
 mod guests;
 mod harness;
+mod idle_sockets;
 mod lab_commands;
 mod late_writes;
 mod monitoring;

@@ -21,11 +21,6 @@ use crate::harness::*;
 
 const WITNESS: &str = "witness-0";
 
-fn setting(lab: &Lab, process: &str, key: &str) -> toml::Value {
-    let text = std::fs::read_to_string(lab.path(&format!("lab/config/{process}.toml"))).unwrap();
-    text.parse::<toml::Table>().unwrap()[key].clone()
-}
-
 fn credential(lab: &Lab, process: &str) -> Credential {
     Credential::load(&lab.path(&format!("lab/credentials/{process}.pem"))).unwrap()
 }
@@ -59,7 +54,7 @@ impl Thief {
         let (from, to) = (peer(lab, stolen_from), peer(lab, target));
         let connection = ConnectionId(rand::random());
         let open = |lane| {
-            let socket = TcpStream::connect(setting(lab, target, "listen").as_str().unwrap())?;
+            let socket = TcpStream::connect(lab.setting(target, "listen"))?;
             socket.set_read_timeout(Some(PATIENCE))?;
             let tls = ClientConnection::new(credential(lab, stolen_from).client(), server_name());
             let mut stream = StreamOwned::new(tls.unwrap(), socket);
@@ -181,7 +176,7 @@ fn manager_accepts(lab: &Lab, node: &str) -> bool {
         removals: Default::default(),
     })
     .unwrap();
-    let socket = TcpStream::connect(setting(lab, "manager-0", "listen").as_str().unwrap()).unwrap();
+    let socket = TcpStream::connect(lab.setting("manager-0", "listen")).unwrap();
     let tls = ClientConnection::new(credential(lab, node).client(), server_name()).unwrap();
     let (mut stream, mut answer) = (StreamOwned::new(tls, socket), Vec::new());
     let (path, len) = (wire::NODE_PATH, call.len());

@@ -7,6 +7,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use twinsite_handshakes::{Handshakes, Slot};
 use twinsite_protocol::ids::Peer;
 use twinsite_protocol::message::Lane;
 
@@ -20,22 +21,24 @@ use crate::wire::{ConnectionId, Hello};
 /// Longer than the dialler's patience, so that the dialler is the one to give up.
 const PATIENCE: Duration = HANDSHAKE_PATIENCE.saturating_add(Duration::from_secs(1));
 
-/// Streams beyond this many wait in the kernel's backlog.
-const HANDSHAKES_MAX: usize = 2048;
+/// Of the confirmed lanes that wait for their connection's other lane.
+const SINGLE_LANES_MAX: usize = 2048;
 
 /// How long to stop accepting when the process is out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 pub(crate) async fn accept_forever(endpoint: Endpoint, listener: TcpListener) {
-    let mut handshakes = JoinSet::new();
+    let (slots, mut handshakes) = (Handshakes::default(), JoinSet::new());
     let mut pairing = Pairing::default();
     let mut last_failure = LastFailure::default();
     loop {
-        let has_room = handshakes.len() + pairing.single.len() < HANDSHAKES_MAX;
         tokio::select! {
-            accepted = listener.accept(), if has_room => match accepted {
-                Ok((stream, _)) => {
-                    handshakes.spawn(timeout(PATIENCE, answer(endpoint.clone(), stream)));
+            accepted = listener.accept() => match accepted {
+                Ok((stream, from)) => {
+                    let (endpoint, slot) = (endpoint.clone(), slots.admit(Some(from.ip())));
+                    handshakes.spawn(timeout(PATIENCE, async move {
+                        slot.run(answer(endpoint, stream, &slot)).await?
+                    }));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept");
@@ -63,7 +66,8 @@ struct Half {
     socket: Socket,
 }
 
-async fn answer(endpoint: Endpoint, stream: TcpStream) -> Result<Half, Error> {
+async fn answer(endpoint: Endpoint, stream: TcpStream, slot: &Slot) -> Result<Half, Error> {
+    slot.wait_until_started(&stream).await?;
     let (mut socket, proven) = endpoint.tls.accept(stream).await?;
     if endpoint.revocations.contains(proven.peer) {
         return Err(Error::Revoked(proven.peer));
@@ -102,6 +106,9 @@ impl Pairing {
     fn add(&mut self, half: Half) -> Option<Opened> {
         let Hello { from: peer, connection, compress, .. } = half.hello;
         let Some(other) = self.single.remove(&(peer, connection)) else {
+            if self.single.len() == SINGLE_LANES_MAX {
+                self.drop_oldest();
+            }
             self.single.insert((peer, connection), half);
             return None;
         };
@@ -125,6 +132,11 @@ impl Pairing {
             return std::future::pending().await;
         };
         sleep_until(oldest + PATIENCE).await;
-        self.single.retain(|_, half| half.answered > oldest);
+        self.drop_oldest();
+    }
+
+    fn drop_oldest(&mut self) {
+        let oldest = self.single.values().map(|half| half.answered).min();
+        self.single.retain(|_, half| Some(half.answered) > oldest);
     }
 }

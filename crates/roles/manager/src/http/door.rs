@@ -14,6 +14,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
+use twinsite_handshakes::{Handshakes, Slot};
 use twinsite_identity::{Anonymous, Credential, Identity, Role};
 use twinsite_protocol::ids::{NodeId, Peer};
 
@@ -22,9 +23,6 @@ use crate::error::Error;
 
 /// Longer than any caller waits, so that a busy manager does not throw away work that is half done.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(8);
-
-/// Streams beyond this many wait in the kernel's backlog.
-const HANDSHAKES_MAX: usize = 512;
 
 /// No certificate can bear this name.
 const TOKEN_HOLDER: &str = "(token)";
@@ -89,6 +87,9 @@ pub(super) async fn token_holders_only(
     if !is_admin && !tokens.viewer.as_deref().is_some_and(shows) {
         return Err(Error::NoToken);
     }
+    if let Some(slot) = request.extensions().get::<Arc<Slot>>() {
+        slot.release();
+    }
     Operator { name: TOKEN_HOLDER.into(), is_admin }.admit(request)
 }
 
@@ -96,13 +97,14 @@ pub(super) async fn token_holders_only(
 pub(crate) struct TlsListener {
     listener: TcpListener,
     acceptor: TlsAcceptor,
+    slots: Handshakes,
     handshakes: JoinSet<io::Result<(TlsStream<TcpStream>, SocketAddr)>>,
 }
 
 impl TlsListener {
     pub(crate) fn new(listener: TcpListener, credential: &Credential) -> TlsListener {
         let acceptor = credential.server(Anonymous::Refused).into();
-        TlsListener { listener, acceptor, handshakes: JoinSet::new() }
+        TlsListener { listener, acceptor, slots: Handshakes::default(), handshakes: JoinSet::new() }
     }
 }
 
@@ -110,9 +112,15 @@ async fn shake_hands(
     acceptor: TlsAcceptor,
     stream: TcpStream,
     from: SocketAddr,
+    slot: Slot,
 ) -> io::Result<(TlsStream<TcpStream>, SocketAddr)> {
     stream.set_nodelay(true)?;
-    let stream = tokio::time::timeout(HANDSHAKE_PATIENCE, acceptor.accept(stream)).await??;
+    let handshake = slot.run(async {
+        slot.wait_until_started(&stream).await?;
+        acceptor.accept(stream).await
+    });
+    let stream =
+        tokio::time::timeout(HANDSHAKE_PATIENCE, handshake).await?.map_err(io::Error::other)??;
     Identity::of_peer(stream.get_ref().1).map_err(io::Error::other)?;
     Ok((stream, from))
 }
@@ -123,10 +131,10 @@ impl Listener for TlsListener {
 
     async fn accept(&mut self) -> (Self::Io, SocketAddr) {
         loop {
-            let has_room = self.handshakes.len() < HANDSHAKES_MAX;
             tokio::select! {
-                (stream, from) = Listener::accept(&mut self.listener), if has_room => {
-                    self.handshakes.spawn(shake_hands(self.acceptor.clone(), stream, from));
+                (stream, from) = Listener::accept(&mut self.listener) => {
+                    let slot = self.slots.admit(Some(from.ip()));
+                    self.handshakes.spawn(shake_hands(self.acceptor.clone(), stream, from, slot));
                 }
                 Some(Ok(outcome)) = self.handshakes.join_next() => match outcome {
                     Ok(accepted) => return accepted,

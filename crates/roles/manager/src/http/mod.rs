@@ -6,6 +6,7 @@ mod door;
 mod lobby;
 mod openapi;
 mod operator;
+mod plain;
 mod sync;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use axum::middleware::{map_request, map_request_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 pub(crate) use door::{Caller, TlsListener, Tokens};
+pub(crate) use plain::serve_plain;
 use twinsite_api::admin::{Client, ErrorBody};
 
 use crate::error::Error;

@@ -92,6 +92,12 @@ impl Lab {
         named(&self.manifest()["processes"], name)
     }
 
+    /// A string at the top level of the process's settings.
+    pub(crate) fn setting(&self, process: &str, key: &str) -> String {
+        let text = fs::read_to_string(self.path(&format!("lab/config/{process}.toml"))).unwrap();
+        text.parse::<toml::Table>().unwrap()[key].as_str().unwrap().to_owned()
+    }
+
     pub(crate) fn pid(&self, name: &str) -> Option<u64> {
         self.process(name)["pid"].as_u64()
     }
