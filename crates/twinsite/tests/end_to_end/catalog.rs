@@ -195,6 +195,27 @@ fn status_and_promote_outlive_either_site_with_the_active_manager_in_it() {
 }
 
 #[test]
+fn a_group_that_has_moved_and_lost_its_survivor_is_shown_and_promoted_after_a_restore() {
+    let lab = Lab::up(&format!("{} --nodes-per-site 2", IN_MANAGER.flag));
+    lab.add_volume("v", "g", "a", "1MiB");
+    let data = lab.fill("a", "v", 0, MIB);
+    lab.admin("catalog backup old").succeeds();
+    let holders = || names(&lab.group("g")["copies"], "node");
+    holders().iter().for_each(|node| drop(lab.admin(&format!("node drain {node}")).succeeds()));
+    wait_until_settled(&lab);
+    let moved = holders();
+    lab.split(&[("g", "a")]);
+    lab.control("kill a").succeeds();
+
+    while_stopped(&lab, IN_MANAGER, |dir| fs::remove_dir_all(dir).unwrap());
+    lab.admin("catalog restore old").succeeds();
+    eventually("the copies are shown where they are", || holders() == moved);
+    lab.admin("group promote g --site b --accept-data-loss").succeeds();
+    lab.expect_contents("b", "v", &data);
+    lab.admin("volume grow v --size 2MiB").succeeds();
+}
+
+#[test]
 fn with_etcd_down_status_promote_and_backup_work_and_changes_are_refused() {
     let lab = Lab::up(ETCD);
     let mirrored = expose(&lab, "a");

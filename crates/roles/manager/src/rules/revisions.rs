@@ -99,7 +99,7 @@ pub(super) fn refreshed(state: &State, group: &Group) -> Option<Group> {
 fn newer_layout<'a>(state: &'a State, group: &Group) -> Option<&'a CopyStatus> {
     let has_seat = |node| {
         group.holders().any(|seat| seat.node == node)
-            || state.config(group.id).is_some_and(|config| config.has(node))
+            || state.config(group.id).is_some_and(|it| it.has(node) || it.fallback.contains(&node))
     };
     let copies = state.reports.all_copies(group.id);
     let newer = copies.filter(|(node, it)| it.layout_revision > group.revision && has_seat(*node));
