@@ -26,6 +26,7 @@ written when the decision was made, so its figures are of that day. The present 
 - [trusting-the-disk-less](trusting-the-disk-less.md): one file rolled back or lost, and why a CRC cannot guard a host's blocks.
 - [threads-or-io-uring](threads-or-io-uring.md): why the journal has a thread.
 - [power-loss-as-kill](power-loss-as-kill.md): making a kill lose what was not synced, without root.
+- [full-nodes](full-nodes.md): leaving before the disk is full, and deleting at a copy that is out.
 - [repairs-are-checked](repairs-are-checked.md): a scrub that waits for its repairs, and keeps its place in the log.
 
 ## Membership and scale

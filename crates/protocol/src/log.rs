@@ -181,6 +181,8 @@ pub struct Log {
     volumes: BTreeMap<VolumeId, u64>,
     /// Kept so that an old catalog cannot bring a volume back as zeros.
     deleted: BTreeSet<VolumeId>,
+    /// Those of `deleted` for which this log has no entry. See [`Log::delete_early`].
+    deleted_early: BTreeSet<VolumeId>,
     applied: BTreeMap<GatewayId, Applied>,
     scrub: Box<ScrubState>,
     fences: BTreeMap<VolumeId, Fences>,
@@ -229,6 +231,24 @@ impl Log {
 
     pub(crate) fn is_deleted(&self, volume: VolumeId) -> bool {
         self.deleted.contains(&volume)
+    }
+
+    pub(crate) fn deleted(&self) -> &BTreeSet<VolumeId> {
+        &self.deleted
+    }
+
+    /// Deletes a volume whose deletion the members have committed while this copy was out. If this
+    /// copy is then promoted, it has the deletion logged, so that the other members follow.
+    pub(crate) fn delete_early(&mut self, volume: VolumeId) {
+        self.volumes.remove(&volume);
+        self.fences.remove(&volume);
+        if self.deleted.insert(volume) {
+            self.deleted_early.insert(volume);
+        }
+    }
+
+    pub(crate) fn deleted_early(&self) -> &BTreeSet<VolumeId> {
+        &self.deleted_early
     }
 
     pub(crate) fn holds(&self, volume: VolumeId, extent: Extent) -> bool {
@@ -298,6 +318,7 @@ impl Log {
             Entry::Delete { volume } => {
                 self.deleted.insert(volume);
                 self.fences.remove(&volume);
+                self.deleted_early.remove(&volume);
                 self.volumes.remove(&volume).map(|_| Settled::Deleted(volume))
             }
             Entry::Compare { .. } => None,

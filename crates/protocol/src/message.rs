@@ -3,6 +3,8 @@
 //! Most notes state the sender's whole position on a group rather than a step from the last one.
 //! They are sent whenever it changes and on every new connection, so nothing needs a retry timer.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::config::{Config, ConfigId, Era, Seal, Term};
@@ -155,6 +157,8 @@ pub struct Standing {
     pub sworn: Option<Term>,
     pub in_force: Option<Config>,
     pub stance: Stance,
+    /// Whether its disk has no room for more data.
+    pub full: bool,
 }
 
 /// Good for entering one view. A newer ticket says that its holder has left that view.
@@ -228,6 +232,8 @@ pub enum ViewNote {
         extents: Vec<Extent>,
     },
     Fetched(Vec<Piece>),
+    /// Asks the sequencer to log the deletion of a volume that the sender freed while it was out.
+    Deleted(VolumeId),
     /// A member's answer to the [`Entry::Compare`] at this index.
     Digests(Index, Digests),
 }
@@ -292,6 +298,8 @@ pub enum ResyncNote {
         needs: u64,
     },
     AskRoom,
+    /// The volumes whose deletion is committed in the source's log.
+    Deleted(BTreeSet<VolumeId>),
     /// The staged layer is complete, and this goes with it.
     Seal(Seal, Box<Handover>),
 

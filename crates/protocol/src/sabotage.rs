@@ -61,6 +61,10 @@ pub enum Bug {
     TrustOldHeir,
     /// A member has room to repair only one block in each step of the scrub, and drops the rest.
     DropRepairs,
+    /// A copy that is out frees a deleted volume, and goes on listing it.
+    DropUnmarked,
+    /// A lead goes on sending data to a member whose disk is full.
+    FillReserve,
     /// Each run of the journal takes the last one's salt plus one, and replay accepts batches that overlap.
     PredictableSalt,
     /// Recovery takes the first copy of the checkpoint for the current one, without checking.
@@ -113,6 +117,8 @@ impl Bug {
         Bug::UnsavedProgress,
         Bug::TrustOldHeir,
         Bug::DropRepairs,
+        Bug::DropUnmarked,
+        Bug::FillReserve,
         Bug::PredictableSalt,
         Bug::TrustFirstCheckpoint,
         Bug::IgnoreSuperblock,

@@ -26,4 +26,6 @@ pub struct DiskFaults {
     pub fail_sync: bool,
     /// Staging is told of no more room than this.
     pub free_bytes: Option<u64>,
+    /// The node takes its folder for a file system of this size.
+    pub capacity_bytes: Option<u64>,
 }

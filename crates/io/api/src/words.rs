@@ -21,8 +21,10 @@ pub fn some_of<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
 }
 
 pub fn shortage(Shortage { node, needed_bytes, free_bytes }: &Shortage) -> String {
+    // A node with no room at all must first make up its reserve.
+    let more = if *free_bytes == 0 { "more than " } else { "" };
     format!(
-        "{node} needs {} for staging and has {}, so free {} there and it goes on by itself",
+        "{node} needs {} for staging and has {}, so free {more}{} there and it goes on by itself",
         size(*needed_bytes),
         size(*free_bytes),
         size(needed_bytes.saturating_sub(*free_bytes))

@@ -44,6 +44,9 @@ pub enum NodeInput {
     /// While this is so, hosts may read and trim but not write. Mirrors fill together, and once
     /// both had stalled, nobody could delete anything.
     NearlyFull(bool),
+    /// While this is so, the node takes no data from other sites either, so that it keeps the space
+    /// that a deletion or a restart needs. It leaves the groups that can go on without it.
+    Full(bool),
     /// What was given up, up to this one, is durable.
     GivenUpSaved(GiveUpId),
 }

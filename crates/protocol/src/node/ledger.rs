@@ -133,6 +133,13 @@ impl Ledger {
         changes
     }
 
+    /// The volumes that a copy would offer to hosts once its log has settled.
+    pub fn volumes(&self, group: GroupId) -> Vec<VolumeId> {
+        let Some(mut copy) = self.copy(group).cloned() else { return Vec::new() };
+        copy.commit(copy.log.end().index, &mut Vec::new());
+        copy.log.volumes().keys().copied().collect()
+    }
+
     pub fn log_end(&self, group: GroupId) -> Option<Index> {
         self.copy(group).map(|copy| copy.log.end().index)
     }

@@ -36,6 +36,8 @@ pub(super) struct Mate {
     /// When we last came to be members together. It is not blamed for anything before that.
     fellow_since: Instant,
     troubled_since: Option<Instant>,
+    /// Since when it has been saying that its disk is full.
+    pub(super) full_since: Option<Instant>,
 }
 
 impl Mate {
@@ -50,6 +52,7 @@ impl Mate {
             leased_until: now + with_drift(LEASE),
             fellow_since: now,
             troubled_since: None,
+            full_since: None,
         }
     }
 
@@ -73,7 +76,8 @@ impl Mate {
         self.reached.filter(|(theirs, _)| *theirs == view).map(|(_, reached)| reached)
     }
 
-    pub(super) fn hear(&mut self, standing: Standing) {
+    pub(super) fn hear(&mut self, now: Instant, standing: Standing) {
+        self.full_since = standing.full.then(|| self.full_since.unwrap_or(now));
         if matches!(standing.stance, Stance::Member { .. }) {
             self.met = Some(standing.ticket.boot);
         }

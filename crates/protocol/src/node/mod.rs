@@ -231,6 +231,13 @@ impl Node {
             NodeInput::Depart => self.departure = Some(Departure::of(self.ledger.groups())),
             NodeInput::FreeSpace(bytes) => self.host.room.free = bytes,
             NodeInput::NearlyFull(is) => self.host.nearly_full = is,
+            NodeInput::Full(is) => {
+                if std::mem::replace(&mut self.host.full, is) != is {
+                    for group in self.ledger.groups().collect::<Vec<_>>() {
+                        self.wake(now, group);
+                    }
+                }
+            }
             NodeInput::GivenUpSaved(saved) => {
                 while let Some((_, group, attempt)) =
                     self.host.giving_up.pop_front_if(|it| it.0 <= saved)

@@ -110,6 +110,8 @@ pub(crate) enum DiskFault {
     NearlyFull,
     /// A resync is told that there is only 1 MiB of room for staging.
     LowSpace,
+    /// The node takes its folder for a disk of 256 MiB.
+    Small,
     /// Every sync fails.
     FailSync,
     /// The disk works again.

@@ -11,7 +11,7 @@ use crate::check::{
     p6_short_stall, p7_isolation, p8_humble_resync, p9_recovery, p10_fences, require,
 };
 use crate::coverage::Mark;
-use crate::evidence::{Evidence, Image, Inquest, Reign};
+use crate::evidence::{Evidence, Image, Inquest, Reign, Verb};
 use crate::trace::trace;
 use crate::world::World;
 
@@ -64,6 +64,9 @@ impl Referee {
         p5_one_winner::on_success(evidence, &request)?;
         if let Some(server) = server {
             p8_humble_resync::on_success(evidence, &request, server)?;
+        }
+        if request.verb == Verb::Write {
+            p9_recovery::on_data_written(evidence, &request)?;
         }
         if request.is_write() {
             self.isolation.on_acknowledgement(world, &request)?;

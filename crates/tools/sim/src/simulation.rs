@@ -72,6 +72,10 @@ impl Simulation {
         Hosts::probe(&mut self.world, &mut self.evidence);
         self.probe(Verb::Write)?;
         self.verify()?;
+        // Reads and the scrub have mended most of the storm's rot, and left a comparison little to do.
+        if self.nemesis.decay_once_more(&mut self.world, &mut self.evidence) {
+            self.verify()?;
+        }
         self.probe(Verb::Read)?;
         for group in self.evidence.groups() {
             p9_recovery::at_end(&mut self.world, &self.evidence, group)?;
@@ -187,6 +191,7 @@ impl Simulation {
             Notice::Started(peer) => {
                 if let Peer::Node(node) = peer {
                     evidence.departures.on_start(node);
+                    evidence.full.entry(node).and_modify(|since| *since = None);
                 }
                 self.manager.on_start(world, evidence, peer);
             }

@@ -26,6 +26,8 @@ fn every_promise_holds() {
         "record DropCopy",
         "record DeleteGroup",
         "record Step.Missed.Unsent",
+        "record Step.Staging.Delete",
+        "answer NoSpace",
         "fate RolledBack",
         "fate RottenJournal",
         "promotion Examined",

@@ -25,6 +25,7 @@ mod resync_bench;
 mod rolling_restart;
 mod rotation;
 mod scrub;
+mod space;
 mod splits;
 mod stolen_credentials;
 mod try_script;

@@ -50,6 +50,7 @@ pub(super) struct Host {
     /// The space that staging may take.
     pub(super) room: Room,
     pub(super) nearly_full: bool,
+    pub(super) full: bool,
     /// What has been given up and not yet saved, and the outputs that ask for that.
     pub(super) giving_up: VecDeque<(GiveUpId, GroupId, Attempt)>,
     last_give_up: GiveUpId,
@@ -90,6 +91,7 @@ impl Host {
             freezer: Freezer::default(),
             room: Room::default(),
             nearly_full: false,
+            full: false,
             giving_up: VecDeque::new(),
             last_give_up: GiveUpId(0),
             outputs: Vec::new(),

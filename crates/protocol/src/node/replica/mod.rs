@@ -2,9 +2,11 @@
 
 mod access;
 mod opening;
+mod space;
 mod standing;
 mod trust;
 
+use self::space::WritePolicy;
 use super::host::{Caller, Cx, Host};
 use super::ledger::Copy;
 use super::mates::{Mate, Mates};
@@ -177,12 +179,16 @@ impl Replica {
         if !self.may_serve(cx) {
             return cx.wake_at(cx.now + TICK);
         }
+        let policy = self.write_policy(cx);
+        if policy == WritePolicy::Wait {
+            return;
+        }
         if let Some(view) = self
             .view
             .as_mut()
             .filter(|view| !self.sources.holds_writes_back(cx, view.uncommitted()))
         {
-            view.admit_writes(cx, class);
+            view.admit_writes(cx, class, policy == WritePolicy::RefuseData);
         }
     }
 
@@ -344,6 +350,7 @@ impl Replica {
             Note::Resync(attempt, note) => match *note {
                 note @ (ResyncNote::Begin { .. }
                 | ResyncNote::AskRoom
+                | ResyncNote::Deleted(_)
                 | ResyncNote::Survey { .. }
                 | ResyncNote::Chunk { .. }
                 | ResyncNote::Seal(..)) => self.joiner.handle_note(cx, from, attempt, note),

@@ -97,7 +97,7 @@ impl Replica {
         let Some(mate) = self.mates.get_mut(from).filter(|mate| mate.seat == standing.seat) else {
             return;
         };
-        mate.hear(standing);
+        mate.hear(cx.now, standing);
         if asks {
             self.repeat_standing(cx, from);
         }
@@ -179,6 +179,7 @@ impl Replica {
             sworn: cx.copy.allegiance.sworn,
             in_force: cx.copy.allegiance.in_force.clone(),
             stance: self.stance(cx),
+            full: cx.host.full,
         };
         if self.standing.as_ref() != Some(&standing) {
             self.standing = Some(standing);
@@ -221,6 +222,7 @@ impl Replica {
             Image::Stale => Fitness::Stale,
             Image::Current => self.trust,
         };
+        let departing = self.departing || self.leaves_for_lack_of_room(cx);
         let report = Report {
             seat: cx.copy.seat,
             boot: cx.host.boot,
@@ -241,8 +243,8 @@ impl Replica {
             met,
             joiners: self.sources.offers(),
             backlog: self.sources.backlog(),
-            departing: self.departing,
-            harmless: self.departing && may_leave_harmlessly(cx.copy),
+            departing,
+            harmless: departing && may_leave_harmlessly(cx.copy),
             wish: wish.filter(|_| !self.mending),
         };
         if self.petition.report(cx, &report) {

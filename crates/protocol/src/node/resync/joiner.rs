@@ -99,6 +99,16 @@ impl Joiner {
                 let room = cx.host.room.offer(cx.now, from);
                 return send(cx, from, attempt, ResyncNote::Room(room));
             }
+            // The source's log is believed where a layout is not: the members may never act on an
+            // order from the catalog, and the source would then not send the volume's blocks again.
+            ResyncNote::Deleted(volumes) => {
+                for volume in volumes {
+                    if cx.copy.stores(volume) {
+                        cx.record(Step::Staging(StagingStep::Delete(volume)));
+                    }
+                }
+                return;
+            }
             ResyncNote::Survey { volume, from } => {
                 return cx.query(survey::query(volume, from), Purpose::Survey(attempt));
             }

@@ -14,7 +14,7 @@ use super::survey::{self, Survey};
 use super::throttle::Urgency;
 use super::{Missed, MissedStep, beyond};
 use crate::config::Seal;
-use crate::extent::{Extent, Piece};
+use crate::extent::{BLOCK, Extent, Piece};
 use crate::ids::{NodeId, VolumeId};
 use crate::membership::{Backlog, Convoy};
 use crate::message::{Attempt, ChunkId, Milestone, Note, PART_MAX, ResyncNote, StagingId, Ticket};
@@ -83,6 +83,10 @@ pub(super) struct Source {
     /// Whether the joiner has been sent something as lost that another member may have.
     in_doubt: bool,
     ask_room_at: Instant,
+    /// A joiner whose disk is full is not admitted, even with nothing to stage.
+    pub(super) joiner_is_full: bool,
+    /// How many deleted volumes the joiner has been told of.
+    deletions_sent: usize,
     last_turn: Option<Instant>,
     /// Set if the joiner can be admitted only together with copies of other shards.
     pub(super) place: Option<Place>,
@@ -108,6 +112,8 @@ impl Source {
             obstacle: None,
             in_doubt: false,
             ask_room_at: cx.now,
+            joiner_is_full: false,
+            deletions_sent: 0,
             last_turn: None,
             place: None,
             last_chunk: ChunkId(0),
@@ -222,6 +228,7 @@ impl Source {
         if self.phase != Phase::Copying {
             return None;
         }
+        self.send_deletions(cx);
         self.finish_survey(cx);
         let little = cx.host.resync.path(self.joiner).throttle.short_burst();
         let missed = self.missed(cx);
@@ -256,6 +263,14 @@ impl Source {
         self.rank(cx)
     }
 
+    /// The joiner frees deleted volumes at once, since it may need their space to get any further.
+    fn send_deletions(&mut self, cx: &mut Cx) {
+        let deleted = cx.copy.log.deleted();
+        if std::mem::replace(&mut self.deletions_sent, deleted.len()) != deleted.len() {
+            self.send(cx, ResyncNote::Deleted(deleted.clone()));
+        }
+    }
+
     fn keep_place(&mut self, cx: &mut Cx, frozen: bool) {
         let Some(backlog) = self.backlog(cx) else { return };
         let sealing = frozen && self.is_near();
@@ -273,8 +288,10 @@ impl Source {
         if cx.host.resync.limit.paused || cx.copy.layout.resync.paused {
             return Some(ResyncState::Paused);
         }
-        let needed = self.room_needed(cx);
-        let free = cx.host.resync.path(self.joiner).room;
+        let (needed, free) = match self.joiner_is_full {
+            true => (self.room_needed(cx).max(BLOCK), 0),
+            false => (self.room_needed(cx), cx.host.resync.path(self.joiner).room),
+        };
         if needed <= free {
             return None;
         }

@@ -116,6 +116,7 @@ impl Sources {
                 self.running.extend(ticket.map(|it| (joiner, Source::start(cx, joiner, it))));
             }
             if let Some(source) = self.running.get_mut(&joiner) {
+                source.joiner_is_full = mate.full_since.is_some();
                 let mut place = source.place.take().unwrap_or_default();
                 place.convoy = ruling.and_then(|ruling| ruling.convoy);
                 source.place = (sharded && !config.has_site(mate.seat.site)).then_some(place);

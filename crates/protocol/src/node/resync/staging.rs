@@ -30,6 +30,8 @@ pub enum StagingStep {
         pieces: Vec<Piece>,
     },
     Seal(Seal, Box<Handover>),
+    /// Frees a volume that the members have deleted, in the old image as well as in the layer.
+    Delete(VolumeId),
 }
 
 /// A source whose milestone is older than this many attempts has to compare the copies instead.
@@ -110,8 +112,22 @@ impl Copy {
                 staging.sealed = Some(handover.clone());
                 self.allegiance.seal = Some(*seal);
             }
+            (StagingStep::Delete(volume), Some(staging)) => {
+                staging.sealed = None;
+                staging.volumes.remove(volume);
+                if !sabotage::active(Bug::DropUnmarked) {
+                    self.log.delete_early(*volume);
+                }
+                changes.push(Change::DropVolume { volume: *volume });
+            }
             (_, None) => unreachable!("staging has not begun"),
         }
+    }
+
+    /// Whether the old image or the staged layer may hold something of `volume`.
+    pub(super) fn stores(&self, volume: VolumeId) -> bool {
+        self.log.volumes().contains_key(&volume)
+            || self.staging.as_ref().is_some_and(|staging| staging.volumes.contains(&volume))
     }
 
     pub(in crate::node) fn sealed_reach(&self) -> Option<(Seal, Reach)> {

@@ -183,6 +183,9 @@ impl OpenView {
                 self.append(cx, entry, None);
             }
             ViewNote::Fetch { volume, extents } => self.service.fetch(cx, from, volume, extents),
+            ViewNote::Deleted(volume) if sequencing => {
+                self.append(cx, Entry::Delete { volume }, None);
+            }
             ViewNote::Digests(index, digests) => self.hear_digests(from, index, digests),
             _ => return Err(OutOfStep),
         }
@@ -239,9 +242,19 @@ impl OpenView {
         self.follows_layout = false;
     }
 
-    /// As the sequencer, puts the volume changes that the manager wants into the log.
+    /// As the sequencer, puts the volume changes that the manager wants into the log. Any member
+    /// also has the deletions logged that it made while it was out.
     pub(super) fn follow_layout(&mut self, cx: &mut Cx) {
-        if self.sequencer != cx.host.id || std::mem::replace(&mut self.follows_layout, true) {
+        if std::mem::replace(&mut self.follows_layout, true) {
+            return;
+        }
+        for volume in cx.copy.log.deleted_early().clone() {
+            match self.sequencer == cx.host.id {
+                true => _ = self.append(cx, Entry::Delete { volume }, None),
+                false => self.send(cx, self.sequencer, ViewNote::Deleted(volume)),
+            }
+        }
+        if self.sequencer != cx.host.id {
             return;
         }
         self.schedule_scrub(cx);

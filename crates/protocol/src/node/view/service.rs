@@ -233,7 +233,7 @@ impl OpenView {
     }
 
     /// Admits a few writes of one class, and then lets other shards have a turn.
-    pub(in crate::node) fn admit_writes(&mut self, cx: &mut Cx, class: Class) {
+    pub(in crate::node) fn admit_writes(&mut self, cx: &mut Cx, class: Class, refuse_data: bool) {
         let mut admitted_bytes = 0;
         while self.service.uncommitted[class] < SHARD_WINDOW[class]
             && !self.service.new_writes[class].is_empty()
@@ -256,7 +256,7 @@ impl OpenView {
                 && !cx.copy.log.will_hold(volume, write.piece.extent())
             {
                 cx.reply(caller, Reply::Failed(Failure::OutOfRange));
-            } else if cx.host.nearly_full && entry.payload() > 0 {
+            } else if refuse_data && entry.payload() > 0 {
                 cx.reply(caller, Reply::Failed(Failure::NoSpace));
             } else {
                 let cost = crate::window::cost(entry.payload());

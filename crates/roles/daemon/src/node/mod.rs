@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 use twinsite_api::sync::{self, Contact, NodeOrder, NodeStatus, SyncThread, Update};
 use twinsite_identity::{Credential, Role};
 use twinsite_net::{Compression, Host, Network, Options, Revocations, clock, drive};
+use twinsite_protocol::extent::BLOCK;
 use twinsite_protocol::ids::{Lsn, NodeId, Peer};
 use twinsite_protocol::message::Message;
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput, Record};
@@ -27,7 +28,7 @@ use twinsite_vigil::Vigil;
 
 use self::departure::{Departure, departure};
 use self::given_up::Keeper;
-use self::space::Space;
+use self::space::{Space, WriteCounter};
 use crate::mailbox::{Courier, Mailbox, mailbox};
 use crate::monitor::Monitor;
 use crate::{Args, process, removals};
@@ -63,7 +64,7 @@ async fn serve(
     let (courier, mailbox) = mailbox();
     let (for_space, for_saves) = (courier.clone(), courier.clone());
     let space = Space::new(&settings);
-    space.clone().watch(move |input| for_space.order(input))?;
+    let written = space.clone().watch(move |input| for_space.order(input))?;
     let keeper =
         Keeper::start(&settings, &manager, move |id| for_saves.order(NodeInput::GivenUpSaved(id)))?;
 
@@ -81,6 +82,7 @@ async fn serve(
         ops,
         monitor,
         synced,
+        written,
         completions,
         keeper,
         mailbox,
@@ -174,6 +176,7 @@ struct NodeHost {
     completions: mpsc::UnboundedReceiver<Result<NodeInput, DiskError>>,
     monitor: Monitor,
     synced: Lsn,
+    written: WriteCounter,
     keeper: Keeper,
     departure: Departure,
     vigil: Vigil,
@@ -212,6 +215,8 @@ impl Host<Node> for NodeHost {
         match output {
             NodeOutput::Journal(lsn, record) => {
                 self.monitor.journaled(lsn);
+                // Even the smallest write takes a whole block in the store.
+                self.written.add(record.write().map_or(0, |write| write.payload().max(BLOCK)));
                 self.records.push((lsn, record));
             }
             NodeOutput::GiveUp(id, given_up) => self.keeper.save(id, given_up),

@@ -1,8 +1,10 @@
 //! How much room the node's disk has for staging, and whether it has any for hosts.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
+use std::thread::Thread;
 use std::time::Duration;
 
 use twinsite_api::sync::DiskUse;
@@ -10,16 +12,41 @@ use twinsite_protocol::node::NodeInput;
 use twinsite_settings::{DiskFaults, NodeSettings};
 use twinsite_storage::Geometry;
 
-/// What hosts write in this time comes out of the reserve.
+/// The free space is measured this often, and also whenever one part in `JOURNAL_PARTS` of the
+/// journal has been written. What is written between two measurements comes out of the reserve.
 const PERIOD: Duration = Duration::from_millis(100);
+const JOURNAL_PARTS: u64 = 8;
 
 /// Staging leaves one part in this many of the file system to the groups that are in service.
 const IN_SERVICE_PARTS: u64 = 50;
 
-/// What hosts leave free. Even deleting takes a checkpoint, which must first write out all that the
-/// journal holds, with its index pages, and a draft of the store's map.
+/// What the writes from other sites leave free. Even deleting or restarting takes a checkpoint, which
+/// must first write out all that the journal holds, with its index pages, and a draft of the store's map.
 fn reserve(capacity: u64, journal: u64) -> u64 {
     (2 * journal + capacity / 1000).min(capacity / 4)
+}
+
+/// What the hosts of the node's own site leave free. It is more than the reserve by what the journal
+/// can hold, so that mirrors which fill together refuse writes before either is full and leaves.
+fn reserve_for_own_hosts(capacity: u64, journal: u64) -> u64 {
+    reserve(capacity, journal) + journal.min(capacity / 8)
+}
+
+/// Wakes the thread that measures the free space when much has been written.
+pub(super) struct WriteCounter {
+    watcher: Thread,
+    bytes: u64,
+    limit: u64,
+}
+
+impl WriteCounter {
+    pub(super) fn add(&mut self, bytes: u64) {
+        self.bytes += bytes;
+        if self.bytes >= self.limit {
+            self.bytes = 0;
+            self.watcher.unpark();
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -41,17 +68,34 @@ impl Space {
     }
 
     /// Has a thread report the room now and ever after. Asking a disk that has hung may block.
-    pub(super) fn watch(self, report: impl Fn(NodeInput) + Send + 'static) -> io::Result<()> {
+    pub(super) fn watch(
+        self,
+        report: impl Fn(NodeInput) + Send + 'static,
+    ) -> io::Result<WriteCounter> {
+        let limit = self.journal_bytes / JOURNAL_PARTS;
         let watch = move || {
+            let mut was_full = false;
             loop {
                 match self.measure() {
-                    Ok(disk) => self.note(disk, &report),
+                    Ok((disk, full)) => {
+                        self.note(disk, &report);
+                        if std::mem::replace(&mut was_full, full) != full {
+                            match full {
+                                true => {
+                                    tracing::warn!("the disk is full: the node leaves its groups")
+                                }
+                                false => tracing::info!("the disk is no longer full"),
+                            }
+                            report(NodeInput::Full(full));
+                        }
+                    }
                     Err(error) => tracing::warn!(%error, "cannot tell how much space is free"),
                 }
-                std::thread::sleep(PERIOD);
+                std::thread::park_timeout(PERIOD);
             }
         };
-        std::thread::Builder::new().name("space".into()).spawn(watch).map(drop)
+        let watcher = std::thread::Builder::new().name("space".into()).spawn(watch)?;
+        Ok(WriteCounter { watcher: watcher.thread().clone(), bytes: 0, limit })
     }
 
     /// Never waits for the disk.
@@ -59,9 +103,10 @@ impl Space {
         *self.last_seen.lock().expect("nothing panics while it is held")
     }
 
-    /// Fails as a write would, if a test has asked for a full disk.
+    /// Fails as a write would if only the reserve is left, or if a test has asked for a full disk.
     pub(super) fn check_not_full(&self) -> io::Result<()> {
-        if self.faults().full { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
+        let full = self.faults().full || self.last_seen().is_some_and(|disk| disk.refuses_writes);
+        if full { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
     }
 
     fn note(&self, disk: DiskUse, report: impl Fn(NodeInput)) {
@@ -76,14 +121,29 @@ impl Space {
         }
     }
 
-    fn measure(&self) -> io::Result<DiskUse> {
+    /// Also says whether the disk is full, which is when less than the reserve is left.
+    fn measure(&self) -> io::Result<(DiskUse, bool)> {
         let (stats, faults) = (rustix::fs::statvfs(&self.dir)?, self.faults());
-        let capacity_bytes = stats.f_blocks * stats.f_frsize;
-        let available = if faults.nearly_full { 0 } else { stats.f_bavail * stats.f_frsize };
-        let for_hosts = available.checked_sub(reserve(capacity_bytes, self.journal_bytes));
+        let (capacity_bytes, mut available) = match faults.capacity_bytes {
+            Some(capacity) => (capacity, capacity.saturating_sub(self.used_bytes()?)),
+            None => (stats.f_blocks * stats.f_frsize, stats.f_bavail * stats.f_frsize),
+        };
+        let reserve = reserve(capacity_bytes, self.journal_bytes);
+        if faults.nearly_full {
+            available = available.min(reserve);
+        }
+        let for_hosts =
+            available.checked_sub(reserve_for_own_hosts(capacity_bytes, self.journal_bytes));
         let room = for_hosts.unwrap_or(0).saturating_sub(capacity_bytes / IN_SERVICE_PARTS);
         let free_bytes = room.min(faults.free_bytes.unwrap_or(u64::MAX));
-        Ok(DiskUse { capacity_bytes, free_bytes, refuses_writes: for_hosts.is_none() })
+        let disk = DiskUse { capacity_bytes, free_bytes, refuses_writes: for_hosts.is_none() };
+        Ok((disk, available < reserve))
+    }
+
+    /// The space that the files directly in the node's folder take.
+    fn used_bytes(&self) -> io::Result<u64> {
+        let files = std::fs::read_dir(&self.dir)?.filter_map(|file| file.ok()?.metadata().ok());
+        Ok(files.map(|file| file.blocks() * 512).sum())
     }
 
     fn faults(&self) -> DiskFaults {

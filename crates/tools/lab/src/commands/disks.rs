@@ -46,6 +46,7 @@ pub(super) fn disk_fault(target: &Target, fault: DiskFault) -> anyhow::Result<()
         nearly_full: matches!(fault, DiskFault::NearlyFull),
         fail_sync: matches!(fault, DiskFault::FailSync),
         free_bytes: matches!(fault, DiskFault::LowSpace).then_some(1 << 20),
+        capacity_bytes: matches!(fault, DiskFault::Small).then_some(256 << 20),
     };
     nodes.iter().try_for_each(|node| replace_json(&lab.folder.disk_faults(node), &faults))?;
     super::let_processes_notice();

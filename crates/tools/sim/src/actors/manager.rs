@@ -58,9 +58,12 @@ impl Manager {
     pub(crate) fn step(&mut self, world: &mut World, evidence: &mut Evidence) {
         match self.agenda.pop() {
             Some(Task::Brief(node)) => {
-                for input in
-                    [NodeInput::ResyncLimit(ResyncLimit::default()), NodeInput::FreeSpace(u64::MAX)]
-                {
+                evidence.full.entry(node).and_modify(|since| *since = None);
+                for input in [
+                    NodeInput::ResyncLimit(ResyncLimit::default()),
+                    NodeInput::FreeSpace(u64::MAX),
+                    NodeInput::Full(false),
+                ] {
                     world.tell(Peer::Node(node), Input::Node(input));
                 }
                 for layout in &evidence.layouts {
@@ -204,7 +207,7 @@ impl Manager {
         let (group, count) = (layout.group, layout.volumes.len());
         let (index, sectors) = (dice.within(0..=count - 1), dice.within(16..=64));
         match dice.within(0..=4) {
-            4 if evidence.scenario.is_stormy() => return self.hinder_resync(world),
+            4 if evidence.scenario.is_stormy() => return self.hinder_resync(world, evidence),
             0 if count < 4 => {
                 let shard =
                     dice.one_of(&evidence.memberships[group.0 as usize].newest().members).shard;
@@ -221,15 +224,19 @@ impl Manager {
         self.publish(world, evidence, group);
     }
 
-    /// Pauses or caps a node's resyncs, or leaves it short of space, until it is next briefed.
-    fn hinder_resync(&mut self, world: &mut World) {
+    /// Pauses or caps a node's resyncs, or leaves it short of space or full, until it is next briefed.
+    fn hinder_resync(&mut self, world: &mut World, evidence: &mut Evidence) {
         let nodes = world.topology.nodes();
         let Some(node) = world.dice.pick(nodes) else { return };
         let limit = |paused, bytes_per_second| ResyncLimit { paused, bytes_per_second };
-        let input = match world.dice.within(0..=2) {
+        let input = match world.dice.within(0..=3) {
             0 => NodeInput::ResyncLimit(limit(true, None)),
             1 => NodeInput::ResyncLimit(limit(false, Some(world.dice.within(4096..=1 << 20)))),
-            _ => NodeInput::FreeSpace(world.dice.within(0..=8 * BLOCK)),
+            2 => NodeInput::FreeSpace(world.dice.within(0..=8 * BLOCK)),
+            _ => {
+                evidence.full.entry(node).or_default().get_or_insert(world.now);
+                NodeInput::Full(true)
+            }
         };
         world.tell(Peer::Node(node), Input::Node(input));
         self.agenda.add(world.now + world.dice.within(ms(100)..=ms(6000)), Task::Brief(node));

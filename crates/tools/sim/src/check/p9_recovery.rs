@@ -7,6 +7,7 @@ use twinsite_protocol::gateway::Failure;
 use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer};
 use twinsite_protocol::layout::{Resume, Seat};
 use twinsite_protocol::status::CopyStatus;
+use twinsite_protocol::time::LEASE;
 
 use super::{Verdict, require, unless};
 use crate::agenda::NEVER;
@@ -107,7 +108,8 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
     let promoted = !evidence.membership(request.address.group).era_began().is_zero();
     let possible = match failure {
         Failure::Unavailable => true,
-        Failure::NoSpace | Failure::TooManySessions => false,
+        Failure::NoSpace => !evidence.full.is_empty(),
+        Failure::TooManySessions => false,
         Failure::Fenced(fenced) => return super::p10_fences::on_refusal(evidence, request, fenced),
         Failure::Lost => !evidence.rot.is_empty(),
         // A promotion may have lost a volume's creation or growth, until the manager repeats it.
@@ -115,6 +117,18 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
     };
     require!(possible, "P9 a false error", "{request}: {failure:?}");
     Ok(())
+}
+
+/// A member that is full is sent no more data, once the leases that it gave before have run out.
+pub(crate) fn on_data_written(evidence: &Evidence, request: &Request) -> Verdict {
+    let membership = evidence.membership(request.address.group);
+    let was_full = |seat: &Seat| {
+        let since = evidence.full.get(&seat.node).copied().flatten();
+        since.is_some_and(|since| since + 2 * LEASE < request.issued)
+            && membership.since(request.issued).all(|config| config.has(seat.node))
+    };
+    let full = membership.newest().members_of(request.address.shard).find(was_full);
+    unless("P9 a full node took data", full.map(|seat| format!("{seat:?}: {request}")))
 }
 
 /// A comparison raises no false alarms.

@@ -5,7 +5,7 @@ use std::fmt;
 use twinsite_protocol::ids::{GroupId, Peer, VolumeId};
 use twinsite_protocol::layout::Seat;
 
-use super::history::History;
+use super::history::{History, Volume};
 use super::sector::{Value, values};
 use crate::agenda::Time;
 use crate::topology::Name;
@@ -26,7 +26,11 @@ impl Image {
     ) -> Image {
         salvage.settle(group);
         let mut volumes = Vec::new();
-        for volume in history.live_volumes() {
+        // A deleted volume must stay whole for as long as the copy lists it.
+        let listed = salvage.volumes(group);
+        let is_kept =
+            |it: &&Volume| it.size > 0 && (!it.deleted || listed.contains(&it.address.volume));
+        for volume in history.volumes.iter().filter(is_kept) {
             if (volume.address.group, volume.address.shard) != (group, seat.shard) {
                 continue;
             }

@@ -9,7 +9,7 @@ mod membership;
 mod register;
 pub(crate) mod sector;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use twinsite_protocol::config::Era;
 use twinsite_protocol::ids::{GroupId, NodeId, WitnessId};
@@ -46,6 +46,8 @@ pub(crate) struct Evidence {
     /// in force by then at any witness. The consent is for the first promotion after that era.
     pub(crate) older_accepted: BTreeSet<(GroupId, Era)>,
     pub(crate) departures: Departures,
+    /// The nodes that have been told that their disk is full, and since when if it still is.
+    pub(crate) full: BTreeMap<NodeId, Option<Time>>,
     /// Each time that bits rotted, and where.
     pub(crate) rot: Vec<(Time, NodeId)>,
     /// When more disks were harmed than any system could survive.
@@ -66,6 +68,7 @@ impl Evidence {
             old_heirs: BTreeSet::new(),
             older_accepted: BTreeSet::new(),
             departures: Departures::default(),
+            full: BTreeMap::new(),
             rot: Vec::new(),
             calamity: None,
             first_fault: None,

@@ -50,6 +50,16 @@ impl Nemesis {
         }
     }
 
+    /// After the storm, has one more node's data decay if the storm had that fault. Says whether it did.
+    pub(crate) fn decay_once_more(&self, world: &mut World, evidence: &mut Evidence) -> bool {
+        let Weather::Stormy { faults, .. } = &self.scenario.weather else { return false };
+        let nodes = world.topology.nodes().filter(|_| faults.contains(&Fault::Decay));
+        let Some(node) = world.dice.pick(nodes) else { return false };
+        evidence.rot.push((world.now, node));
+        (0..DECAY_FLIPS).for_each(|_| world.rot(node, FileKind::Data));
+        true
+    }
+
     /// Says whether the budget allowed it.
     pub(super) fn harm(&mut self, world: &mut World, evidence: &mut Evidence, blow: Blow) -> bool {
         let node = blow.node(world);

@@ -45,6 +45,10 @@ impl Salvage {
         copies.iter().filter(|copy| !copy.volumes.is_empty()).map(|copy| copy.group).collect()
     }
 
+    pub(crate) fn volumes(&self, group: GroupId) -> Vec<VolumeId> {
+        self.recovered.ledger.volumes(group)
+    }
+
     /// Makes the store hold a copy's whole image, by applying its unsettled log.
     pub(crate) fn settle(&mut self, group: GroupId) {
         for change in self.recovered.ledger.unsettled(group) {

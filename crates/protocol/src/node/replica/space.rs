@@ -1,0 +1,45 @@
+//! What a shard does when the disk of one of its members is full.
+//!
+//! A full node must keep the space that a checkpoint needs, or it could neither delete a volume nor
+//! restart. So it says that it is full, and from then on no lead admits data to its shards. It also
+//! asks to be removed from them, as a node does that is shutting down. Hosts wait for that handover,
+//! and are told that there is no space only if it does not come.
+
+use std::time::Duration;
+
+use super::Replica;
+use crate::node::host::Cx;
+use crate::sabotage::{self, Bug};
+
+/// How long writes wait for a full member to be removed.
+const HANDOVER_WAIT: Duration = Duration::from_secs(2);
+
+/// What a lead does with writes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum WritePolicy {
+    Admit,
+    Wait,
+    /// Trims are still admitted.
+    RefuseData,
+}
+
+impl Replica {
+    /// Whether our disk is full, and the shard has a member whose disk is not.
+    pub(super) fn leaves_for_lack_of_room(&self, cx: &Cx) -> bool {
+        let has_room = |config| self.mates.members(config).any(|mate| mate.full_since.is_none());
+        cx.host.full && cx.membership().is_some_and(has_room)
+    }
+
+    pub(super) fn write_policy(&self, cx: &mut Cx) -> WritePolicy {
+        if cx.host.nearly_full || cx.host.full {
+            return WritePolicy::RefuseData;
+        }
+        let members = cx.membership().into_iter().flat_map(|config| self.mates.members(config));
+        match members.filter_map(|mate| mate.full_since).min() {
+            _ if sabotage::active(Bug::FillReserve) => WritePolicy::Admit,
+            None => WritePolicy::Admit,
+            Some(since) if cx.has_passed(since + HANDOVER_WAIT) => WritePolicy::RefuseData,
+            Some(_) => WritePolicy::Wait,
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! A node that runs out of space can be given room by deleting a volume.
+//!
+//! b-node-0 has a disk of 256 MiB. Its journal takes 64 MiB, it is full with 64 MiB left, and
+//! staging leaves about 100 MiB.
+
+use std::os::unix::fs::MetadataExt;
+
+use serde_json::json;
+
+use crate::harness::nbd::{ENOSPC, Failure};
+use crate::harness::{Expect, Lab, MIB, eventually, noise};
+
+/// The group `g` has the empty volume `v`, and 80 MiB in the volume `junk`.
+fn lab_with_junk() -> Lab {
+    let lab = Lab::with_volume("1GiB");
+    lab.admin("volume create junk --group g --size 1GiB").succeeds();
+    lab.control("disk-fault b-node-0 small").succeeds();
+    lab.fill("a", "junk", 0, 80 * MIB);
+    eventually("the junk has reached the store", || stored_at_b(&lab) >= 80 * MIB);
+    lab
+}
+
+fn stored_at_b(lab: &Lab) -> u64 {
+    std::fs::metadata(lab.path("lab/b-node-0/data.0")).map_or(0, |file| file.blocks() * 512)
+}
+
+#[test]
+fn a_node_that_fills_up_leaves_with_room_to_restart_and_returns_after_a_deletion() {
+    let lab = lab_with_junk();
+    let (data, mut host) = (noise(1, 64 * MIB), lab.connect("a", "v"));
+    for (index, part) in (0..).zip(data.chunks(MIB as usize)) {
+        host.write(index * MIB, part).unwrap();
+    }
+    lab.wait_for_resync_state("g", "no-room");
+    assert_eq!(lab.group("g")["serving_sites"], json!(["a"]));
+    let more = lab.fill("b", "v", 64 * MIB, MIB);
+
+    lab.control("kill b-node-0").succeeds();
+    lab.control("start b-node-0").succeeds();
+    lab.wait_for_resync_state("g", "no-room");
+    lab.admin("volume delete junk").succeeds();
+    lab.expect_mirrored("g", "v", &[data, more].concat());
+}
+
+#[test]
+fn a_full_node_that_cannot_leave_has_writes_refused_until_a_volume_is_deleted() {
+    let lab = lab_with_junk();
+    lab.control("kill witness-0").succeeds();
+    lab.fill("a", "v", 0, 40 * MIB);
+    let (mut junk, mut end) = (lab.connect("a", "junk"), 80 * MIB);
+    eventually("writes are refused", || {
+        end += MIB;
+        junk.write(end, &noise(end, MIB)) == Err(Failure::Refused(ENOSPC))
+    });
+    lab.admin("volume delete junk").succeeds();
+    let data = lab.fill("a", "v", 0, MIB);
+    lab.expect_contents("b", "v", &data);
+}
+
+#[test]
+fn a_copy_that_is_out_frees_a_deleted_volume_and_keeps_its_old_image_of_the_others() {
+    let lab = lab_with_junk();
+    let old = lab.fill("a", "v", 0, MIB);
+    lab.split(&[("g", "a")]);
+    lab.fill("a", "v", 0, 120 * MIB);
+    lab.control("heal").succeeds();
+    lab.wait_for_resync_state("g", "no-room");
+
+    lab.admin("volume delete junk").succeeds();
+    eventually("the space is free", || stored_at_b(&lab) < 8 * MIB);
+    lab.control("kill a-node-0").succeeds();
+    eventually("site b is promoted", || {
+        let promote = lab.admin("group promote g --site b --accept-data-loss").output();
+        promote.unwrap().status.success()
+    });
+    lab.expect_contents("b", "v", &old);
+}
