@@ -13,7 +13,7 @@ Each write carries a fencing token: the epoch of its attachment, and either its 
 Every member checks the token when it applies the write (`protocol/src/fence/`), and the lead answers with that verdict. The state is part
 of the log, so checkpoints and the resync's handover carry it with no code of their own.
 
-A token takes 3 bytes, or 9 with an attachment, and a byte or two more with a session. The check is one lookup in a map that is empty
+A token takes 3 bytes, or 9 with an attachment, and up to 4 more with a session. The check is one lookup in a map that is empty
 for a shard with no fences, and for an exclusive volume a scan of its sessions, which are usually one or two. It has not been timed.
 
 A refusal is permanent. So the gateway passes it on at once, where other errors wait 1.5 s for the write to expire.
@@ -76,5 +76,5 @@ To skip the second and third for exclusive volumes alone would add a case, and s
 ## How it is checked
 The simulator gives three stormy seeds in ten a volume whose hosts connect, move, are detached and go on writing by their old connections.
 Its checker works out who must be fenced from the order of requests and answers, and also that nobody else is. Each of the nine planted
-bugs was caught within 1,200 seeds. A tenth, numbering writes before the layout's fences, was dropped: a promoted shard has no far lead, so no
-write reaches its sequencer before it has followed the layout. Registering, and going back to shared access, have only unit and end-to-end tests.
+bugs was caught within 3,100 seeds. The rule that the layout's fences are numbered before any write has none. It matters only for a write that a
+far lead forwards, and a shard that has just been promoted has no far lead. Registering, and going back to shared access, have only unit and end-to-end tests.

@@ -142,7 +142,7 @@ pub(crate) enum Error {
     DetachUncommitted { group: Name, volume: Name, host: Name, reason: String },
     #[error(
         "group {group} was not promoted, because its nodes at site {site} have yet to hear which \
-         hosts are fenced; try again"
+         hosts are fenced; start them, or let them reach the manager, and try again"
     )]
     FencesUnheard { group: Name, site: Site },
     #[error(

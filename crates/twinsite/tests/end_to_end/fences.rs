@@ -1,5 +1,7 @@
 //! P10: once a host has been detached or replaced as the exclusive writer, no write of its lands.
 
+use std::io::Write;
+
 use serde_json::{Value, json};
 
 use crate::harness::nbd::{Connection, EIO, Failure, WRITE};
@@ -124,11 +126,22 @@ fn a_fenced_client_that_reconnects_after_its_gateway_died_is_fenced_until_unfenc
 }
 
 #[test]
+fn so_is_one_whose_connection_the_gateway_closed() {
+    let lab = exclusive_lab();
+    let (mut old, _new) = (writer(&lab, "a", 0), writer(&lab, "b", 1));
+    old.socket.write_all(&[0xff; 28]).unwrap();
+    old.expect_hang_up();
+    assert_eq!(write(&mut connect(&lab, "a"), 2), REFUSED);
+}
+
+#[test]
 fn fences_that_only_the_lost_survivor_committed_hold_after_a_promotion() {
     let lab = exclusive_lab();
     lab.admin("volume create w --group g --size 8MiB").succeeds();
     lab.admin("volume attach w --host b-gateway-0").succeeds();
     let (mut replaced, mut detached) = (writer(&lab, "b", 0), lab.connect("b", "w"));
+    lab.admin("volume create x --group g --size 8MiB --access exclusive").succeeds();
+    let mut unfenced = lab.connect("b", "x");
     lab.split(&[("g", "a")]);
     lab.run("qemu-img", &format!("info {}", lab.uri("b", "v")))
         .fails_saying("takes no connection now");
@@ -143,5 +156,6 @@ fn fences_that_only_the_lost_survivor_committed_hold_after_a_promotion() {
         eventually("the site serves", || host.read(0, BLOCK).is_ok());
         assert_eq!(write(host, 2), REFUSED);
     }
+    write(&mut unfenced, 3).unwrap();
     writer(&lab, "b", 3);
 }

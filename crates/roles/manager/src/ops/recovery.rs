@@ -13,7 +13,7 @@ use crate::manager::Manager;
 use crate::rules::fences;
 use crate::rules::health::{self, Evidence};
 use crate::rules::revisions;
-use crate::state::State;
+use crate::state::{Moment, State};
 
 /// The witness takes a moment to miss a survivor that has just been switched off, and to hear from
 /// copies that have just been started, so a refusal stands only once it has lasted this long.
@@ -64,7 +64,7 @@ async fn obtain_grant(
 ) -> Result<Option<String>, Error> {
     let (began, mut older) = (manager.now(), None);
     loop {
-        await_fences(manager, name, group, site).await?;
+        await_fences(manager, name, group, site, began).await?;
         let known = manager.state().config(group).map(|config| config.id.era).unwrap_or_default();
         let promotion =
             Promotion { site, known, accept_older: older.is_some(), emptied: Vec::new() };
@@ -90,12 +90,14 @@ async fn obtain_grant(
 }
 
 /// The copies that are promoted must have the newest layout, which holds the fences that their logs
-/// may lack. They put those into the log before they number a write.
+/// may lack. They put those into the log before they number a write. A node that has just
+/// been started may reach the witness first, so one that is not heard is waited for a while too.
 async fn await_fences(
     manager: &Manager,
     name: &Name,
     id: GroupId,
     site: Site,
+    began: Moment,
 ) -> Result<(), Error> {
     let orders = |state: &State| {
         let Some(group) = state.wanted.get(id) else { return Some(Vec::new()) };
@@ -107,8 +109,12 @@ async fn await_fences(
     let unheard = || Error::FencesUnheard { group: name.clone(), site };
     let orders = manager.until(manager.patience() / 2, orders).await.ok_or_else(unheard)?;
     let obeyed = |state: &State| {
-        let mut in_reach = orders.iter().filter(|(node, _)| state.reports.hears(*node, state.now));
-        in_reach.all(|(node, version)| state.reports.obeyed_by(*node) >= *version).then_some(())
+        let behind = orders.iter().filter(|(node, due)| state.reports.obeyed_by(*node) < *due);
+        let behind = Vec::from_iter(behind.map(|(node, _)| *node));
+        let are_down = behind.len() < orders.len()
+            && state.now - began >= REFUSAL_GRACE
+            && !behind.iter().any(|node| state.reports.hears(*node, state.now));
+        (behind.is_empty() || are_down).then_some(())
     };
     manager.until(manager.patience() / 2, obeyed).await.ok_or_else(unheard)
 }

@@ -3,6 +3,8 @@
 use twinsite_api::admin::{GroupOptions, SetVolume};
 use twinsite_manager::PATIENCE;
 use twinsite_protocol::fence::{Access, AttachmentEpoch, FencePolicy};
+use twinsite_protocol::ids::Site;
+use twinsite_protocol::status::Rule;
 
 use crate::deployment::*;
 
@@ -56,4 +58,25 @@ fn an_old_catalog_takes_back_no_fence_and_attaches_with_a_live_epoch() {
     let policy = committed(&lab);
     assert!(policy.revoked.contains(revoked));
     assert!(!policy.revoked.contains(epoch_of(&lab, "h").unwrap()));
+}
+
+#[test]
+fn a_site_is_not_promoted_before_it_has_heard_of_a_detachment() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.restart_manager(SHORT);
+    let (volume, host) = (name("v"), name("h"));
+    lab.client.attach(&volume, &host).unwrap();
+    lab.nodes.remove(&B0);
+    lab.arbitrate(&[Site::A], Rule::Silence);
+    lab.await_roles();
+    lab.client.detach(&volume, &host).unwrap();
+    lab.nodes.remove(&A0);
+    lab.await_roles();
+
+    assert_refused(lab.client.promote(&name("g"), Site::B, false), "which hosts are fenced");
+    assert_eq!(lab.world().witness_orders, []);
+    lab.start_node(B0);
+    lab.await_roles();
+    lab.client.promote(&name("g"), Site::B, false).unwrap();
+    assert!(lab.world().layouts[&B0].values().all(|layout| !layout.fences.is_empty()));
 }
