@@ -33,6 +33,7 @@ written when the decision was made, so its figures are of that day. The present 
 - [membership-by-reports](membership-by-reports.md): members report, and the witness chooses.
 - [two-faults](two-faults.md): going on without the witness and one node, and the three things that no design can do.
 - [crossed-shards](crossed-shards.md): going on when each site has lost a different shard.
+- [any-member-serves](any-member-serves.md): why a site no longer depends on its lead.
 - [holds-and-handovers](holds-and-handovers.md): why a clean stop keeps no hosts out.
 - [damage-is-remembered](damage-is-remembered.md): two ways in which a log that had lost writes came to look whole.
 - [older-images](older-images.md): promoting what is older than the split, and saying so first.

@@ -252,7 +252,7 @@ impl Config {
         self.members.iter().copied().filter(move |seat| seat.shard == shard)
     }
 
-    /// The copy that takes requests for a shard in a site. It has most of the work, so it is drawn
+    /// The copy that a site's gateways use for a shard, if they can. It has most of the work, so it is drawn
     /// by lot, and every node leads about half of the groups in which it has a sibling.
     pub fn lead(&self, shard: ShardIndex, site: Site) -> Option<NodeId> {
         let draw = |node: &NodeId| Dice::new(u64::from(self.lot) << 32 | u64::from(node.0)).wide();

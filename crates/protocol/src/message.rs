@@ -110,10 +110,20 @@ impl Note {
 /// Whether a copy takes a gateway's requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Route {
-    Open,
+    Open(Preference),
     /// Not now, but it is worth waiting.
     Soon,
     Closed,
+}
+
+/// Which of a site's open copies a gateway should use, the best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Preference {
+    Lead,
+    /// Its writes pass through the lead, which costs one more hop within the site.
+    Sibling,
+    /// Its disk is nearly full, so it takes reads and trims but refuses data.
+    NearlyFull,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -216,7 +226,8 @@ pub struct Opening {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ViewNote {
-    /// From the far lead to the sequencer, which answers each in turn with one of the next two.
+    /// To the member that the sender gets its entries from, which answers each in turn with one of
+    /// the next two.
     Forward {
         entry: Entry,
         expires: Instant,

@@ -1,6 +1,6 @@
 //! The gateway, which takes a host's requests to a copy that can serve them.
 //!
-//! It hides failures by sending a request again, to whichever lead then says that it is open. The
+//! It hides failures by sending a request again, to whichever copy then says that it is open. The
 //! log drops repeats. A write carries an expiry, and an error is given only once that has passed,
 //! so a write that failed cannot land on top of a later one.
 //!

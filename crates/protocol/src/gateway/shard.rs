@@ -109,6 +109,8 @@ pub(super) struct Shard {
     group: GroupId,
     /// What each copy last said on its present connection. Those of our own site come first.
     routes: Vec<(NodeId, Option<Route>)>,
+    /// How many of the copies are in our own site.
+    local_copies: usize,
     routed_until: Instant,
     reprieved_until: Instant,
     last_id: RequestId,
@@ -121,6 +123,7 @@ impl Shard {
         Shard {
             group,
             routes: Vec::new(),
+            local_copies: 0,
             routed_until: now,
             reprieved_until: now,
             last_id: RequestId(0),
@@ -131,6 +134,7 @@ impl Shard {
 
     pub(super) fn reseat(&mut self, now: Instant, links: &mut Links, mut seats: Vec<Seat>) {
         seats.sort_by_key(|seat| seat.site != links.site);
+        self.local_copies = seats.iter().filter(|seat| seat.site == links.site).count();
         for (node, _) in self.routes.clone() {
             if seats.iter().all(|seat| seat.node != node) {
                 self.lose(now, links, node);
@@ -190,8 +194,15 @@ impl Shard {
         self.pending.insert(self.last_id, pending);
     }
 
+    /// The best open copy in our own site, or else in the other.
     fn target(&self) -> Option<NodeId> {
-        self.routes.iter().find(|(_, route)| *route == Some(Route::Open)).map(|(node, _)| *node)
+        let ranked = self.routes.iter().enumerate().filter_map(|(place, entry)| match *entry {
+            (node, Some(Route::Open(preference))) => {
+                Some((place >= self.local_copies, preference, node))
+            }
+            _ => None,
+        });
+        ranked.min().map(|(.., node)| node)
     }
 
     /// Whether waiting for a copy to open is pointless.
@@ -290,6 +301,11 @@ impl Shard {
         id: RequestId,
         reply: Reply,
     ) {
+        let has_better_target = |shard: &Shard| shard.target().is_some_and(|node| node != from);
+        let reply = match reply {
+            Reply::Failed(Failure::NoSpace) if has_better_target(self) => Reply::Retry,
+            reply => reply,
+        };
         let Some(pending) = self.pending.get_mut(&id) else { return };
         let Some((_, sent)) = pending.flight.take_if(|(to, _)| *to == from) else { return };
         links.window(from, pending.class()).complete(pending.cost(), now.since(sent));

@@ -1,7 +1,7 @@
 //! When a read fails, at a gateway whose two nodes are played by hand.
 
 use super::*;
-use crate::message::{Reply, Route};
+use crate::message::{Preference, Reply, Route};
 use crate::time::TICK;
 
 const GROUP: GroupId = GroupId(0);
@@ -10,7 +10,7 @@ const GATEWAY: Peer = Peer::Gateway(GatewayId(0));
 /// What the nodes at the gateway's own site and at the other say, or `None` for a silent one.
 type Routes = [Option<Route>; 2];
 
-const IN_SYNC: Routes = [Some(Route::Open), Some(Route::Closed)];
+const IN_SYNC: Routes = [Some(Route::Open(Preference::Lead)), Some(Route::Closed)];
 const REFUSED: Routes = [Some(Route::Closed), Some(Route::Closed)];
 const OWN_NODE_SILENT: Routes = [None, Some(Route::Closed)];
 const CUT_OFF: Routes = [Some(Route::Closed), None];

@@ -62,9 +62,7 @@ impl Node {
             changed: Set::default(),
             departure: None,
         };
-        for group in node.ledger.groups().collect::<Vec<_>>() {
-            node.wake(now, group);
-        }
+        node.wake_all(now);
         node
     }
 
@@ -112,6 +110,12 @@ impl Node {
             self.with(now, group, Replica::meet_mates);
         }
         self.touch(now, group, |replica, _| replica.stir());
+    }
+
+    fn wake_all(&mut self, now: Instant) {
+        for group in self.ledger.groups().collect::<Vec<_>>() {
+            self.wake(now, group);
+        }
     }
 
     fn with<T>(
@@ -230,12 +234,14 @@ impl Node {
             NodeInput::ResyncLimit(limit) => self.limit_resync(limit),
             NodeInput::Depart => self.departure = Some(Departure::of(self.ledger.groups())),
             NodeInput::FreeSpace(bytes) => self.host.room.free = bytes,
-            NodeInput::NearlyFull(is) => self.host.nearly_full = is,
+            NodeInput::NearlyFull(is) => {
+                if std::mem::replace(&mut self.host.nearly_full, is) != is {
+                    self.wake_all(now);
+                }
+            }
             NodeInput::Full(is) => {
                 if std::mem::replace(&mut self.host.full, is) != is {
-                    for group in self.ledger.groups().collect::<Vec<_>>() {
-                        self.wake(now, group);
-                    }
+                    self.wake_all(now);
                 }
             }
             NodeInput::GivenUpSaved(saved) => {

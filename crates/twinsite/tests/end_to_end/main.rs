@@ -25,6 +25,7 @@ mod resync_bench;
 mod rolling_restart;
 mod rotation;
 mod scrub;
+mod siblings;
 mod space;
 mod splits;
 mod stolen_credentials;

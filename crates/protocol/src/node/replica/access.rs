@@ -7,7 +7,7 @@ use crate::config::{Config, ExposedShard};
 use crate::ids::{Peer, ShardIndex, Site};
 use crate::layout::WhenStale;
 use crate::membership::Fitness;
-use crate::message::{Route, Stance};
+use crate::message::{Preference, Route, Stance};
 use crate::node::host::{Cx, Host};
 use crate::node::ledger::Copy;
 use crate::node::view::OpenView;
@@ -75,7 +75,11 @@ impl Replica {
         let up = |peer| cx.host.sessions.is_up(peer);
         let shard = cx.copy.seat.shard;
         let backed = self.is_backed(config, shard, up);
-        let leads = config.lead(shard, cx.copy.seat.site) == Some(cx.host.id);
+        let preference = match config.lead(shard, cx.copy.seat.site) == Some(cx.host.id) {
+            _ if cx.host.nearly_full => Preference::NearlyFull,
+            true => Preference::Lead,
+            false => Preference::Sibling,
+        };
         // A member that acts as the proposer can remove one other.
         let removable = usize::from(self.petition.ruling_on(config).is_some());
         // No witness can help a group that needs both sites while they are cut apart.
@@ -86,7 +90,7 @@ impl Replica {
                 && self.is_seen_from_outside(config, shard, up));
         if backed || hopeful {
             self.isolated_since = None;
-            return if backed && leads { Route::Open } else { Route::Soon };
+            return if backed { Route::Open(preference) } else { Route::Soon };
         }
         let since = *self.isolated_since.get_or_insert(cx.now);
         match cx.has_passed(since.max(cx.host.sessions.awake_since()) + ISOLATION) {

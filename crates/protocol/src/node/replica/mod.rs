@@ -296,7 +296,7 @@ impl Replica {
         match (from, note) {
             (Peer::Gateway(gateway), Note::Request(id, request)) => {
                 let Some(caller) = cx.host.clients.caller(gateway, id) else { return };
-                let open = self.routes[caller.site.index()] == Route::Open;
+                let open = matches!(self.routes[caller.site.index()], Route::Open(_));
                 match self.view.as_mut().filter(|view| open && view.is_established()) {
                     Some(view) => view.accept(cx, caller, request),
                     None => cx.reply(caller, Reply::Retry),

@@ -3,6 +3,8 @@
 //! The sequencer numbers its own site's writes, and journals and sends each at the same time. The
 //! far lead sends a write to the sequencer, keeps the payload, and gets back only the number. Each
 //! lead passes entries on to the other copies in its site, so a payload crosses the link once.
+//! A site's second copy takes requests too, when a gateway cannot use the lead. It forwards them
+//! through the lead, so writes go up the same tree that entries come down.
 //! Every member tells every other what it has durably, and an entry commits when all have it. From
 //! either site that is one round trip, with the two sites' syncs side by side.
 
@@ -39,11 +41,19 @@ pub(super) enum ViewQuery {
 /// A member said something that makes no sense in this view, which ends it.
 pub(super) struct OutOfStep;
 
+/// Who is waiting for the number of an entry that has been forwarded.
+enum Author {
+    Gateway(Admitted),
+    Member(NodeId),
+}
+
 pub(super) struct OpenView {
     id: View,
     sequencer: NodeId,
     /// The other members, those of this site first.
     others: Vec<NodeId>,
+    /// The member that we get our entries from. The sequencer names itself.
+    upstream: NodeId,
     /// Those that get their entries from us.
     downstream: Vec<NodeId>,
     /// Whether every member is known to have entered it durably.
@@ -51,7 +61,7 @@ pub(super) struct OpenView {
     durable: Option<Index>,
     unsynced: VecDeque<(Lsn, Index)>,
     /// Gateways' entries on their way to the sequencer, in the order sent.
-    forwarded: VecDeque<(Admitted, Entry)>,
+    forwarded: VecDeque<(Author, Entry)>,
     follows_layout: bool,
     service: Service,
     mender: Mender,
@@ -73,12 +83,14 @@ impl OpenView {
         let fed =
             others.iter().filter(|s| s.node != sequencer && feeder(s.site, s.node) == me.node);
         let downstream = fed.map(|seat| seat.node).collect();
+        let upstream = feeder(me.site, me.node);
 
         let lsn = cx.record_and_wait(Step::Enter(id, Box::new(tail)));
         Some(OpenView {
             id,
             sequencer,
             others: others.iter().map(|seat| seat.node).collect(),
+            upstream,
             downstream,
             established: false,
             durable: None,
@@ -94,8 +106,10 @@ impl OpenView {
 
     /// Sends every caller back to its gateway, which tries again in a later view.
     pub(super) fn close(self, cx: &mut Cx) {
-        for (admitted, _) in self.forwarded {
-            admitted.give_up(cx);
+        for (author, _) in self.forwarded {
+            if let Author::Gateway(admitted) = author {
+                admitted.give_up(cx);
+            }
         }
         self.service.close(cx);
         self.mender.close(cx);
@@ -123,10 +137,15 @@ impl OpenView {
             let index = self.number(cx, entry, None);
             return self.service.await_commit(index, admitted);
         }
+        self.forward(cx, Author::Gateway(admitted), entry, expires);
+    }
+
+    /// Sends an entry towards the sequencer, and keeps its payload. `expires` is on our clock.
+    fn forward(&mut self, cx: &mut Cx, author: Author, entry: Entry, expires: Instant) {
         let expires =
-            cx.host.sessions.peer_clock(Peer::Node(self.sequencer)) + expires.since(cx.now);
-        self.send(cx, self.sequencer, ViewNote::Forward { entry: entry.clone(), expires });
-        self.forwarded.push_back((admitted, entry));
+            cx.host.sessions.peer_clock(Peer::Node(self.upstream)) + expires.since(cx.now);
+        self.send(cx, self.upstream, ViewNote::Forward { entry: entry.clone(), expires });
+        self.forwarded.push_back((author, entry));
     }
 
     /// As the sequencer, appends a gateway's entry. The layout's fences go first, since a log that
@@ -163,22 +182,28 @@ impl OpenView {
         let sequencing = self.sequencer == cx.host.id;
         match note {
             ViewNote::Forward { entry: entry @ (Entry::Write(_) | Entry::Session(_)), expires }
-                if sequencing =>
+                if self.downstream.contains(&from) =>
             {
-                match has_expired(cx, expires) {
-                    true => self.send(cx, from, ViewNote::Expired),
-                    false => _ = self.number(cx, entry, Some(from)),
+                match (sequencing, has_expired(cx, expires)) {
+                    (true, true) => self.send(cx, from, ViewNote::Expired),
+                    (true, false) => _ = self.number(cx, entry, Some(from)),
+                    // Answers must keep their order, so even one that has expired goes on.
+                    (false, _) => self.forward(cx, Author::Member(from), entry, expires),
                 }
             }
             ViewNote::Numbered(index) if index == next => {
-                let (admitted, entry) = self.forwarded.pop_front().ok_or(OutOfStep)?;
-                self.append(cx, entry, None);
-                self.service.await_commit(index, admitted);
+                match self.forwarded.pop_front().ok_or(OutOfStep)? {
+                    (Author::Gateway(admitted), entry) => {
+                        self.append(cx, entry, None);
+                        self.service.await_commit(index, admitted);
+                    }
+                    (Author::Member(node), entry) => _ = self.append(cx, entry, Some(node)),
+                }
             }
-            ViewNote::Expired => {
-                let (admitted, _) = self.forwarded.pop_front().ok_or(OutOfStep)?;
-                self.service.turn_back(cx, admitted);
-            }
+            ViewNote::Expired => match self.forwarded.pop_front().ok_or(OutOfStep)?.0 {
+                Author::Gateway(admitted) => self.service.turn_back(cx, admitted),
+                Author::Member(node) => self.send(cx, node, ViewNote::Expired),
+            },
             ViewNote::Append(index, entry) if index == next && !sequencing => {
                 self.append(cx, entry, None);
             }

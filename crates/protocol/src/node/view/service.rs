@@ -1,4 +1,4 @@
-//! A lead's queues: requests waiting for a lease, for room, or for entries to commit.
+//! A serving copy's queues: requests waiting for a lease, for room, or for entries to commit.
 
 use std::collections::VecDeque;
 

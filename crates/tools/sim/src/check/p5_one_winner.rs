@@ -61,15 +61,12 @@ pub(crate) fn on_succession(evidence: &Evidence, group: GroupId, new: &Config) -
     Ok(())
 }
 
-/// A lead has stopped serving by the time the group goes on without it.
+/// A copy has stopped serving by the time the group goes on without it.
 pub(crate) fn on_copy(evidence: &Evidence, copy: &CopyStatus) -> Verdict {
     let (seat, newest) = (copy.seat, evidence.membership(copy.group).newest());
-    let leads = |config: &Config| config.lead(seat.shard, seat.site) == Some(seat.node);
     require!(
-        newest.has(seat.node)
-            || copy.state != CopyState::Serving
-            || !copy.config.as_ref().is_some_and(leads),
-        "P5 a removed lead still serves",
+        newest.has(seat.node) || copy.state != CopyState::Serving,
+        "P5 a removed copy still serves",
         "{:?} {seat:?} under {newest:?}",
         copy.group
     );
