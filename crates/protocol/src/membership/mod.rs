@@ -60,7 +60,7 @@ pub struct Report {
     /// Members of its shard that it cannot work with.
     pub suspects: Few<NodeId>,
     /// Whether it is connected to any of the group's copies at the other site. It finds that out only
-    /// while it has suspects, or neither site has every shard.
+    /// while it has suspects, or some site has only part of the group.
     pub reaches_other_site: bool,
     /// The run of each member that it last worked with.
     pub met: Few<(NodeId, Boot)>,

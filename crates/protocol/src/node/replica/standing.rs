@@ -40,10 +40,15 @@ impl Replica {
     /// Shards talk to one another while a member acts as the proposer, and to show that the link
     /// between the sites works while the group may have to do with part of each.
     pub(super) fn connect_to_other_shards(&mut self, cx: &mut Cx) {
-        let needed = self.petition.needs_member(cx)
-            || self.suspects_a_mate
-            || cx.membership().is_some_and(Config::is_crossed);
+        let needed = self.petition.needs_member(cx) || self.may_need_other_site(cx);
         self.other_shards.connect(cx, needed);
+    }
+
+    /// Whether one more change could leave the group with no site that has every shard.
+    fn may_need_other_site(&self, cx: &Cx) -> bool {
+        let is_uneven =
+            |config: &Config| !config.exposed.is_empty() && config.sole_site().is_none();
+        self.suspects_a_mate || cx.membership().is_some_and(is_uneven)
     }
 
     /// The group's copies at the site other than `ours` that this copy keeps connections to.
@@ -212,8 +217,7 @@ impl Replica {
         };
         self.suspects_a_mate = cx.membership().is_some() && !suspects.is_empty();
         self.connect_to_other_shards(cx);
-        let needs_link = self.suspects_a_mate || cx.membership().is_some_and(Config::is_crossed);
-        let reaches_other_site = needs_link
+        let reaches_other_site = self.may_need_other_site(cx)
             && self.other_site(cx.copy.seat.site).any(|peer| cx.host.sessions.is_up(peer));
         let allegiance = &cx.copy.allegiance;
         let wish = cx.membership().and_then(|config| Wish::unmet(&cx.copy.layout, config));
