@@ -67,6 +67,7 @@ digests, and exported extents carry no checksum. The hello and the witness's and
 The [fault model](../crates/io/storage/src/disk/sim/mod.rs) now has one file rolled back, lost or truncated, and dropped and misplaced writes. They are
 applied after the fact, by putting back what an earlier clone of the disk held, so an old file may also come from before the disk was replaced.
 A fault in one copy of the checkpoint or map, or a lost marker, must be harmless. It takes nothing from the budget, and so strikes lone survivors too.
+A calamity may also leave every copy with a bad file at once, if recovery reports it. Hosts may then get errors, but no wrong data.
 Hosts write sectors that end in their own CRC, real journal batches and index pages, and zeros. A new check compares each recovery with what the journal had
 made durable: nothing may be lost in silence, nothing invented, and no sound disk called damaged.
 

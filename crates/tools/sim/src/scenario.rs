@@ -220,8 +220,13 @@ impl Scenario {
     pub(crate) fn bad_files(dice: &mut Dice) -> Scenario {
         let topology = Topology { nodes: dice.one_of(&[2, 2, 4]), gateways: 2, witnesses: 1 };
         let layout = draw_layout(dice, 0, topology, 1);
-        let others =
-            [Fault::BadRedundantFile, Fault::OldNodeDisk, Fault::EmptyNodeDisk, Fault::Blackout];
+        let others = [
+            Fault::BadRedundantFile,
+            Fault::OldNodeDisk,
+            Fault::EmptyNodeDisk,
+            Fault::Blackout,
+            Fault::Calamity,
+        ];
         let others = Fault::CLEAN.into_iter().chain(others).filter(|_| dice.chance(0.2));
         let faults = others.chain([Fault::BadFile, Fault::BadFile, Fault::PowerLoss]).collect();
         let (gap, ambush) = (dice.spread(ms(1500)..=ms(4000)), dice.one_of(&[0.0, 0.02, 0.06]));

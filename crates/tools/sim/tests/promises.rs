@@ -28,6 +28,7 @@ fn every_promise_holds() {
         "record Step.Missed.Unsent",
         "record Step.Staging.Delete",
         "answer NoSpace",
+        "fate BadFile",
         "fate RolledBack",
         "fate RottenJournal",
         "promotion Examined",

@@ -9,13 +9,13 @@ use twinsite_protocol::ids::{GroupId, NodeId, Peer, Site};
 use twinsite_storage::{FileKind, SimDisk};
 
 use super::budget::{Harm, rollback_shows};
-use super::{Blow, Nemesis, Step};
+use super::{Blow, Nemesis, Step, files};
 use crate::agenda::ms;
 use crate::coverage::Mark;
 use crate::evidence::Evidence;
 use crate::topology::{Name, site_of};
 use crate::trace::trace;
-use crate::world::{Death, World};
+use crate::world::{Death, FileDamage, World};
 
 /// How long after the storm the operator leaves the groups to themselves.
 const PATIENCE: Duration = ms(6000);
@@ -29,12 +29,15 @@ enum Fate {
     Restarted,
     RottenData,
     RottenJournal,
+    /// One file is old, lost or miswritten, in a way that recovery reports.
+    BadFile,
     RolledBack,
     Wiped,
 }
 
 impl Fate {
-    const RUINS: [Fate; 4] = [Fate::RottenData, Fate::RottenJournal, Fate::RolledBack, Fate::Wiped];
+    const RUINS: [Fate; 5] =
+        [Fate::RottenData, Fate::RottenJournal, Fate::BadFile, Fate::RolledBack, Fate::Wiped];
 }
 
 impl Nemesis {
@@ -71,7 +74,9 @@ impl Nemesis {
                 self.fell(world, [Peer::Node(node)], Death::PowerLoss, until);
             }
             let backup = world.dice.pick(&backups).map(|index| &self.snapshots[*index]);
-            if befall(world, evidence, node, fate, backup.map(|it| &it.nodes[node.0 as usize])) {
+            let backup = backup.map(|it| &it.nodes[node.0 as usize]);
+            let damage = self.draw_damage(world, node);
+            if befall(world, evidence, node, fate, backup, damage) {
                 trace!(world, "fault", "{} is {fate:?}", Name::from(node));
                 world.coverage.count(Mark::of("fate", &fate));
             }
@@ -102,6 +107,7 @@ fn befall(
     node: NodeId,
     fate: Fate,
     backup: Option<&SimDisk>,
+    damage: FileDamage,
 ) -> bool {
     let intact = world.copy_disk(node);
     match fate {
@@ -115,13 +121,22 @@ fn befall(
         Fate::RolledBack => world.swap_disk(node, backup),
         Fate::Wiped => world.swap_disk(node, None),
         Fate::RottenJournal => evidence.rot.push((world.now, node)),
+        Fate::BadFile => {
+            evidence.rot.push((world.now, node));
+            let kind = world.dice.one_of(&files::KINDS);
+            files::inflict(world, node, kind, damage);
+        }
     }
     // Rot in the last batch alone cannot be told from a torn write.
     let mut flip = |_| {
         world.rot(node, FileKind::Journal);
         world.salvage(node).is_damaged()
     };
-    let shows = fate != Fate::RottenJournal || (0..FLIPS_MAX).any(&mut flip);
+    let shows = match fate {
+        Fate::RottenJournal => (0..FLIPS_MAX).any(&mut flip),
+        Fate::BadFile => world.salvage(node).is_damaged(),
+        _ => true,
+    };
     let held = world.salvage(node).into_groups();
     let has_images = evidence.groups().all(|group| held.contains(&group));
     if !shows || (fate != Fate::Wiped && !has_images) {

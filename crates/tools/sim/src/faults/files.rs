@@ -11,6 +11,10 @@ use crate::agenda::Time;
 use crate::evidence::Evidence;
 use crate::world::{Death, FileDamage, World};
 
+/// What a node cannot lose without harm. For the checkpoint, that takes both copies.
+pub(super) const KINDS: [FileKind; 4] =
+    [FileKind::Data, FileKind::Index, FileKind::Journal, FileKind::Checkpoint];
+
 impl Nemesis {
     /// Damages what the node has only one copy of. Says whether the budget allowed it.
     pub(super) fn damage_file(
@@ -23,22 +27,13 @@ impl Nemesis {
         if !self.budget.spend(Harm::Rot(node), world, evidence) {
             return false;
         }
-        let kinds = [FileKind::Data, FileKind::Index, FileKind::Journal, FileKind::Checkpoint];
-        let (kind, damage) = (world.dice.one_of(&kinds), self.draw_damage(world, node));
+        let (kind, damage) = (world.dice.one_of(&KINDS), self.draw_damage(world, node));
         let in_store = matches!(kind, FileKind::Data | FileKind::Index);
         // A running node reads only its store, and has its files open. The rest matters at a start.
         if !(in_store && damage.fault.is_in_one_write()) {
             self.fell(world, [Peer::Node(node)], Death::PowerLoss, blow.until);
         }
-        if kind == FileKind::Checkpoint {
-            // One copy alone would be a redundant file.
-            let first = world.dice.within(0..=1);
-            world.damage_file(node, FileId::Checkpoint(first), &damage);
-            let fault = FileFault::RolledBack;
-            world.damage_file(node, FileId::Checkpoint(1 - first), &FileDamage { fault, ..damage });
-        } else if let Some(file) = world.pick_file(node, kind) {
-            world.damage_file(node, file, &damage);
-        }
+        inflict(world, node, kind, damage);
         // An old checkpoint refers to blocks that have since been reused.
         if kind != FileKind::Journal {
             evidence.rot.push((world.now, node));
@@ -59,7 +54,7 @@ impl Nemesis {
         true
     }
 
-    fn draw_damage(&self, world: &mut World, node: NodeId) -> FileDamage {
+    pub(super) fn draw_damage(&self, world: &mut World, node: NodeId) -> FileDamage {
         let snapshot = world.dice.pick(&self.snapshots);
         let (taken, old) = snapshot.map_or((Time::ZERO, SimDisk::new()), |snapshot| {
             (snapshot.taken, snapshot.nodes[node.0 as usize].clone())
@@ -69,5 +64,17 @@ impl Nemesis {
             false => world.dice.one_of(&FileFault::ALL),
         };
         FileDamage { fault, old, taken }
+    }
+}
+
+/// Damages one file of that kind. With the checkpoint, it also rolls back the other copy.
+pub(super) fn inflict(world: &mut World, node: NodeId, kind: FileKind, damage: FileDamage) {
+    if kind == FileKind::Checkpoint {
+        let first = world.dice.within(0..=1);
+        world.damage_file(node, FileId::Checkpoint(first), &damage);
+        let fault = FileFault::RolledBack;
+        world.damage_file(node, FileId::Checkpoint(1 - first), &FileDamage { fault, ..damage });
+    } else if let Some(file) = world.pick_file(node, kind) {
+        world.damage_file(node, file, &damage);
     }
 }
