@@ -25,3 +25,7 @@ The free space is also measured after every eighth of a journal, since a small j
 The copy also takes the volume out of its own table, so that after a promotion it cannot serve zeros. A sibling promoted with it may still have the volume, so a member
 has such deletions logged in its next view. P4 holds for every volume that the copy still lists. The simulator did not catch the planted
 bug here at first, because it skipped volumes as soon as their deletion was ordered. It now checks a volume for as long as the copy lists it.
+
+## When something else fills the disk
+No threshold helps then. A full node soon has nothing unsaved, so it needs only the space for a small checkpoint, and a ballast file of an eighth of the
+journal keeps that. Ballast of the journal's whole size would also cover a busy node whose disk is filled at a stroke, but would double what an empty node takes.

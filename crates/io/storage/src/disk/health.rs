@@ -53,6 +53,10 @@ impl Health {
         });
     }
 
+    pub(crate) fn is_waiting_for_space(&self) -> bool {
+        self.update(|state| state.waiting_for_space > 0)
+    }
+
     /// Fails every operation from now on, and those that are waiting.
     pub(crate) fn close(&self) {
         self.update(|state| state.closed = true);

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use twinsite_protocol::store::Unencoded;
 
+use super::ballast::Ballast;
 use super::journaler::JournalJob;
 use super::lock;
 use super::threads::Context;
@@ -35,6 +36,7 @@ pub(super) struct Checkpointer {
     pub(super) sealed: Receiver<(Sealed, Unencoded)>,
     pub(super) marks: Receiver<Mark>,
     pub(super) journal: Sender<JournalJob>,
+    pub(super) ballast: Ballast,
 }
 
 impl Checkpointer {
@@ -47,6 +49,7 @@ impl Checkpointer {
                     let began = Instant::now();
                     self.save(&mut context, sealed, &state)?;
                     (saved_at, took) = (Instant::now(), began.elapsed());
+                    self.ballast.restore();
                 }
                 Err(RecvTimeoutError::Disconnected) => break,
                 Err(RecvTimeoutError::Timeout) => {}
@@ -123,7 +126,13 @@ mod tests {
         let store = Arc::new(Mutex::new(empty));
         let ((to_saver, sealed), (to_marks, marks)) = (channel(), channel());
         let (journal, jobs) = channel();
-        let saver = Checkpointer { store: store.clone(), sealed, marks, journal };
+        let saver = Checkpointer {
+            store: store.clone(),
+            sealed,
+            marks,
+            journal,
+            ballast: Ballast::new(dir.path(), 0),
+        };
         threads.spawn("checkpoint", |context| saver.run(context, WarmUp::new(0))).unwrap();
 
         let (volume, extents) = (VolumeId(0), vec![Extent::of_blocks(0..2)]);

@@ -12,6 +12,7 @@
 //! loop: the node limits its queries and the bytes that it has not seen synced, every change comes
 //! from a record, and the journal cannot lap the checkpoint.
 
+mod ballast;
 mod checkpointer;
 mod gauge;
 mod journaler;
@@ -32,6 +33,7 @@ use twinsite_protocol::node::{Ledger, NodeInput, Record};
 use twinsite_protocol::store::{StoreOp, Unencoded};
 use twinsite_vigil::Vigil;
 
+use self::ballast::Ballast;
 use self::checkpointer::Checkpointer;
 use self::journaler::{JournalJob, Journaler};
 use self::readers::Readers;
@@ -134,14 +136,18 @@ impl Engine {
         deliver: threads::Deliver,
     ) -> Result<(Engine, Ledger, Lsn), OpenError> {
         let mut threads = Threads::new(Folder::lock(&options.dir)?, deliver);
-        threads.spawn("watchdog", |context| watchdog::run(&context, options.disk_faults_file))?;
-
         let geometry = Geometry::PRODUCTION;
         let geometry =
             options.journal_bytes.map_or(geometry, |len| geometry.with_journal_bytes(len));
+        let ballast = Ballast::new(&options.dir, geometry.journal_bytes);
+        let (to_release, faults_file) = (ballast.clone(), options.disk_faults_file);
+        threads
+            .spawn("watchdog", move |context| watchdog::run(&context, &to_release, faults_file))?;
+
         let seed = RandomState::new().hash_one(options.node);
         let Recovered { ledger, last, damaged, journal, store } =
             recover(&mut threads.context().disk, geometry, options.node, seed)?;
+        ballast.restore();
         if damaged {
             tracing::error!(
                 kept = last.0 - 1,
@@ -152,8 +158,13 @@ impl Engine {
         let ((to_journal, jobs), (to_marks, marks)) = (channel(), channel());
         let journaler = Journaler { journal, jobs, marks: to_marks, vigil: options.vigil };
         let (store, (to_saver, sealed)) = (Arc::new(Mutex::new(store)), channel());
-        let saver =
-            Checkpointer { store: store.clone(), sealed, marks, journal: to_journal.clone() };
+        let saver = Checkpointer {
+            store: store.clone(),
+            sealed,
+            marks,
+            journal: to_journal.clone(),
+            ballast,
+        };
         threads.spawn("journal", |context| journaler.run(context))?;
         let warm_up = WarmUp::new(geometry.journal_bytes);
         threads.spawn("checkpoint", |context| saver.run(context, warm_up))?;

@@ -1,17 +1,25 @@
-//! Keeps time for [`Health`], and tells it which faults a test wants.
+//! Keeps time for [`Health`], tells it which faults a test wants, and releases the ballast.
 
 use std::path::{Path, PathBuf};
 
 use twinsite_settings::DiskFaults;
 
+use super::ballast::Ballast;
 use super::threads::Context;
 use crate::disk::{DiskError, Health};
 
-pub(super) fn run(context: &Context, faults_file: Option<PathBuf>) -> Result<(), DiskError> {
+pub(super) fn run(
+    context: &Context,
+    ballast: &Ballast,
+    faults_file: Option<PathBuf>,
+) -> Result<(), DiskError> {
     let mut faults = DiskFaults::default();
     while !context.is_stopped() {
         faults = faults_file.as_deref().and_then(read_faults).unwrap_or(faults);
         context.health.tick(faults);
+        if context.health.is_waiting_for_space() {
+            ballast.release();
+        }
         std::thread::park_timeout(Health::TICK);
     }
     Ok(())

@@ -188,6 +188,31 @@ fn a_full_or_hung_disk_stalls_until_it_works_again() {
 }
 
 #[test]
+fn the_ballast_goes_when_the_disk_is_full_and_returns_with_a_restart_or_a_checkpoint() {
+    let dir = tempfile::tempdir().unwrap();
+    let ballast = || std::fs::metadata(dir.path().join("node/ballast")).map_or(0, |it| it.blocks());
+    let wait_until = |present: bool| {
+        let began = std::time::Instant::now();
+        while (ballast() > 0) != present {
+            assert!(began.elapsed() < PATIENCE, "the ballast never became present: {present}");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    };
+    let mut node = Node::open(dir.path());
+    assert!(ballast() > 0);
+    inject(dir.path(), DiskFaults { full: true, ..DiskFaults::default() });
+    node.append_until(|input| matches!(input, NodeInput::DiskStalled(true))).unwrap();
+    wait_until(false);
+    drop(node);
+    inject(dir.path(), DiskFaults::default());
+    let mut node = Node::open(dir.path());
+    assert!(ballast() > 0);
+    std::fs::remove_file(dir.path().join("node/ballast")).unwrap();
+    node.checkpoint();
+    wait_until(true);
+}
+
+#[test]
 fn with_both_checkpoints_rotten_it_starts_empty_and_keeps_the_old_files() {
     let dir = tempfile::tempdir().unwrap();
     let file = |name: &str| dir.path().join("node").join(name);
