@@ -181,3 +181,32 @@ impl OpenView {
         mended
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::extent::{Content, SECTOR};
+    use crate::ids::{Boot, GatewayId};
+    use crate::log::{Origin, RequestId, Write};
+
+    #[test]
+    fn a_write_takes_only_its_own_sectors_out_of_a_repair() {
+        let (volume, extents) =
+            (VolumeId(1), vec![Extent::of_blocks(0..1), Extent::of_blocks(5..6)]);
+        let job = Job { caller: None, volume, extents, tried: 0, changed: false };
+        let mut mender = Mender { jobs: [job].into() };
+        let origin = Origin {
+            gateway: GatewayId(0),
+            boot: Boot(0),
+            id: RequestId(1),
+            low_water: RequestId(0),
+        };
+        let piece = Piece { offset: SECTOR, content: Content::Zero(SECTOR) };
+        let write = Write { origin, volume, token: Default::default(), piece, first: true };
+        mender.watch(&Entry::Write(write));
+
+        let before = Extent { offset: 0, len: SECTOR };
+        let after = Extent { offset: 2 * SECTOR, len: BLOCK - 2 * SECTOR };
+        assert_eq!(mender.jobs[0].extents, [before, after, Extent::of_blocks(5..6)]);
+    }
+}
