@@ -1,13 +1,16 @@
-//! Two members restart, the one at site a on an old disk. Whether they go on depends on the other.
+//! Two members restart on disks that differ. Whether and how they go on depends on both.
 
 mod common;
 
 use std::time::Duration;
 
 use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer, VolumeId, WitnessId};
-use twinsite_protocol::log::{Entry, View};
-use twinsite_protocol::node::{Ledger, Node, NodeInput, NodeOptions, NodeOutput, Record, Step};
-use twinsite_protocol::status::{CopyState, Wait};
+use twinsite_protocol::log::{Entry, Index, View};
+use twinsite_protocol::message::StagingId;
+use twinsite_protocol::node::{
+    Ledger, Node, NodeInput, NodeOptions, NodeOutput, Record, StagingStep, Step,
+};
+use twinsite_protocol::status::{CopyState, CopyStatus, Wait};
 use twinsite_protocol::time::{Instant, TICK};
 use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
@@ -32,6 +35,10 @@ fn disk(node: NodeId, entries: u64) -> Ledger {
 
 /// Starts the nodes on these disks, and returns how they stand five seconds later.
 fn run(now: &mut Instant, witness: &mut Witness, disks: [Ledger; 2]) -> [CopyState; 2] {
+    run_for_status(now, witness, disks).map(|status| status.state)
+}
+
+fn run_for_status(now: &mut Instant, witness: &mut Witness, disks: [Ledger; 2]) -> [CopyStatus; 2] {
     let mut disks = disks.into_iter();
     let mut nodes = NODES.map(|id| {
         let seed = now.0 + u64::from(id.0);
@@ -49,7 +56,7 @@ fn run(now: &mut Instant, witness: &mut Witness, disks: [Ledger; 2]) -> [CopySta
         NODES.into_iter().for_each(|id| poll_node(*now, id, &mut nodes, witness));
         poll_witness(*now, &mut nodes, witness);
     }
-    nodes.map(|node| node.status(*now).remove(0).state)
+    nodes.map(|node| node.status(*now).remove(0))
 }
 
 fn poll_node(now: Instant, id: NodeId, nodes: &mut [Node; 2], witness: &mut Witness) {
@@ -100,4 +107,22 @@ fn a_damaged_log_is_not_vouched_for_by_one_that_was_levelled_from_it() {
     let mut damaged = disk(NODES[1], 3);
     damaged.apply(&Record::Damaged, &mut Vec::new());
     assert_eq!(beside_an_old_disk(damaged), NODES.map(|_| CopyState::Waiting(Wait::Promotion)));
+}
+
+/// As after a promotion of two copies, with a catalog that has forgotten the deletion.
+#[test]
+fn a_volume_that_one_member_freed_while_it_was_out_is_deleted_at_all() {
+    for freed_at in NODES {
+        let mut disks = NODES.map(|node| disk(node, 2));
+        let begin = StagingStep::Begin { id: StagingId(1), committed: Index(2) };
+        for step in [begin, StagingStep::Delete(VolumeId(0))] {
+            let record = Record::Step(GROUP, Step::Staging(step));
+            disks[freed_at.0 as usize].apply(&record, &mut Vec::new());
+        }
+        let mut now = Instant(0);
+        let mut witness = Witness::new(WITNESS, 2, Vec::new(), now);
+        for status in run_for_status(&mut now, &mut witness, disks) {
+            assert_eq!(status.volumes, [(VolumeId(1), 4096)], "freed at {freed_at:?}");
+        }
+    }
 }

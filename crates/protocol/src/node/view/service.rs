@@ -195,9 +195,9 @@ impl OpenView {
         // Leases are renewed for all groups at once, so nobody wakes this one to say so.
         let wanted =
             !service.new_writes.iter().all(Lines::is_empty) || !service.new_reads.is_empty();
-        if !may_serve
-            && self.established
-            && (wanted || !self.follows_layout && self.sequencer == cx.host.id)
+        let has_changes_to_log =
+            self.sequencer == cx.host.id || !cx.copy.log.deleted_early().is_empty();
+        if !may_serve && self.established && (wanted || !self.follows_layout && has_changes_to_log)
         {
             cx.wake_at(cx.now + TICK);
         }
