@@ -28,6 +28,11 @@ A site may hold part of a group whenever that gives up no ordered image.
 4. **A promotion takes the other site's image of each shard that the chosen site lacks.** The shards then stand at different moments, so this needs
    `--accept-older-image`. A shard with no image anywhere can start again empty, but only after its volumes have been deleted, so that no volume reads as zeros by surprise.
 
+## What the simulator found
+Site b lost shard 0's disk, and came back with shard 1 alone. While shard 0 was being rebuilt, site a lost shard 1's disk. Both shards had a current copy, yet
+shard 1 never served again: 83 of 600 seeds of `--scenario availability` failed. Shard 0's copy at site a had no other member to complain of, so it neither connected to the other shard nor said that it
+reached site b, and the witness took that for a split. Copies now keep those connections whenever a site holds only part of the group.
+
 ## What remains
 Suppose that the second disk fails while the first node is still down, and more than a second after it. Its shard's copy at the other site has then left with its site. The operator
 must promote, and loses that shard's writes since the first failure. `status` shows them as at risk all that time. Two copies a site avoid this.
