@@ -111,7 +111,7 @@ impl Petition {
 
     pub(super) fn pledge(&mut self, cx: &mut Cx, pledge: Pledge) {
         if let Pledge::Swear(term) = pledge {
-            self.takeover = self.takeover.after_oath(term);
+            self.takeover = self.takeover.after_oath(term, cx.copy.allegiance.witness_term);
             (self.ruling, self.undecided_since, self.answered) = (None, None, Poll(0));
             self.repeat_progress();
         }

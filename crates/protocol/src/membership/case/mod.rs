@@ -75,6 +75,8 @@ struct Testimony {
     live: bool,
     /// The runs of this node that have sworn to the present term.
     oaths: Few<Boot>,
+    /// The same for [`Case::previous_term`].
+    previous_oaths: Few<Boot>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -171,12 +173,14 @@ impl Case {
             (self.term, self.phase) = (None, Phase::Swearing);
         }
         let old = self.testimonies.get_mut(node);
-        let mut oaths = old.map(|old| std::mem::take(&mut old.oaths)).unwrap_or_default();
+        let (mut oaths, previous_oaths) = old
+            .map(|old| (std::mem::take(&mut old.oaths), std::mem::take(&mut old.previous_oaths)))
+            .unwrap_or_default();
         if report.sworn.is_some() && report.sworn == self.term && !oaths.contains(&report.boot) {
             oaths.insert(0, report.boot);
             oaths.truncate(OATHS_KEPT);
         }
-        self.testimonies.insert(node, Testimony { report, live: true, oaths });
+        self.testimonies.insert(node, Testimony { report, live: true, oaths, previous_oaths });
     }
 
     /// The connection to `node` has closed. Its oath stands.

@@ -47,7 +47,8 @@ impl Case {
         (self.phase, self.poll, self.epoch) = (Phase::Swearing, Poll(0), 0);
         self.deposed = false;
         for testimony in self.testimonies.values_mut() {
-            testimony.oaths.clear();
+            let oaths = std::mem::take(&mut testimony.oaths);
+            testimony.previous_oaths = self.previous_term.map(|_| oaths).unwrap_or_default();
         }
     }
 
@@ -94,6 +95,22 @@ impl Case {
         in_force.members.iter().all(|seat| self.oath(seat.node).is_some())
             || !in_force.could_go_on_with(|node| !self.oath(node).is_some_and(is_reliable))
             || in_force.could_go_on_with(|node| self.oath(node).is_some_and(has_returned))
+            || in_force.could_go_on_with(|node| self.continues_previous_term(node))
+    }
+
+    /// Whether the present run of `node` swore to the previous term, and to no other witness's since.
+    /// If such nodes could go on by themselves, then any quorum in between contained one of them. The
+    /// present term is then as good as the previous one, even if a takeover was begun and not finished.
+    fn continues_previous_term(&self, node: NodeId) -> bool {
+        let Some((report, testimony)) = self.oath(node).zip(self.testimonies.get(node)) else {
+            return false;
+        };
+        let left = match report.takeover {
+            Takeover::Incomplete(left) => Some(left),
+            Takeover::Ending(left) => left,
+            Takeover::None | Takeover::Complete(_) => None,
+        };
+        left == self.previous_term && testimony.previous_oaths.contains(&report.boot)
     }
 
     /// A member has no memory of its own, so it counts only the nodes that are trusted. It does
@@ -167,12 +184,17 @@ impl Case {
     pub(super) fn oaths_cover(&self, winners: &[Seat], answered: impl Fn(&Report) -> bool) -> bool {
         let Some(in_force) = &self.in_force else { return false };
         let reports = || winners.iter().filter_map(|seat| self.present(seat.node));
+        let is_continued = winners.iter().all(|seat| self.continues_previous_term(seat.node));
         let may_be_unsworn = |node| {
-            let oaths = self.testimonies.get(node).map_or(&[][..], |it| &it.oaths);
+            let has_sworn = |boot| {
+                self.testimonies.get(node).is_some_and(|it| {
+                    it.oaths.contains(boot) || is_continued && it.previous_oaths.contains(boot)
+                })
+            };
             let mut runs_met = reports().flat_map(|it| &it.met).filter(|(met, _)| *met == node);
             winners.iter().all(|seat| seat.node != node)
                 && !self.present(node).is_some_and(&answered)
-                && runs_met.any(|(_, boot)| !oaths.contains(boot))
+                && runs_met.any(|(_, boot)| !has_sworn(boot))
         };
         let returned = |it: &Report| it.takeover == Takeover::Ending(self.previous_term);
         sabotage::active(Bug::SkipOaths)
