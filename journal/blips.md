@@ -27,7 +27,7 @@ shown the trouble, since a dialler learns at once when one of those is healed. T
 - **Let the gateway wait (chosen).** A silent copy is given 1.5 s instead of 1, which a write in flight had to wait anyway, for its
   expiry. If every copy is in touch, and yet all refuse, a shard that was open has a **reprieve** of 2 s.
 
-In the simulator, with two copies a site, one pair of nodes was cut for 0.6 to 1 s (`--blips`). Of 3,000 seeds, 1,007 split with
+In the simulator, with two copies a site, one pair of nodes was cut for 0.6 to 1 s (`--scenario blips`). Of 3,000 seeds, 1,007 split with
 no extra time and 2 with 0.3 s. With 0.4 s none of 20,000 did.
 
 With one node a site there is no other to hear, and the rest must do. Two groups, one that forwards and one that refuses, each with 500 requests a second at the site that loses. Six blips for each row,

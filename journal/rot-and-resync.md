@@ -5,7 +5,7 @@ again once mended, but nothing waited for that. The freeze before a seal ends th
 joiner could be admitted without a sector that a member had, and a move could then retire that member.
 
 **How we knew.** By reasoning at first: 20,000 ordinary seeds showed nothing. They flip at most four bits, and their
-checker looked only at the end, when reads had mended everything. `twinsite-sim --decay` flips 40 while copies move, and
+checker looked only at the end, when reads had mended everything. `twinsite-sim --scenario decay` flips 40 while copies move, and
 a new checker compares each joiner with the older members as its store takes the staged layer in. 195 of 6,000 seeds
 failed that check before the fix, and none after. In 431 a joiner is still admitted with a sector that it cannot read,
 because no member can or because of rot in its own old image, and those resyncs end.

@@ -76,7 +76,7 @@ Seeds 0 to 999,999 are 16.5 billion events and 6,900 simulated hours, and take a
 | 2 | Large writes timed out on a slow disk | A larger drip; and the simulator's batches were too small to carry the load at all |
 | 2 | A rollback that the witness had not yet heard of, or not yet saved | Undetectable. The simulator no longer causes it, and docs/promises.md names it |
 
-The second run (`0a5af76`) failed 3, and 50,000 seeds with `--decay` failed none:
+The second run (`0a5af76`) failed 3, and 50,000 seeds with `--scenario decay` failed none:
 - A source that took over again resumed a layer in which another had staged a lost block. Fixed.
 - A write was taken 1.01 s into an isolation, where the checker allows 1 s. A cut had just healed and delivered heartbeats
   from a witness that had died meanwhile, so the lease was good. The checker overlooked that, and was mended (`55669a0`).
@@ -101,13 +101,13 @@ passed. Then seed 125414 failed in the same way. The cause was the simulator's t
 just that scenario, 15 failed before the change and 10 after it, and with batches of the real size none did either way. The change was
 undone (`65ca242`), and the scenario has the real batches (`9cc36b9`). Any change reshuffles a seed, so its passing proves nothing.
 
-**At `5e90b83`,** seeds 5,000,000 to 5,289,999, and 29,000 with `--decay`, were 5.4 billion events and 2,170 simulated hours, in 20 minutes on 11 cores.
+**At `5e90b83`,** seeds 5,000,000 to 5,289,999, and 29,000 with `--scenario decay`, were 5.4 billion events and 2,170 simulated hours, in 20 minutes on 11 cores.
 None lost a write or gave a wrong answer. One did not converge, 5102635, because the simulator broke its own budget: it emptied one
 site's disk, and then switched the other site off for good. It now leaves that site on, and the group recovers.
 
 **On `79b96dd`,** 1 seed of 50,000 [lost a write](damage-is-remembered.md) after both copies' journals had rotted.
 
-**On `eb06d6f`,** 400,000 seeds from 30,000,000, and 20,000 each with `--decay` and `--blips`, failed once: [a resync was resumed
+**On `eb06d6f`,** 400,000 seeds from 30,000,000, and 20,000 each with `--scenario decay` and `--blips`, failed once: [a resync was resumed
 wrongly](milestones.md). On `40a1227`, which mends that, 80,000 fresh seeds passed. So did 40,000 with the weather changed to restore old disks
 all the time, but those passed before the fix too, and so show nothing about it.
 

@@ -71,7 +71,7 @@ A calamity may also leave every copy with a bad file at once, if recovery report
 Hosts write sectors that end in their own CRC, real journal batches and index pages, and zeros. A new check compares each recovery with what the journal had
 made durable: nothing may be lost in silence, nothing invented, and no sound disk called damaged.
 
-| Planted bug | Seeds that fail, of 5,000 ordinary ones | Of 3,000 with `--bad-files` |
+| Planted bug | Seeds that fail, of 5,000 ordinary ones | Of 3,000 with `--scenario bad-files` |
 |---|---|---|
 | `TrustFirstCheckpoint`, defect 1 | 138 | 686 |
 | `PredictableSalt`, defect 2 | 3 | 54 |
@@ -79,5 +79,5 @@ made durable: nothing may be lost in silence, nothing invented, and no sound dis
 | `IgnoreSuperblock`, the first two relatives | 27 | 590 |
 
 **Wrong guesses.** We expected the ordinary mix of faults to catch all three old defects. It misses the linear checksum in 5,000 seeds, and
-barely finds the salt, which is why `--bad-files` exists. The new check also assumed that an old checkpoint has fewer records. One from before the disk was emptied
+barely finds the salt, which is why `--scenario bad-files` exists. The new check also assumed that an old checkpoint has fewer records. One from before the disk was emptied
 can have more, and recovery rightly reported damage in the 16 seeds of 6,000 that showed this.

@@ -123,6 +123,12 @@ impl Bug {
         Bug::TrustFirstCheckpoint,
         Bug::IgnoreSuperblock,
         Bug::LinearChecksum,
+        Bug::LoneSurvivorOfFour,
+        Bug::SkipTakeover,
+        Bug::MembersDecideSplit,
+        Bug::TrustLoneDisk,
+        Bug::ServeCrossedInSplit,
+        Bug::AdmitPartOfSite,
     ];
 }
 

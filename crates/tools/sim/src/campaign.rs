@@ -13,7 +13,7 @@ use twinsite_protocol::sabotage::Bug;
 
 use crate::check::Violation;
 use crate::coverage::{Coverage, Reach};
-use crate::scenario::Scenario;
+use crate::scenario::Family;
 use crate::simulation::Simulation;
 use crate::trace::{Trace, trace};
 
@@ -25,12 +25,7 @@ pub struct Options {
     pub trace: bool,
     /// Whether a trace shows heartbeats too.
     pub beats: bool,
-    /// Draws every scenario from one narrow family: data rots while copies move and resync.
-    pub decay: bool,
-    /// Two nodes lose touch for up to a second, which must split nothing.
-    pub blips: bool,
-    /// Single files of the nodes' folders go bad, among many restarts.
-    pub bad_files: bool,
+    pub family: Family,
     /// It has an effect only in a build with debug assertions.
     pub bug: Option<Bug>,
 }
@@ -65,13 +60,7 @@ thread_local! {
 pub fn run(seed: u64, options: Options) -> Run {
     catch_panics();
     plant(options.bug);
-    let scenario = match options {
-        Options { decay: true, .. } => Scenario::decay,
-        Options { blips: true, .. } => Scenario::blip,
-        Options { bad_files: true, .. } => Scenario::bad_files,
-        _ => Scenario::draw,
-    };
-    let mut simulation = Simulation::new(seed, scenario, Trace::new(options.trace));
+    let mut simulation = Simulation::new(seed, options.family, Trace::new(options.trace));
     simulation.world.trace_beats = options.beats;
     SEED.set(Some(seed));
     let verdict = panic::catch_unwind(AssertUnwindSafe(|| simulation.run()));

@@ -4,7 +4,7 @@
 //! faults of the network, disks, clocks and processes, and checks each promise. A seed replays
 //! exactly.
 //!
-//! - `scenario` draws what a seed is about.
+//! - `scenario` draws what a seed is about, and `script` those whose faults are fixed in advance.
 //! - `world` runs the machines on a simulated network and disks.
 //! - `actors` are the clients and the manager; `faults` is the nemesis, with its `budget`.
 //! - `evidence` is what can be known from outside; `check` holds it against each promise, when the
@@ -24,6 +24,7 @@ mod faults;
 mod race;
 mod referee;
 mod scenario;
+mod script;
 mod simulation;
 mod topology;
 mod trace;
@@ -32,3 +33,4 @@ mod world;
 pub use campaign::{Options, Run, Summary, run, sweep};
 pub use check::Violation;
 pub use coverage::{Coverage, Reach};
+pub use scenario::Family;

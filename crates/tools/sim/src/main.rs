@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use twinsite_protocol::sabotage::Bug;
-use twinsite_sim::Options;
+use twinsite_sim::{Family, Options};
 
 /// Runs twinsite under seeded faults, and checks every promise.
 ///
@@ -41,15 +41,9 @@ struct Arguments {
     /// The default is one for each core.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
-    /// Run only scenarios in which data rots while copies move and resync.
-    #[arg(long)]
-    decay: bool,
-    /// Have two nodes lose touch for up to a second, which must split nothing.
-    #[arg(long, conflicts_with = "decay")]
-    blips: bool,
-    /// Run only scenarios in which single files are rolled back, lost or miswritten.
-    #[arg(long, conflicts_with_all = ["decay", "blips"])]
-    bad_files: bool,
+    /// Which kind of scenario to run.
+    #[arg(long, value_enum, default_value_t)]
+    scenario: Family,
     /// Plant a deliberate bug, such as AckBeforeSync.
     #[arg(long, value_parser = parse_bug)]
     bug: Option<Bug>,
@@ -65,8 +59,8 @@ fn parse_bug(name: &str) -> Result<Bug, String> {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let Arguments { trace, beats, decay, blips, bad_files, bug, .. } = arguments;
-    let options = Options { trace, beats, decay, blips, bad_files, bug };
+    let Arguments { trace, beats, scenario, bug, .. } = arguments;
+    let options = Options { trace, beats, family: scenario, bug };
     let (text, passed) = match arguments.seed {
         Some(seed) if arguments.trace => {
             let run = twinsite_sim::run(seed, options);

@@ -1,8 +1,11 @@
 //! Takes what the world shows into the evidence, and calls on the checkers.
 
+use std::collections::BTreeMap;
+
 use twinsite_protocol::config::Config;
 use twinsite_protocol::gateway::{Failure, Outcome, Tag};
 use twinsite_protocol::ids::{GroupId, NodeId, Peer, WitnessId};
+use twinsite_protocol::layout::Seat;
 use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus};
 
 use crate::agenda::Time;
@@ -25,6 +28,7 @@ pub(crate) struct Referee {
     reports: p2_exposure::Reports,
     stopwatch: p6_short_stall::Stopwatch,
     pub(crate) isolation: p7_isolation::Isolation,
+    pub(crate) split: p5_one_winner::Split,
 }
 
 impl Referee {
@@ -69,6 +73,7 @@ impl Referee {
             p9_recovery::on_data_written(evidence, &request)?;
         }
         if request.is_write() {
+            self.split.on_acknowledgement(evidence, &request)?;
             self.isolation.on_acknowledgement(world, &request)?;
             if world.dice.chance(DURABILITY_SAMPLE) {
                 p1_durable::on_acknowledgement(world, evidence, &request)?;
@@ -208,30 +213,36 @@ impl Referee {
         evidence.older_accepted.retain(|(of, after)| *of != group || *after >= config.id.era);
         evidence.old_heirs.retain(|(_, of)| *of != group);
         let membership = evidence.membership(group);
-        let left = config.members.iter().filter_map(|seat| membership.absent_since(seat.node));
-        let heirs = config.members.clone().into_iter().map(|seat| seat.node);
-        let mut split = left.min().unwrap_or(world.now);
         // What is left on a harmed disk, or from another era, is whatever it is. But it must stay that.
         let forked = left_early && !membership.era_began().is_zero();
-        if forked || config.members.iter().any(|seat| evidence.harmed.contains(&(seat.node, group)))
-        {
-            split = Time::ZERO;
-        } else {
-            let history = evidence.history.clone();
-            self.inquests.push(Inquest {
-                group,
-                config,
-                split,
-                left_early,
-                history,
-                images: Vec::new(),
-            });
-        }
+        let is_unknown = |seat: &Seat| {
+            evidence.harmed.contains(&(seat.node, group))
+                || forked && !membership.newest().has(seat.node)
+        };
+        let left = |seat: Seat| match is_unknown(&seat) {
+            true => Time::ZERO,
+            false => membership.absent_since(seat.node).unwrap_or(world.now),
+        };
+        let split = |shard| Some((shard, config.members_of(shard).map(left).min()?));
+        let splits: BTreeMap<_, _> =
+            config.members.iter().filter_map(|it| split(it.shard)).collect();
         if left_early {
             world.coverage.count(Mark::new("promotion", "LeftEarly"));
         }
-        p10_fences::on_promotion(world, evidence, group, heirs, split);
-        evidence.history.forfeit(group, split, world.now);
+        if config.is_crossed() {
+            world.coverage.count(Mark::new("promotion", "Crossed"));
+        }
+        if !config.members.iter().any(is_unknown) {
+            let (history, splits) = (evidence.history.clone(), splits.clone());
+            let (config, images) = (config.clone(), Vec::new());
+            self.inquests.push(Inquest { group, config, splits, left_early, history, images });
+        }
+        // A shard loses nothing for the sake of another shard's older image.
+        for (shard, split) in splits {
+            let heirs = config.members_of(shard).map(|seat| seat.node);
+            p10_fences::on_promotion(world, evidence, group, shard, heirs, split);
+            evidence.history.forfeit(group, shard, split, world.now);
+        }
         Ok(())
     }
 

@@ -12,8 +12,53 @@ use crate::actors::draw_first_seats;
 use crate::agenda::{Time, ms};
 use crate::dice::Dice;
 use crate::evidence::sector::Pattern;
+use crate::script::{Script, availability, safety};
 use crate::topology::Topology;
 use crate::world::Medium;
+
+/// A kind of scenario that a campaign can be limited to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Family {
+    /// Any deployment under random faults, with a share of the last five families.
+    #[default]
+    Mixed,
+    /// Data rots while copies move and resync.
+    Decay,
+    /// Two nodes lose touch for up to a second, which must split nothing.
+    Blips,
+    /// Single files are rolled back, lost or miswritten, among many restarts.
+    BadFiles,
+    /// Two or three faults that must cost only a stall, for as long as they last.
+    Availability,
+    /// With two copies a site, the witness comes and goes among other long faults.
+    WitnessOutages,
+    /// The same with short random faults, while copies move and a standby may be listed.
+    WitnessStorms,
+    /// The histories in which a weaker quorum would give a wrong answer.
+    Counterexamples,
+    /// Each site loses a different shard, and more is lost after that.
+    CrossedShards,
+}
+
+impl Family {
+    pub(crate) fn draw(self, dice: &mut Dice) -> Scenario {
+        use Family::*;
+        let of_membership =
+            [Availability, WitnessOutages, WitnessStorms, Counterexamples, CrossedShards];
+        match self {
+            Mixed if dice.chance(0.15) => dice.one_of(&of_membership).draw(dice),
+            Mixed => Scenario::draw(dice),
+            Decay => Scenario::decay(dice),
+            Blips => Scenario::blip(dice),
+            BadFiles => Scenario::bad_files(dice),
+            Availability => availability::draw(dice),
+            WitnessOutages => safety::witness_outages(dice),
+            WitnessStorms => Scenario::witness_storm(dice),
+            Counterexamples => safety::counterexample(dice),
+            CrossedShards => safety::crossed_shards(dice),
+        }
+    }
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Scenario {
@@ -50,6 +95,8 @@ pub(crate) enum Weather {
     Clean(Fault),
     /// Faults that must not cause a split.
     Benign(Fault),
+    /// Faults at set times, and what the group must do while they last.
+    Scripted(Script),
     Stormy {
         faults: Vec<Fault>,
         /// The mean pause between two faults that come at random times.
@@ -248,14 +295,44 @@ impl Scenario {
     pub(crate) fn blip(dice: &mut Dice) -> Scenario {
         let topology = Topology { nodes: 4, gateways: 2, witnesses: 1 };
         let layout = draw_layout(dice, 0, topology, 1);
+        Scenario::of_one_group(topology, layout, Weather::Benign(Fault::Blip), ms(3000)..ms(7000))
+    }
+
+    /// The witness is away for much of the time, so that the members often take over from it.
+    fn witness_storm(dice: &mut Dice) -> Scenario {
+        use Fault::*;
+        let shards = dice.one_of(&[1, 1, 2]);
+        let topology =
+            Topology { nodes: 4 * shards, gateways: 2, witnesses: dice.one_of(&[1, 1, 1, 2]) };
+        let layout = draw_layout(dice, 0, topology, shards);
+        let outages = [NodeKill, PowerLoss, Departure, Pause, PairCut, LinkCut, SiteLoss, Blackout];
+        let disks = [OldNodeDisk, EmptyNodeDisk, OldWitnessDisk, EmptyWitnessDisk, SlowDisk];
+        let others = outages.into_iter().chain(disks).filter(|_| dice.chance(0.3));
+        let faults = others.chain([WitnessKill, WitnessKill, WitnessCut, NodeKill]).collect();
+        let (gap, ambush) = (dice.spread(ms(600)..=ms(2500)), dice.one_of(&[0.02, 0.15, 0.4]));
+        let storm = ms(3000)..dice.within(ms(12_000)..=ms(25_000));
+        let weather = Weather::Stormy { faults, gap, ambush };
+        Scenario {
+            moves: dice.chance(0.2),
+            ..Scenario::of_one_group(topology, layout, weather, storm)
+        }
+    }
+
+    /// A small load on one group, whose copies stay where they are.
+    pub(crate) fn of_one_group(
+        topology: Topology,
+        layout: Layout,
+        weather: Weather,
+        storm: std::ops::Range<Time>,
+    ) -> Scenario {
         Scenario {
             topology,
             seats: vec![layout.seats.clone()],
             layouts: vec![layout],
             moves: false,
             fenced_volume: false,
-            weather: Weather::Benign(Fault::Blip),
-            storm: ms(3000)..ms(7000),
+            weather,
+            storm,
             load: Load::Small,
             pattern: None,
             medium: Medium::Values,
@@ -286,7 +363,7 @@ impl Weather {
 }
 
 /// Every node may have a seat in every group, but the groups deal the shards out differently.
-fn draw_layout(dice: &mut Dice, group: u32, topology: Topology, shards: u32) -> Layout {
+pub(crate) fn draw_layout(dice: &mut Dice, group: u32, topology: Topology, shards: u32) -> Layout {
     let seat = |node: NodeId| Seat {
         shard: ShardIndex(((node.0 / 2 + group * (node.0 % 2)) % shards) as u16),
         site: Site::BOTH[node.0 as usize % 2],

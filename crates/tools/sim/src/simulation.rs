@@ -7,6 +7,7 @@ use twinsite_protocol::extent::{Extent, SECTOR};
 use twinsite_protocol::fence::FencingToken;
 use twinsite_protocol::ids::{GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::status::{CopyStatus, GroupStatus};
+use twinsite_protocol::witness::PromotionRefused;
 
 use crate::actors::{Clients, Hosts, Manager};
 use crate::agenda::{Time, ms};
@@ -16,7 +17,7 @@ use crate::dice::Dice;
 use crate::evidence::{Evidence, Verb};
 use crate::faults::Nemesis;
 use crate::referee::Referee;
-use crate::scenario::Scenario;
+use crate::scenario::Family;
 use crate::topology::Name;
 use crate::trace::{Trace, trace};
 use crate::world::{Notice, World};
@@ -45,9 +46,9 @@ pub(crate) struct Simulation {
 }
 
 impl Simulation {
-    pub(crate) fn new(seed: u64, draw: fn(&mut Dice) -> Scenario, trace: Trace) -> Simulation {
+    pub(crate) fn new(seed: u64, family: Family, trace: Trace) -> Simulation {
         let mut dice = Dice::new(seed);
-        let scenario = draw(&mut dice);
+        let scenario = family.draw(&mut dice);
         let mut world =
             World::new(scenario.topology, scenario.medium, scenario.times_bulk(), dice, trace);
         trace!(world, "seed", "{seed} {scenario:?}");
@@ -172,6 +173,7 @@ impl Simulation {
                     clients.burst(&mut world.dice, world.now);
                 }
                 self.referee.isolation.survey(world);
+                self.referee.split.survey(world);
             }
             self.events += 1;
             require!(self.events < EVENTS_MAX, "P9 a livelock", "{EVENTS_MAX} events");
@@ -221,6 +223,9 @@ impl Simulation {
                 if let Some(refusal) = result.as_ref().err().filter(|_| !evidence.is_deleted(group))
                 {
                     p2_exposure::on_refusal(evidence, group, refusal)?;
+                    if let PromotionRefused::ShardsWithoutImage(shards) = refusal {
+                        self.manager.give_up_lost_shards(world, evidence, group, shards);
+                    }
                     self.nemesis.promotions.on_refusal(world, evidence, group, refusal);
                 }
                 self.mark(Peer::Witness(witness), Mark::of("promotion", &result));

@@ -2,12 +2,16 @@
 
 use std::num::NonZeroUsize;
 
-use twinsite_sim::{Options, sweep};
+use twinsite_sim::{Family, Options, sweep};
 
 const SEEDS: u64 = 3000;
 
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+fn only(family: Family) -> Options {
+    Options { family, ..Options::default() }
 }
 
 #[test]
@@ -58,7 +62,7 @@ fn every_promise_holds() {
 
 #[test]
 fn resync_spreads_no_rot_and_ends_despite_it() {
-    let summary = sweep(0..SEEDS / 3, Options { decay: true, ..Options::default() }, cores(), 20);
+    let summary = sweep(0..SEEDS / 3, only(Family::Decay), cores(), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
     for state in ["copy Repaired", "admission WithLostSectors"] {
         assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
@@ -67,7 +71,7 @@ fn resync_spreads_no_rot_and_ends_despite_it() {
 
 #[test]
 fn a_bad_file_never_gives_a_wrong_answer() {
-    let options = Options { bad_files: true, ..Options::default() };
+    let options = only(Family::BadFiles);
     let summary = sweep(0..SEEDS / 3, options, cores(), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
     for state in ["copy Repaired", "disk JournalDamaged"] {
@@ -77,9 +81,27 @@ fn a_bad_file_never_gives_a_wrong_answer() {
 
 #[test]
 fn a_blip_between_two_nodes_splits_nothing() {
-    let summary = sweep(0..SEEDS / 3, Options { blips: true, ..Options::default() }, cores(), 20);
+    let summary = sweep(0..SEEDS / 3, only(Family::Blips), cores(), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
     assert!(summary.reach.seeds("fault Blip") > 0, "{}", summary.reach);
+}
+
+#[test]
+fn two_ordinary_faults_cost_only_a_stall() {
+    let summary = sweep(0..SEEDS / 6, only(Family::Availability), cores(), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    for state in ["rule crossed", "script NodeDiskReplaced"] {
+        assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
+    }
+}
+
+#[test]
+fn crossed_shards_never_give_a_wrong_answer() {
+    let summary = sweep(0..SEEDS / 6, only(Family::CrossedShards), cores(), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    for state in ["rule crossed", "promotion Crossed", "promotion StartedEmpty"] {
+        assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
+    }
 }
 
 #[cfg(debug_assertions)]
@@ -91,11 +113,16 @@ fn every_deliberate_bug_is_caught() {
     const SEEDS_MAX: u64 = 20_000;
 
     let is_caught = |bug: &Bug| {
-        let sound = Options {
-            decay: matches!(bug, Bug::SealInDoubt | Bug::DropRepairs),
-            bad_files: matches!(bug, Bug::PredictableSalt | Bug::LinearChecksum),
-            ..Options::default()
-        };
+        let sound = only(match bug {
+            Bug::SealInDoubt | Bug::DropRepairs => Family::Decay,
+            Bug::PredictableSalt | Bug::LinearChecksum => Family::BadFiles,
+            Bug::LoneSurvivorOfFour
+            | Bug::SkipTakeover
+            | Bug::MembersDecideSplit
+            | Bug::TrustLoneDisk => Family::Counterexamples,
+            Bug::ServeCrossedInSplit | Bug::AdmitPartOfSite => Family::CrossedShards,
+            _ => Family::Mixed,
+        });
         let summary = sweep(0..SEEDS_MAX, Options { bug: Some(*bug), ..sound }, cores(), 1);
         println!("{bug:?}: {summary}");
         // It counts only if the same seed passes without the bug.

@@ -6,7 +6,7 @@ use twinsite_protocol::extent::{BLOCK, SECTOR};
 use twinsite_protocol::fence::{Access, AccessEpoch, FencePolicy};
 use twinsite_protocol::gateway::{GatewayInput, VolumeAddress};
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, VolumeId, WitnessId};
-use twinsite_protocol::layout::{Layout, Resume, ResyncLimit, VolumeSpec};
+use twinsite_protocol::layout::{Layout, Resume, ResyncLimit, Seat, VolumeSpec};
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::status::CopyStatus;
 use twinsite_protocol::witness::WitnessInput;
@@ -15,7 +15,7 @@ use super::mover;
 use crate::agenda::{Agenda, Time, ms};
 use crate::coverage::Mark;
 use crate::evidence::{Evidence, Volume};
-use crate::scenario::{Load, Scenario};
+use crate::scenario::{Load, Scenario, Weather};
 use crate::trace::trace;
 use crate::world::{Input, World};
 
@@ -126,7 +126,35 @@ impl Manager {
         }
     }
 
-    pub(crate) fn on_config(&mut self, world: &mut World, evidence: &Evidence, group: GroupId) {
+    /// Deletes the volumes of those `shards` that have lost the disk of every copy.
+    pub(crate) fn give_up_lost_shards(
+        &mut self,
+        world: &mut World,
+        evidence: &mut Evidence,
+        group: GroupId,
+        shards: &[ShardIndex],
+    ) {
+        // Random faults always leave an image of each shard.
+        let is_scripted = matches!(evidence.scenario.weather, Weather::Scripted(_));
+        for shard in shards {
+            let layout = &mut evidence.layouts[group.0 as usize];
+            let is_lost = |seat: Seat| evidence.harmed.contains(&(seat.node, group));
+            if is_scripted && layout.seats_in(*shard).all(is_lost) {
+                for volume in layout.volumes.extract_if(.., |volume| volume.shard == *shard) {
+                    layout.deleted_volumes.push(volume.id);
+                    evidence.history.volume_mut(volume.id).deleted = true;
+                }
+                self.publish(world, evidence, group);
+            }
+        }
+    }
+
+    pub(crate) fn on_config(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {
+        for node in evidence.membership(group).newest().started_empty.clone() {
+            world.coverage.count(Mark::new("promotion", "StartedEmpty"));
+            create_volume(evidence, group, evidence.seat(group, node).shard, 4 * BLOCK);
+            self.publish(world, evidence, group);
+        }
         if let Resume::Manual { acknowledged } = evidence.layout(group).resume
             && acknowledged != evidence.membership(group).newest().losses
         {

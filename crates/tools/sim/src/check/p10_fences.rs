@@ -5,7 +5,7 @@
 
 use twinsite_protocol::fence::{Access, Fenced};
 use twinsite_protocol::gateway::Outcome;
-use twinsite_protocol::ids::{GroupId, NodeId};
+use twinsite_protocol::ids::{GroupId, NodeId, ShardIndex};
 use twinsite_protocol::status::{CopyState, CopyStatus};
 
 use super::{Verdict, require};
@@ -129,11 +129,13 @@ pub(crate) fn on_promotion(
     world: &mut World,
     evidence: &mut Evidence,
     group: GroupId,
+    shard: ShardIndex,
     heirs: impl Iterator<Item = NodeId>,
     split: Time,
 ) {
     let Some(volume) = evidence.connections.volume else { return };
-    if evidence.history.volume(volume).address.group != group {
+    let address = evidence.history.volume(volume).address;
+    if (address.group, address.shard) != (group, shard) {
         return;
     }
     let policies =

@@ -50,7 +50,9 @@ impl Reports {
         let spell = exposed_since(membership).filter(|_| status.config == *membership.newest());
         let last = self.0.remove(&(witness, group));
         let Some(spell) = spell else { return Ok(()) };
-        let last = last.filter(|last| last.spell == spell);
+        // The figures start again only when some shard's exposure ends.
+        let continues = |old: &Spell| old.iter().all(|(shard, at)| spell.get(shard) == Some(at));
+        let last = last.filter(|last| continues(&last.spell));
 
         let before = last.as_ref().map(|last| last.at_risk).unwrap_or_default();
         require!(
@@ -112,7 +114,7 @@ pub(crate) fn on_heirs(
     let with_images =
         promoted.members.iter().filter(|it| !promoted.started_empty.contains(&it.node));
     let is_mixed = Site::BOTH.iter().all(|site| with_images.clone().any(|it| it.site == *site));
-    let left_early = promoted.members.iter().any(|seat| {
+    let left_early = with_images.clone().any(|seat| {
         let left = membership.absent_since(seat.node);
         let split = membership.out_since(seat.site).filter(|_| !is_mixed);
         left.is_some_and(|left| split.is_none_or(|split| left < split))
@@ -148,7 +150,8 @@ pub(crate) fn on_refusal(
 
 /// A promoted copy has everything from before it dropped out.
 pub(crate) fn on_promotion(inquest: &Inquest) -> Verdict {
-    let gap = inquest.images.iter().find_map(|image| image.gap(&inquest.history, inquest.split));
+    let Inquest { images, history, splits, .. } = inquest;
+    let gap = images.iter().find_map(|image| image.gap(history, splits[&image.seat.shard]));
     unless("P2 promotion lost a write from before the split", gap)
 }
 

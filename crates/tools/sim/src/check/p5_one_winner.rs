@@ -1,12 +1,62 @@
 //! P5: at most one site goes on, with the whole group, and the other returns errors.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::{GroupId, Site};
+use twinsite_protocol::ids::{GroupId, Peer, Site};
 use twinsite_protocol::layout::{Resume, Seat, WhenStale};
 use twinsite_protocol::status::{CopyState, CopyStatus};
 
 use super::{Verdict, require};
+use crate::agenda::{Time, ms};
 use crate::evidence::{Evidence, Request};
+use crate::world::{Route, World};
+
+/// Leases from before a cut have run out by then.
+const GRACE: Duration = ms(1000);
+
+/// Follows the time in which nothing passes between the two sites.
+#[derive(Default)]
+pub(crate) struct Split {
+    since: Option<Time>,
+    /// The last write that each group has acknowledged in this split.
+    writes: BTreeMap<GroupId, Request>,
+}
+
+impl Split {
+    /// To be called after every change to the network.
+    pub(crate) fn survey(&mut self, world: &World) {
+        let peers = |site| world.topology.peers_at(Some(site));
+        let routes =
+            peers(Site::A).flat_map(|from| peers(Site::B).map(move |to| Route { from, to }));
+        let mut used =
+            routes.filter(|it| matches!(it.from, Peer::Node(_)) || matches!(it.to, Peer::Node(_)));
+        if used.all(|route| world.is_cut(route) && world.is_cut(route.back())) {
+            self.since.get_or_insert(world.now);
+        } else {
+            *self = Split::default();
+        }
+    }
+
+    /// A gateway reaches only its own site's nodes, so it is they that took the write. Only a
+    /// promotion may move the group to the other site.
+    pub(crate) fn on_acknowledgement(&mut self, evidence: &Evidence, write: &Request) -> Verdict {
+        let group = write.address.group;
+        if self.since.is_none_or(|since| write.issued < since + GRACE) {
+            return Ok(());
+        }
+        let era_began = evidence.membership(group).era_began();
+        if let Some(last) = self.writes.insert(group, *write) {
+            require!(
+                last.site() == write.site() || last.issued < era_began,
+                "P5 both sites took writes in a split",
+                "{last} and {write}"
+            );
+        }
+        Ok(())
+    }
+}
 
 /// A configuration that is said to be in force, and has not been seen before.
 pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) -> Verdict {
@@ -15,17 +65,21 @@ pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) ->
     let mut seats = earlier().flat_map(|reign| &reign.config.members);
     require!(seats.all(|seat| config.has_shard(seat.shard)), "P5 a shard is gone", "{config:?}");
     // A site holds part of a group only if neither could hold all of it, or if it had no ordered
-    // image to lose: it held only part before, or it is returning with a harmed disk.
+    // image to lose: it held only part before, or every image of one shard that it left with is harmed.
     let before = || earlier().map(|reign| &reign.config).rev();
     for site in Site::BOTH.into_iter().filter(|it| config.has_site(*it) && !config.is_whole_at(*it))
     {
         let last_in = before().find(|old| old.has_site(site));
         let was_out = before().next().is_some_and(|old| !old.has_site(site));
         let is_harmed = |seat: Seat| evidence.harmed.contains(&(seat.node, group));
+        let lost_a_shard = |old: &Config| {
+            let copies = |shard| old.members_of(shard).filter(|seat| seat.site == site);
+            old.members.iter().any(|seat| copies(seat.shard).all(is_harmed))
+        };
         require!(
             config.is_crossed()
                 || last_in.is_some_and(|old| !old.is_whole_at(site))
-                || was_out && config.seats().filter(|seat| seat.site == site).any(is_harmed),
+                || was_out && last_in.is_some_and(lost_a_shard),
             "P5 a site has only part of a group",
             "{group:?} {config:?}"
         );
@@ -79,7 +133,8 @@ pub(crate) fn on_success(evidence: &Evidence, request: &Request) -> Verdict {
     let layout = evidence.layout(group);
     let configs = || evidence.membership(group).since(request.issued);
     require!(
-        layout.when_stale == WhenStale::Forward || configs().any(|config| config.has_site(site)),
+        layout.when_stale == WhenStale::Forward
+            || configs().any(|config| config.is_whole_at(site) || config.is_crossed()),
         "P5 a stale site was not refused",
         "{request}"
     );

@@ -10,6 +10,7 @@ use super::{Verdict, require};
 use crate::agenda::{NEVER, Time, ms};
 use crate::evidence::{Evidence, Request};
 use crate::scenario::{Fault, Weather};
+use crate::script::Demand;
 
 const ANSWER_TIME: Duration = ms(10_000);
 const CLEAN_STALL: Duration = ms(2000);
@@ -41,11 +42,44 @@ impl Stopwatch {
 
 /// Judges the runs whose faults were mild.
 pub(crate) fn at_end(evidence: &Evidence) -> Verdict {
-    evidence.groups().try_for_each(|group| match evidence.scenario.weather {
-        Weather::Clean(fault) => after_clean_fault(evidence, group, fault),
-        Weather::Benign(fault) => after_benign_faults(evidence, group, fault),
+    evidence.groups().try_for_each(|group| match &evidence.scenario.weather {
+        Weather::Clean(fault) => after_clean_fault(evidence, group, *fault),
+        Weather::Benign(fault) => after_benign_faults(evidence, group, *fault),
+        Weather::Scripted(script) => {
+            script.demands.iter().try_for_each(|it| meets(evidence, group, it))
+        }
         Weather::Stormy { .. } => Ok(()),
     })
+}
+
+fn meets(evidence: &Evidence, group: GroupId, demand: &Demand) -> Verdict {
+    match demand {
+        Demand::Serves { during, stall } => {
+            let answers = answers(evidence, group).filter(|(it, ..)| during.contains(&it.issued));
+            for (request, waited, succeeded) in answers {
+                let issued = request.issued;
+                require!(
+                    succeeded,
+                    "P6 an error under tolerable faults",
+                    "{request} of {issued:.3?}"
+                );
+                require!(
+                    waited <= *stall,
+                    "P6 a long stall under tolerable faults",
+                    "{request} of {issued:.3?} took {waited:.3?}"
+                );
+            }
+        }
+        Demand::AllMembers(at) => {
+            let config = evidence.membership(group).since(*at).next();
+            require!(
+                config.is_some_and(|config| config.absent.is_empty()),
+                "P9 a copy was not admitted again",
+                "at {at:.3?}: {config:?}"
+            );
+        }
+    }
+    Ok(())
 }
 
 fn after_clean_fault(evidence: &Evidence, group: GroupId, fault: Fault) -> Verdict {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use twinsite_protocol::extent::{BLOCK, Extent};
 use twinsite_protocol::gateway::{Failure, Tag, VolumeAddress};
-use twinsite_protocol::ids::{GatewayId, GroupId, Peer, Site, VolumeId};
+use twinsite_protocol::ids::{GatewayId, GroupId, Peer, ShardIndex, Site, VolumeId};
 
 use super::register::Register;
 use super::sector::{Value, sectors};
@@ -159,8 +159,9 @@ impl History {
         }
     }
 
-    pub(crate) fn forfeit(&mut self, group: GroupId, split: Time, now: Time) {
-        for volume in self.volumes.iter_mut().filter(|volume| volume.address.group == group) {
+    pub(crate) fn forfeit(&mut self, group: GroupId, shard: ShardIndex, split: Time, now: Time) {
+        let is_in_shard = |it: &&mut Volume| (it.address.group, it.address.shard) == (group, shard);
+        for volume in self.volumes.iter_mut().filter(is_in_shard) {
             volume.registers.iter_mut().for_each(|register| register.forfeit(split, now));
         }
     }

@@ -1,7 +1,9 @@
 //! What a promotion served, set against what clients knew before it.
 
+use std::collections::BTreeMap;
+
 use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::GroupId;
+use twinsite_protocol::ids::{GroupId, ShardIndex};
 use twinsite_protocol::status::CopyStatus;
 
 use super::{History, Image};
@@ -11,9 +13,9 @@ use crate::world::World;
 pub(crate) struct Inquest {
     pub(crate) group: GroupId,
     pub(crate) config: Config,
-    /// When the first of the promoted copies had dropped out.
-    pub(crate) split: Time,
-    /// Whether that was before the rest of its site.
+    /// For each shard, when the first of its promoted copies had dropped out.
+    pub(crate) splits: BTreeMap<ShardIndex, Time>,
+    /// Whether some copy dropped out before the others.
     pub(crate) left_early: bool,
     /// As it was before the promotion forfeited anything.
     pub(crate) history: History,

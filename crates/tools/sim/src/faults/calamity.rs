@@ -1,7 +1,7 @@
 //! More harm than any system could survive: several disks at once, perhaps all of them.
 //!
-//! Hosts may then get errors but never wrong data. A group that one site still holds whole must
-//! recover by itself. For the others the operator promotes what is left, whatever that loses.
+//! Hosts may then get errors but never wrong data. A group whose every shard still has a sound
+//! member must recover by itself. For the others the operator promotes what is left, whatever that loses.
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use crate::trace::trace;
 use crate::world::{Death, FileDamage, World};
 
 /// How long after the storm the operator leaves the groups to themselves.
-const PATIENCE: Duration = ms(6000);
+pub(super) const PATIENCE: Duration = ms(6000);
 
 /// How many bits are flipped in search of one that matters.
 const FLIPS_MAX: usize = 24;
@@ -88,7 +88,8 @@ impl Nemesis {
 
     /// The operator's round, at each site in turn. One promotion must be enough for a group.
     pub(super) fn rescue(&mut self, world: &mut World, evidence: &Evidence, site: Site) {
-        let promoted = |group| Some(evidence.membership(group).era_began()) > evidence.calamity;
+        let last_harm = evidence.calamity.unwrap_or(self.scenario.storm.end);
+        let promoted = |group| evidence.membership(group).era_began() > last_harm;
         let ruined = evidence.groups().filter(|it| !promoted(*it) && is_ruined(evidence, *it));
         let ruined: Vec<_> = ruined.collect();
         for group in &ruined {
@@ -147,14 +148,10 @@ fn befall(
     true
 }
 
-/// Whether neither site has a sound member for every shard.
+/// Whether some shard has no member with a sound disk.
 fn is_ruined(evidence: &Evidence, group: GroupId) -> bool {
     let config = evidence.membership(group).newest();
-    let is_whole = |site| {
-        config.members.iter().all(|member| {
-            let mut copies = config.members_of(member.shard);
-            copies.any(|seat| seat.site == site && !evidence.harmed.contains(&(seat.node, group)))
-        })
-    };
-    !Site::BOTH.into_iter().any(is_whole)
+    config.members.iter().any(|member| {
+        config.members_of(member.shard).all(|seat| evidence.harmed.contains(&(seat.node, group)))
+    })
 }

@@ -41,12 +41,7 @@ impl Nemesis {
         self.agenda.add(next, Step::Snapshot);
         // Going back to a disk that was harmed at the time would be two harms.
         if self.budget.is_free(world, evidence) {
-            let topology = world.topology;
-            self.snapshots.push(Snapshot {
-                taken: world.now,
-                nodes: topology.nodes().map(|node| world.copy_disk(node)).collect(),
-                witnesses: topology.witnesses().map(|id| world.dockets(id).clone()).collect(),
-            });
+            self.take_snapshot(world);
         }
     }
 
@@ -58,6 +53,29 @@ impl Nemesis {
         evidence.rot.push((world.now, node));
         (0..DECAY_FLIPS).for_each(|_| world.rot(node, FileKind::Data));
         true
+    }
+
+    pub(super) fn take_snapshot(&mut self, world: &mut World) {
+        let topology = world.topology;
+        self.snapshots.push(Snapshot {
+            taken: world.now,
+            nodes: topology.nodes().map(|node| world.copy_disk(node)).collect(),
+            witnesses: topology.witnesses().map(|id| world.dockets(id).clone()).collect(),
+        });
+    }
+
+    /// Gives a stopped witness its disk from a snapshot, or an empty one.
+    pub(super) fn swap_witness_disk(
+        &mut self,
+        world: &mut World,
+        witness: WitnessId,
+        snapshot: Option<usize>,
+    ) {
+        let snapshot = snapshot.map(|index| &self.snapshots[index]);
+        trace!(world, "fault", "{witness:?} gets the disk of {:?}", snapshot.map(|it| it.taken));
+        let old = snapshot.map(|it| &it.witnesses[usize::from(witness.0)]);
+        *world.dockets(witness) = old.cloned().unwrap_or_default();
+        self.vouchers.forget();
     }
 
     /// Says whether the budget allowed it.
@@ -74,7 +92,6 @@ impl Nemesis {
         }
         let old = matches!(blow.fault, Fault::OldNodeDisk | Fault::OldWitnessDisk);
         let snapshot = world.dice.pick(0..self.snapshots.len()).filter(|_| old);
-        let taken = snapshot.map(|index| self.snapshots[index].taken);
         match harm {
             Harm::Rot(_) if blow.fault == Fault::Decay => {
                 evidence.rot.push((world.now, node));
@@ -88,11 +105,7 @@ impl Nemesis {
             }
             Harm::WitnessDisk(_) | Harm::Promotion | Harm::Calamity => {
                 self.fell(world, [Peer::Witness(witness)], Death::Kill, blow.until);
-                trace!(world, "fault", "{witness:?} gets the disk of {taken:?}");
-                let old =
-                    snapshot.map(|index| &self.snapshots[index].witnesses[usize::from(witness.0)]);
-                *world.dockets(witness) = old.cloned().unwrap_or_default();
-                self.vouchers.forget();
+                self.swap_witness_disk(world, witness, snapshot);
             }
         }
         true

@@ -6,6 +6,7 @@ mod files;
 mod harm;
 mod network;
 mod promotion;
+mod script;
 mod siege;
 mod vouchers;
 
@@ -23,6 +24,7 @@ use crate::agenda::{Agenda, NEVER, Time, ms, us};
 use crate::coverage::Mark;
 use crate::evidence::Evidence;
 use crate::scenario::{Fault, Scenario, Weather};
+use crate::script::{Action, Outage};
 use crate::topology::{Name, site_of};
 use crate::trace::trace;
 use crate::world::{Death, DiskHealth, Input, Obstacle, Route, World};
@@ -39,6 +41,8 @@ pub(crate) struct Nemesis {
     siege: Option<Siege>,
     pub(crate) promotions: Promotions,
     ambushes: u32,
+    /// The outages of a script that have begun and not ended.
+    outages: Vec<Outage>,
 }
 
 enum Step {
@@ -58,6 +62,7 @@ enum Step {
     Snapshot,
     Besiege,
     Rescue(Site),
+    Scripted(Action),
 }
 
 /// One fault as it strikes.
@@ -72,6 +77,11 @@ struct Blow {
 impl Nemesis {
     pub(crate) fn new(world: &mut World, scenario: &Scenario) -> Nemesis {
         let mut agenda = Agenda::default();
+        if let Weather::Scripted(script) = &scenario.weather {
+            script.actions.iter().for_each(|(at, it)| agenda.add(*at, Step::Scripted(*it)));
+            let site = world.dice.one_of(&Site::BOTH);
+            agenda.add(scenario.storm.end + calamity::PATIENCE, Step::Rescue(site));
+        }
         agenda.add(scenario.storm.start + world.dice.within(ms(0)..=ms(500)), Step::Plot);
         agenda.add(world.dice.within(ms(0)..=ms(4000)), Step::Snapshot);
         Nemesis {
@@ -83,6 +93,7 @@ impl Nemesis {
             siege: None,
             promotions: Promotions::default(),
             ambushes: 0,
+            outages: Vec::new(),
         }
     }
 
@@ -109,7 +120,9 @@ impl Nemesis {
                 return world.dice.chance(0.3);
             }
             Some(Step::Desert(site)) => network::desert(world, evidence, site),
-            Some(Step::Start(peer)) if !self.holds_off(peer) => world.start(peer),
+            Some(Step::Start(peer)) if !self.holds_off(peer) && !self.is_kept_down(peer) => {
+                world.start(peer)
+            }
             Some(Step::SeeOff(node, latest, until)) => {
                 if world.has_departed(node) || world.now >= latest {
                     self.fell(world, [Peer::Node(node)], Death::Kill, until.max(world.now));
@@ -126,6 +139,10 @@ impl Nemesis {
                 world.set_disk_health(peer, DiskHealth::Good);
             }
             Some(Step::Snapshot) if stormy => self.snapshot(world, evidence),
+            Some(Step::Scripted(action)) => {
+                self.act(world, evidence, action);
+                return world.dice.chance(0.5);
+            }
             Some(Step::Besiege) => self.besiege(world, evidence),
             Some(Step::Rescue(site)) => self.rescue(world, evidence, site),
             _ => {}
@@ -169,6 +186,7 @@ impl Nemesis {
     fn plot(&mut self, world: &mut World) {
         let dice = &mut world.dice;
         let (fault, next) = match &self.scenario.weather {
+            Weather::Scripted(_) => return,
             Weather::Clean(fault) => (*fault, None),
             Weather::Benign(Fault::Blip) => (Fault::Blip, None),
             Weather::Benign(fault) => (*fault, Some(dice.within(ms(1000)..=ms(5000)))),

@@ -99,7 +99,7 @@ fn describe(routes: &[Route]) -> String {
 }
 
 /// Only nodes are talked to, so routes without one are left out.
-fn between(topology: Topology, from: Option<Site>, to: Option<Site>) -> Vec<Route> {
+pub(super) fn between(topology: Topology, from: Option<Site>, to: Option<Site>) -> Vec<Route> {
     let from_one = |from| topology.peers_at(to).map(move |to| Route { from, to });
     let is_used = |route: &Route| is_node(route.from) || is_node(route.to);
     topology.peers_at(from).flat_map(from_one).filter(is_used).collect()
@@ -116,7 +116,7 @@ fn is_node(peer: Peer) -> bool {
     matches!(peer, Peer::Node(_))
 }
 
-fn both_ways(routes: Vec<Route>) -> Vec<Route> {
+pub(super) fn both_ways(routes: Vec<Route>) -> Vec<Route> {
     routes.into_iter().flat_map(|route| [route, route.back()]).collect()
 }
 

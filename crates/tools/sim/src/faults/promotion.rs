@@ -30,12 +30,11 @@ impl Promotions {
         site: Site,
     ) {
         let known = evidence.membership(group).newest().id.era;
-        self.begin(
-            world,
-            evidence,
-            group,
-            Promotion { site, known, accept_older: false, emptied: Vec::new() },
-        );
+        let layout = evidence.layout(group);
+        let shards = layout.seats.iter().map(|seat| seat.shard);
+        let emptied = shards.filter(|it| layout.volumes.iter().all(|volume| volume.shard != *it));
+        let promotion = Promotion { site, known, accept_older: false, emptied: emptied.collect() };
+        self.begin(world, evidence, group, promotion);
     }
 
     fn begin(

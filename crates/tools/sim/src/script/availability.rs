@@ -1,0 +1,203 @@
+//! The faults that `journal/two-faults.md` and `journal/crossed-shards.md` say cost only a stall.
+//! Each script demands service while its faults last.
+
+use std::time::Duration;
+
+use twinsite_protocol::ids::{NodeId, Peer};
+
+use super::{Action, Disk, Outage, WITNESS, Writer};
+use crate::agenda::ms;
+use crate::dice::Dice;
+use crate::scenario::Scenario;
+use crate::world::Death;
+
+/// The longest stall for one lost node.
+const STALL: Duration = ms(2000);
+
+/// The longest stall when a proposer must start a term first, or make two changes.
+const LONG_STALL: Duration = ms(3000);
+
+pub(crate) fn draw(dice: &mut Dice) -> Scenario {
+    let scripts: [fn(&mut Dice) -> Scenario; 8] = [
+        witness_then_nodes,
+        node_then_witness,
+        node_dies_as_witness_restarts,
+        one_site_returns,
+        witness_returns_to_one_site,
+        three_of_four_in_turn,
+        shards_cross_at_once,
+        shards_cross_during_rebuild,
+    ];
+    dice.one_of(&scripts)(dice)
+}
+
+/// The witness stays away while nodes are lost or restart, one at a time.
+fn witness_then_nodes(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::with_two_copies(dice);
+    let since = script.now;
+    script.act(Action::Snapshot);
+    script.lose_witness_and_await_takeover();
+    for _ in 0..script.dice.within(1..=2) {
+        // The first node is the one that acts as the proposer.
+        let node = if script.dice.chance(0.4) { NodeId(0) } else { script.any_node() };
+        let outage = script.lose(Peer::Node(node));
+        let length = script.dice.one_of(&[1..=300, 300..=2000, 3000..=4000].each_ref()).clone();
+        script.wait(length);
+        if matches!(outage, Outage::Stopped(..)) && script.dice.chance(0.3) {
+            let disk = script.dice.one_of(&[Disk::Old, Disk::Empty]);
+            script.act(Action::ReplaceSpareDisk(node, disk));
+        }
+        script.end(outage);
+        script.wait(5000..=6000);
+        script.demand_all_members();
+    }
+    script.demand_service(since, LONG_STALL);
+    script.finish()
+}
+
+/// The node returns with the witness still away, and then another is lost.
+fn node_then_witness(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::with_two_copies(dice);
+    let (since, [first, second]) = (script.now, [script.any_node(), script.any_node()]);
+    let outage = script.lose(Peer::Node(first));
+    script.wait(1800..=3000);
+    script.lose(WITNESS);
+    script.wait(0..=3000);
+    script.end(outage);
+    script.wait(5000..=6000);
+    script.demand_all_members();
+    script.lose(Peer::Node(second));
+    script.wait(2000..=3000);
+    script.demand_service(since, LONG_STALL);
+    script.finish()
+}
+
+/// The node dies before, during or after the restart.
+fn node_dies_as_witness_restarts(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::with_two_copies(dice);
+    let (since, node) = (script.now, script.any_node());
+    script.wait(1500..=1500);
+    let stopped = script.now;
+    let outage = script.stop(WITNESS);
+    let downtime = script.dice.spread(ms(2)..=ms(3000));
+    script.now += downtime;
+    script.end(outage);
+    let (restarted, jitter) = (script.now, script.dice.spread(ms(1)..=ms(1500)));
+    let moment = script.dice.one_of(&[stopped, restarted]);
+    script.now = script.dice.one_of(&[moment - jitter, moment + jitter]);
+    script.stop(Peer::Node(node));
+    script.now = restarted;
+    script.wait(4000..=4000);
+    // If both fail within the window that the journal states, hosts get errors after a second.
+    let since = if downtime < ms(500) { since } else { restarted + ms(1000) };
+    script.demand_service(since, LONG_STALL);
+    script.finish()
+}
+
+/// Both sites lose power, and one stays off.
+fn one_site_returns(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::with_two_copies(dice);
+    let first = script.any_site();
+    let mut sites = vec![script.cut_power(first)];
+    script.wait(0..=300);
+    sites.push(script.cut_power(first.other()));
+    script.wait(10..=4000);
+    for outage in script.dice.pick(sites).unwrap_or_default() {
+        script.wait(0..=400);
+        script.end(outage);
+    }
+    script.demand_service_after(3000);
+    script.finish()
+}
+
+/// The witness is cut off or paused, a site is lost, and the witness returns.
+fn witness_returns_to_one_site(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::with_two_copies(dice);
+    let outage = script.dice.one_of(&[Outage::Isolated(WITNESS), Outage::Paused(WITNESS)]);
+    script.begin(outage);
+    // The members take over within the shorter span.
+    let delay = script.dice.one_of(&[0..=3000, 650..=800].each_ref()).clone();
+    script.wait(delay);
+    let site = script.any_site();
+    script.cut_power(site);
+    script.wait(0..=3000);
+    script.end(outage);
+    script.demand_service_after(3000);
+    script.finish()
+}
+
+fn three_of_four_in_turn(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::new(dice, 1, 2);
+    let (since, mut nodes) = (script.now, script.topology.nodes().collect::<Vec<_>>());
+    while nodes.len() > 1 {
+        let node = nodes.swap_remove(script.dice.within(0..=nodes.len() - 1));
+        script.lose(Peer::Node(node));
+        script.wait(2000..=3000);
+    }
+    script.demand_service(since, STALL);
+    script.finish()
+}
+
+/// Each site loses a different shard in the same moment. The nodes may return with other disks.
+fn shards_cross_at_once(dice: &mut Dice) -> Scenario {
+    let copies = dice.one_of(&[1, 1, 2]);
+    let mut script = Writer::new(dice, 2, copies);
+    script.act(Action::Snapshot);
+    script.wait(0..=2000);
+    let (since, site) = (script.now, script.any_site());
+    let mut outages = Vec::new();
+    for node in [script.nodes_of(0, site), script.nodes_of(1, site.other())].concat() {
+        outages.push((node, script.stop(Peer::Node(node))));
+        script.wait(0..=50);
+    }
+    let length = script.dice.one_of(&[1..=1500, 3000..=5000].each_ref()).clone();
+    script.wait(length);
+    for (node, outage) in outages {
+        if let Some(disk) = script.dice.one_of(&[None, Some(Disk::Old), Some(Disk::Empty)]) {
+            script.act(Action::ReplaceSpareDisk(node, disk));
+        }
+        script.end(outage);
+        script.wait(0..=50);
+    }
+    script.wait(6000..=6000);
+    script.demand_all_members();
+    script.demand_service(since, LONG_STALL);
+    script.finish()
+}
+
+/// One shard's empty disk is still being rebuilt when the other shard fails at the other site.
+fn shards_cross_during_rebuild(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::new(dice, 2, 1);
+    let (since, site) = (script.now, script.any_site());
+    let [first, source, second] = [(0, site), (0, site.other()), (1, site.other())]
+        .map(|(shard, site)| script.nodes_of(shard, site)[0]);
+    script.act(Action::PauseResync(source, true));
+    for node in [first, second] {
+        let outage = script.stop(Peer::Node(node));
+        script.act(Action::Wipe(node));
+        script.wait(1..=4000);
+        script.end(outage);
+        script.wait(4000..=5000);
+    }
+    script.act(Action::PauseResync(source, false));
+    script.wait(5000..=5000);
+    script.demand_all_members();
+    script.demand_service(since, LONG_STALL);
+    script.finish()
+}
+
+impl Writer<'_> {
+    /// The members learn at once of a process that has ended, and of silence only after a lease.
+    fn lose_witness_and_await_takeover(&mut self) {
+        match self.lose(WITNESS) {
+            Outage::Stopped(_, Death::Kill) => self.wait(400..=2000),
+            _ => self.wait(1300..=3000),
+        }
+    }
+
+    fn demand_service_after(&mut self, millis: u64) {
+        let since = self.now + ms(millis);
+        self.now = since + ms(2000);
+        self.demand_service(since, STALL);
+    }
+}

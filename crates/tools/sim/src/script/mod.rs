@@ -1,0 +1,189 @@
+//! Scenarios whose faults are fixed before the run begins.
+//!
+//! Random faults seldom last long enough, or come in the right order, to test what a group must
+//! still do while several of them hold. A [`Script`] names each fault and its time, and lists the
+//! [`Demand`]s that the run must meet. The seed still draws the victims, the offsets and the load.
+
+pub(crate) mod availability;
+pub(crate) mod safety;
+
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+use twinsite_protocol::ids::{NodeId, Peer, ShardIndex, Site, WitnessId};
+use twinsite_protocol::layout::{Layout, Resume, WhenStale};
+
+use crate::agenda::{Time, ms};
+use crate::dice::Dice;
+use crate::scenario::{Scenario, Weather, draw_layout};
+use crate::topology::{Topology, site_of};
+use crate::world::Death;
+
+const WITNESS: Peer = Peer::Witness(WitnessId(0));
+
+/// By then the group has been founded, and its hosts have begun to write.
+const START: Time = ms(3500);
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Script {
+    pub(crate) actions: Vec<(Time, Action)>,
+    pub(crate) demands: Vec<Demand>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Action {
+    Begin(Outage),
+    End(Outage),
+    /// Copies every disk, for a later action to roll one back to.
+    Snapshot,
+    /// Stops a node and gives it another disk, unless it holds a shard's only current copy.
+    ReplaceSpareDisk(NodeId, Disk),
+    /// Stops a node and empties its disk, whatever that loses.
+    Wipe(NodeId),
+    /// Stops the witness and gives it another disk.
+    ReplaceWitnessDisk(Disk),
+    /// Pauses or resumes the resyncs that a node is the source of.
+    PauseResync(NodeId, bool),
+    /// The operator promotes a site, if some shard has no sound member that is running.
+    Promote(Site),
+}
+
+/// A fault that lasts until it is ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Outage {
+    Stopped(Peer, Death),
+    /// The node was shut down cleanly.
+    Departed(NodeId),
+    Paused(Peer),
+    /// The process reaches no other.
+    Isolated(Peer),
+    PairCut(Peer, Peer),
+    LinkCut,
+    /// The site does not reach the witness.
+    WitnessCut(Site),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Disk {
+    Empty,
+    /// The latest snapshot.
+    Old,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Demand {
+    /// Every request that a running gateway takes in this time succeeds within `stall`.
+    Serves { during: Range<Time>, stall: Duration },
+    /// Every copy is a member at this time.
+    AllMembers(Time),
+}
+
+/// Writes a script from start to end.
+struct Writer<'a> {
+    dice: &'a mut Dice,
+    topology: Topology,
+    layout: Layout,
+    now: Time,
+    script: Script,
+    /// The outages that have begun and not ended.
+    open: Vec<Outage>,
+}
+
+impl<'a> Writer<'a> {
+    /// One group with so many shards, and so many copies of each in a site.
+    fn new(dice: &'a mut Dice, shards: u32, copies: u32) -> Writer<'a> {
+        let topology = Topology { nodes: 2 * shards * copies, gateways: 2, witnesses: 1 };
+        let layout = draw_layout(dice, 0, topology, shards);
+        let now = START + dice.within(ms(0)..=ms(1000));
+        Writer { dice, topology, layout, now, script: Script::default(), open: Vec::new() }
+    }
+
+    /// Two copies a site, of one shard or of two.
+    fn with_two_copies(dice: &'a mut Dice) -> Writer<'a> {
+        let shards = dice.one_of(&[1, 1, 2]);
+        Writer::new(dice, shards, 2)
+    }
+
+    fn wait(&mut self, millis: RangeInclusive<u64>) {
+        self.now += self.dice.within(ms(*millis.start())..=ms(*millis.end()));
+    }
+
+    fn act(&mut self, action: Action) {
+        self.script.actions.push((self.now, action));
+    }
+
+    fn begin(&mut self, outage: Outage) -> Outage {
+        self.open.push(outage);
+        self.act(Action::Begin(outage));
+        outage
+    }
+
+    fn end(&mut self, outage: Outage) {
+        if let Some(index) = self.open.iter().position(|open| *open == outage) {
+            self.open.remove(index);
+            self.act(Action::End(outage));
+        }
+    }
+
+    fn end_each(&mut self, outages: Vec<Outage>) {
+        outages.into_iter().for_each(|outage| self.end(outage));
+    }
+
+    fn any_site(&mut self) -> Site {
+        self.dice.one_of(&Site::BOTH)
+    }
+
+    fn any_node(&mut self) -> NodeId {
+        NodeId(self.dice.within(0..=self.topology.nodes - 1))
+    }
+
+    fn nodes_of(&self, shard: u16, site: Site) -> Vec<NodeId> {
+        let seats = self.layout.seats_in(ShardIndex(shard));
+        seats.filter(|seat| seat.site == site).map(|seat| seat.node).collect()
+    }
+
+    fn any_death(&mut self) -> Death {
+        self.dice.one_of(&[Death::Kill, Death::PowerLoss])
+    }
+
+    fn stop(&mut self, peer: Peer) -> Outage {
+        let death = self.any_death();
+        self.begin(Outage::Stopped(peer, death))
+    }
+
+    /// Takes a process away in any of the ways in which one can be lost.
+    fn lose(&mut self, peer: Peer) -> Outage {
+        match (self.dice.within(0..=5), peer) {
+            (0, _) => self.begin(Outage::Paused(peer)),
+            (1, _) => self.begin(Outage::Isolated(peer)),
+            (2, Peer::Node(node)) => self.begin(Outage::Departed(node)),
+            _ => self.stop(peer),
+        }
+    }
+
+    fn cut_power(&mut self, site: Site) -> Vec<Outage> {
+        let peers = self.topology.peers().filter(|peer| site_of(*peer) == Some(site));
+        peers.map(|peer| self.begin(Outage::Stopped(peer, Death::PowerLoss))).collect()
+    }
+
+    /// Demands service from `since` on. The last requests are given the time to be answered before
+    /// the script goes on.
+    fn demand_service(&mut self, since: Time, stall: Duration) {
+        self.script.demands.push(Demand::Serves { during: since..self.now, stall });
+        self.now += stall;
+    }
+
+    fn demand_all_members(&mut self) {
+        self.script.demands.push(Demand::AllMembers(self.now));
+    }
+
+    /// Ends every outage. Where service is demanded, no setting of the group may refuse it.
+    fn finish(mut self) -> Scenario {
+        self.end_each(self.open.clone());
+        let Writer { topology, mut layout, now, script, .. } = self;
+        if !script.demands.is_empty() {
+            (layout.when_stale, layout.resume) = (WhenStale::Forward, Resume::Auto);
+        }
+        Scenario::of_one_group(topology, layout, Weather::Scripted(script), START..now + ms(1))
+    }
+}

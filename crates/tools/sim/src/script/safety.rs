@@ -1,0 +1,207 @@
+//! Faults that may stop a group, but must never make it give a wrong answer.
+
+use twinsite_protocol::ids::{Peer, Site};
+
+use super::{Action, Disk, Outage, WITNESS, Writer};
+use crate::agenda::ms;
+use crate::dice::Dice;
+use crate::scenario::Scenario;
+
+/// The second histories of the counterexamples in `journal/two-faults.md`, and their neighbours.
+pub(crate) fn counterexample(dice: &mut Dice) -> Scenario {
+    let scripts: [fn(&mut Dice) -> Scenario; 3] =
+        [witness_forgets_a_survivor, site_returns_with_an_old_disk, witness_returns_to_a_split];
+    dice.one_of(&scripts)(dice)
+}
+
+/// Counterexample A. Few members are left, then the witness is rolled back and the others return.
+fn witness_forgets_a_survivor(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::new(dice, 1, 2);
+    script.act(Action::Snapshot);
+    let (survivor, mut outages) = (script.any_node(), Vec::new());
+    let gap = script.dice.one_of(&[0, 0, 2000]);
+    for node in script.topology.nodes().filter(|node| *node != survivor) {
+        outages.push(script.lose(Peer::Node(node)));
+        script.wait(0..=gap);
+    }
+    script.wait(2000..=4000);
+    script.lose(Peer::Node(survivor));
+    script.replace_witness_disk(Disk::Old);
+    script.end_each(outages);
+    script.wait(4000..=6000);
+    script.finish()
+}
+
+/// Counterexamples B and C. The group goes on without the witness, and perhaps without a node. Then
+/// the witness returns to that node's site alone, where one disk has been rolled back.
+fn site_returns_with_an_old_disk(dice: &mut Dice) -> Scenario {
+    let (shards, copies) = dice.one_of(&[(1, 1), (1, 2), (1, 2), (2, 2)]);
+    let mut script = Writer::new(dice, shards, copies);
+    let site = script.any_site();
+    let mut nodes = script.nodes_of(0, site);
+    let old = nodes.swap_remove(script.dice.within(0..=nodes.len() - 1));
+    let mut outages = vec![script.lose(WITNESS)];
+    script.wait_any_time();
+    script.act(Action::Snapshot);
+    outages.extend(nodes.pop().map(|node| script.lose(Peer::Node(node))));
+    script.wait(2000..=4000);
+    if script.dice.chance(0.5) {
+        script.cut_power(site.other());
+        outages.extend(script.cut_power(site));
+    } else {
+        script.begin(Outage::LinkCut);
+        script.begin(Outage::WitnessCut(site.other()));
+        outages.push(script.stop(Peer::Node(old)));
+    }
+    script.act(Action::ReplaceSpareDisk(old, Disk::Old));
+    script.wait(10..=1000);
+    script.end_each(outages);
+    script.wait(4000..=6000);
+    script.finish()
+}
+
+/// The link is cut while a member acts as the proposer, and the witness returns to one site.
+fn witness_returns_to_a_split(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::with_two_copies(dice);
+    let cuts = Site::BOTH.map(|site| script.begin(Outage::WitnessCut(site)));
+    script.wait(500..=3000);
+    script.begin(Outage::LinkCut);
+    script.wait(0..=4000);
+    let cut = script.dice.one_of(&cuts);
+    script.end(cut);
+    script.wait(3000..=5000);
+    script.finish()
+}
+
+/// With two copies a site, the witness comes and goes among other faults, and one disk is replaced.
+pub(crate) fn witness_outages(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::with_two_copies(dice);
+    let steps = script.dice.within(5..=16);
+    let harm_at = script.dice.within(1..=steps);
+    let snapshot_at = script.dice.within(0..=harm_at - 1);
+    let mut witness = None;
+    for step in 0..steps {
+        if step == snapshot_at {
+            script.act(Action::Snapshot);
+        }
+        if step == harm_at {
+            script.replace_any_disk();
+        }
+        if step == 0 || script.dice.chance(0.25) {
+            match witness.take() {
+                Some(outage) => script.end(outage),
+                None => witness = Some(script.lose(WITNESS)),
+            }
+        } else {
+            script.begin_or_end_any_outage();
+        }
+        script.wait_any_time();
+    }
+    script.finish()
+}
+
+/// Each site loses a different shard, at once or apart. More is lost after that, and the operator
+/// promotes what is left.
+pub(crate) fn crossed_shards(dice: &mut Dice) -> Scenario {
+    let copies = dice.one_of(&[1, 1, 1, 2]);
+    let mut script = Writer::new(dice, 2, copies);
+    let site = script.any_site();
+    script.lose_shard(0, site);
+    script.wait_any_time();
+    script.lose_shard(1, site.other());
+    script.wait(0..=3000);
+    for _ in 0..script.dice.within(1..=6) {
+        match script.dice.within(0..=9) {
+            0..2 => {
+                script.begin(Outage::LinkCut);
+                script.wait(1000..=4000);
+                script.end(Outage::LinkCut);
+            }
+            2 => script.lose_shard(0, site.other()),
+            3..5 => {
+                let site = script.any_site();
+                script.act(Action::Promote(site));
+                script.wait(0..=2000);
+            }
+            _ => script.begin_or_end_any_outage(),
+        }
+        script.wait_any_time();
+    }
+    script.finish()
+}
+
+impl Writer<'_> {
+    /// Waits for a few messages, for about a lease, or until everything has settled.
+    fn wait_any_time(&mut self) {
+        match self.dice.within(0..=2) {
+            0 => self.now += self.dice.spread(ms(1) / 10..=ms(100)),
+            1 => self.wait(600..=1600),
+            _ => self.wait(1600..=4000),
+        }
+    }
+
+    /// The more outages there are, the likelier it is that one ends.
+    fn begin_or_end_any_outage(&mut self) {
+        if self.dice.within(0..=2) < self.open.len().min(2) {
+            let outage = self.dice.one_of(&self.open);
+            return self.end(outage);
+        }
+        let (node, other, site) =
+            (Peer::Node(self.any_node()), Peer::Node(self.any_node()), self.any_site());
+        match self.dice.within(0..=11) {
+            0 => _ = self.begin(Outage::LinkCut),
+            1 => _ = self.begin(Outage::WitnessCut(site)),
+            2 => _ = self.begin(Outage::PairCut(node, WITNESS)),
+            3..5 if node != other => _ = self.begin(Outage::PairCut(node, other)),
+            5 => {
+                // One site loses power and returns. The other may lose it too, and stay off.
+                let outages = self.cut_power(site);
+                if self.dice.chance(0.6) {
+                    self.cut_power(site.other());
+                }
+                self.wait_any_time();
+                self.end_each(outages);
+            }
+            6..9 => {
+                let outage = self.lose(node);
+                self.wait_any_time();
+                self.end(outage);
+            }
+            _ => _ = self.lose(node),
+        }
+    }
+
+    fn replace_any_disk(&mut self) {
+        let disk = self.dice.one_of(&[Disk::Old, Disk::Old, Disk::Old, Disk::Empty]);
+        if self.dice.chance(0.3) {
+            return self.replace_witness_disk(disk);
+        }
+        let node = self.any_node();
+        let outage = self.stop(Peer::Node(node));
+        self.wait_any_time();
+        self.act(Action::ReplaceSpareDisk(node, disk));
+        self.end(outage);
+    }
+
+    fn replace_witness_disk(&mut self, disk: Disk) {
+        let outage = self.stop(WITNESS);
+        self.act(Action::ReplaceWitnessDisk(disk));
+        self.wait(1..=500);
+        self.end(outage);
+    }
+
+    /// The site's nodes of the shard stop. They may lose their disks, and may then start again.
+    fn lose_shard(&mut self, shard: u16, site: Site) {
+        let (wiped, restarted) = self.dice.one_of(&[(false, false), (true, false), (true, true)]);
+        for node in self.nodes_of(shard, site) {
+            let outage = self.stop(Peer::Node(node));
+            if wiped {
+                self.act(Action::Wipe(node));
+            }
+            if restarted {
+                self.wait(1..=50);
+                self.end(outage);
+            }
+        }
+    }
+}
