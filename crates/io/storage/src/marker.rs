@@ -14,8 +14,7 @@ use crate::recovery::OpenError;
 /// Raised with every release that changes what a folder holds.
 pub(crate) const FORMAT: u64 = 8;
 
-/// The length of a marker, with its padding and its newline.
-const LEN: u64 = 65;
+const LEN_MAX: u64 = 128;
 
 /// The process that a folder belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,10 +42,8 @@ pub(crate) fn check_or_format<D: Disk>(
     owner: Owner,
     format: impl FnOnce(&mut D) -> Result<(), DiskError>,
 ) -> Result<(), OpenError> {
-    if let Some(len) = disk.size(FileId::Marker)? {
-        let mut text = vec![0; len.min(2 * LEN) as usize];
-        disk.read_at(FileId::Marker, 0, &mut text)?;
-        return check(&String::from_utf8_lossy(&text), owner);
+    if let Some(found) = read(disk)? {
+        return check(&String::from_utf8_lossy(&found), owner);
     }
     match disk.size(FileId::MarkerDraft)? {
         Some(_) => {}
@@ -57,9 +54,10 @@ pub(crate) fn check_or_format<D: Disk>(
     Ok(install_draft(disk)?)
 }
 
-/// Whether the marker is missing or truncated.
-pub(crate) fn is_lost(disk: &mut impl Disk) -> Result<bool, DiskError> {
-    Ok(disk.size(FileId::Marker)?.is_none_or(|len| len < LEN))
+/// Whether the marker is missing, or is `owner`'s but truncated.
+pub(crate) fn is_lost(disk: &mut impl Disk, owner: Owner) -> Result<bool, DiskError> {
+    let (whole, found) = (text(owner), read(disk)?.unwrap_or_default());
+    Ok(found.len() < whole.len() && whole.as_bytes().starts_with(&found))
 }
 
 /// Writes the marker of a folder that is known to be `owner`'s.
@@ -68,10 +66,20 @@ pub(crate) fn restore(disk: &mut impl Disk, owner: Owner) -> Result<(), DiskErro
     install_draft(disk)
 }
 
+fn read(disk: &mut impl Disk) -> Result<Option<Vec<u8>>, DiskError> {
+    let Some(len) = disk.size(FileId::Marker)? else { return Ok(None) };
+    let mut found = vec![0; len.min(LEN_MAX) as usize];
+    disk.read_at(FileId::Marker, 0, &mut found)?;
+    Ok(Some(found))
+}
+
+/// The padding covers whatever an earlier draft said.
+fn text(owner: Owner) -> String {
+    format!("{:1$}\n", format!("{}{owner}", prefix()), LEN_MAX as usize / 2)
+}
+
 fn write_draft(disk: &mut impl Disk, owner: Owner) -> Result<(), DiskError> {
-    // The padding covers whatever an earlier draft said.
-    let text = format!("{:1$}\n", format!("{}{owner}", prefix()), LEN as usize - 1);
-    disk.write_at(FileId::MarkerDraft, 0, text.as_bytes())?;
+    disk.write_at(FileId::MarkerDraft, 0, text(owner).as_bytes())?;
     disk.sync(FileId::MarkerDraft)?;
     disk.sync_folder()
 }

@@ -99,7 +99,7 @@ pub fn recover_as<L: Fold>(
     seed: u64,
 ) -> Result<Recovered<L>, OpenError> {
     assert!(geometry.is_valid(), "{geometry:?} is not valid");
-    if marker::is_lost(disk)? && Saved::exists_for(disk, node)? {
+    if marker::is_lost(disk, Owner::Node(node))? && Saved::exists_for(disk, node)? {
         marker::restore(disk, Owner::Node(node))?;
     }
     marker::check_or_format(disk, Owner::Node(node), |disk| {
