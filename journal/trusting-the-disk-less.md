@@ -81,3 +81,6 @@ made durable: nothing may be lost in silence, nothing invented, and no sound dis
 **Wrong guesses.** We expected the ordinary mix of faults to catch all three old defects. It misses the linear checksum in 5,000 seeds, and
 barely finds the salt, which is why `--scenario bad-files` exists. The new check also assumed that an old checkpoint has fewer records. One from before the disk was emptied
 can have more, and recovery rightly reported damage in the 16 seeds of 6,000 that showed this.
+
+**What the new faults found in the new code.** In 1 seed of 15,000, recovery extended a short data file and was killed before the sync. The next recovery saw
+the full length, a later power loss took it away again, and the same damage was reported twice. Recovery now syncs each file before it measures it.

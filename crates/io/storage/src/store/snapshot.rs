@@ -57,6 +57,8 @@ impl Snapshot {
     ) -> Result<Vec<(FileId, u64)>, DiskError> {
         let mut short = Vec::new();
         for (file, last) in self.data.last_blocks().chain(self.index.last_blocks()) {
+            // A recovery that was killed may have extended the file without making that durable.
+            disk.sync(file)?;
             if disk.size(file)?.unwrap_or(0) < last + BLOCK {
                 short.push((file, last));
             }

@@ -120,7 +120,19 @@ fn a_file_of_the_store_that_is_missing_or_too_short_is_reported_once() {
             rig.run([write.clone()]);
             rig.checkpoint();
             rig.disk.inject(file, fault, &SimDisk::new(), |len| len - 1);
-            assert_eq!(restart(restart(rig)).ops, [write.clone(), Op::Damaged]);
+            for operations in 0.. {
+                // Recovery is killed and then repeated, and later the power fails.
+                let mut disk = rig.disk.clone();
+                disk.fail_after(operations);
+                let finished = Rig::recover(&mut disk, Geometry::TINY).is_ok();
+                disk.revive();
+                let mut recovered = Rig::recover(&mut disk, Geometry::TINY).unwrap();
+                recovered.disk.power_loss(|_| 0);
+                assert_eq!(restart(recovered).ops, [write.clone(), Op::Damaged]);
+                if finished {
+                    break;
+                }
+            }
         }
     }
 }
