@@ -55,6 +55,14 @@ waits until either returns.
 ## What it costs
 Case 4 adds one rollback that cannot be detected: both disks of one site restored together, to a point that the witness does not know to be old, while the other site is down.
 
+One pair of faults that 0.2 survived is now an outage. The witness is cut off from site b only, and a0 is then lost. The witness hears a1 alone, which may not go on by itself (A). The members have
+not taken over, because site a still reaches the witness, so b0 and b1 are no quorum either. The group waits until a0 or the path is back. The simulator showed this in 131 of 200 such seeds, about the share with one shard, and in none with 0.2's quorum. There are two
+ways out, and neither is built:
+
+- **Site a leaves the witness when site b says that it has lost it.** No quorum changes. But the witness can take the group back only from nodes that have not restarted, and only in its very next term. So a dip in power at site a,
+  or a blip and then a cut of the link, would become the outage.
+- **Site a forwards site b's reports and rulings.** The witness then hears every member, and nothing else changes. It needs new messages, and a witness that believes one node about another.
+
 ## Wrong guesses
 - We first let the witness take a group back from one site only after a complete takeover. If a site was lost in the few milliseconds of the takeover, the other had left
   the witness's term and could never return to it: 4 of 4,000 seeds of `--scenario availability` failed. Nodes that have run since the witness's previous term, and have promised no other witness, now carry

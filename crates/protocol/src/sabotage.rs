@@ -77,6 +77,8 @@ pub enum Bug {
     LoneSurvivorOfFour,
     /// A member's term does without a member that has not left the witness's term.
     SkipTakeover,
+    /// A witness carries on from a term that it does not remember, such as one of an earlier run.
+    ContinueForgottenTerm,
     /// A member's term may remove any members, and so decide between the sites.
     MembersDecideSplit,
     /// A restarted member with no sibling believes its own disk while the other site is silent.
@@ -125,6 +127,7 @@ impl Bug {
         Bug::LinearChecksum,
         Bug::LoneSurvivorOfFour,
         Bug::SkipTakeover,
+        Bug::ContinueForgottenTerm,
         Bug::MembersDecideSplit,
         Bug::TrustLoneDisk,
         Bug::ServeCrossedInSplit,

@@ -95,8 +95,10 @@ impl Referee {
         if copy.state == CopyState::Serving {
             evidence.departures.on_serving(node, group);
         }
+        // A disk that was replaced after a promotion does not show what was promoted.
+        let is_sound = !evidence.harmed.contains(&(node, group));
         for inquest in &mut self.inquests {
-            if inquest.hear(world, copy) {
+            if is_sound && inquest.hear(world, copy) {
                 world.coverage.count(Mark::new("promotion", "Examined"));
                 p2_exposure::on_promotion(inquest)?;
                 p4_write_order::on_promotion(inquest)?;

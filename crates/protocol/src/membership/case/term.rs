@@ -110,7 +110,8 @@ impl Case {
             Takeover::Ending(left) => left,
             Takeover::None | Takeover::Complete(_) => None,
         };
-        left == self.previous_term && testimony.previous_oaths.contains(&report.boot)
+        (left == self.previous_term && testimony.previous_oaths.contains(&report.boot))
+            || sabotage::active(Bug::ContinueForgottenTerm)
     }
 
     /// A member has no memory of its own, so it counts only the nodes that are trusted. It does
@@ -198,6 +199,7 @@ impl Case {
         };
         let returned = |it: &Report| it.takeover == Takeover::Ending(self.previous_term);
         sabotage::active(Bug::SkipOaths)
+            || (is_continued && sabotage::active(Bug::ContinueForgottenTerm))
             || !in_force.could_go_on_with(may_be_unsworn)
             || (self.previous_term.is_some() && reports().all(returned))
     }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::ids::{NodeId, Peer};
+use twinsite_protocol::ids::{NodeId, Peer, Site};
 
 use super::{Action, Disk, Outage, WITNESS, Writer};
 use crate::agenda::ms;
@@ -11,16 +11,14 @@ use crate::dice::Dice;
 use crate::scenario::Scenario;
 use crate::world::Death;
 
-/// The longest stall for one lost node.
+/// The target for one lost node, which also holds for these faults.
 const STALL: Duration = ms(2000);
 
-/// The longest stall when a proposer must start a term first, or make two changes.
-const LONG_STALL: Duration = ms(3000);
-
 pub(crate) fn draw(dice: &mut Dice) -> Scenario {
-    let scripts: [fn(&mut Dice) -> Scenario; 8] = [
+    let scripts: [fn(&mut Dice) -> Scenario; 9] = [
         witness_then_nodes,
         node_then_witness,
+        witness_partly_cut_then_node,
         node_dies_as_witness_restarts,
         one_site_returns,
         witness_returns_to_one_site,
@@ -51,7 +49,7 @@ fn witness_then_nodes(dice: &mut Dice) -> Scenario {
         script.wait(5000..=6000);
         script.demand_all_members();
     }
-    script.demand_service(since, LONG_STALL);
+    script.demand_service(since, STALL);
     script.finish()
 }
 
@@ -68,7 +66,23 @@ fn node_then_witness(dice: &mut Dice) -> Scenario {
     script.demand_all_members();
     script.lose(Peer::Node(second));
     script.wait(2000..=3000);
-    script.demand_service(since, LONG_STALL);
+    script.demand_service(since, STALL);
+    script.finish()
+}
+
+/// The witness loses one node, or the site in which a node is then lost. The loss of a node at the
+/// other site is an outage, which `journal/two-faults.md` describes.
+fn witness_partly_cut_then_node(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::with_two_copies(dice);
+    let (since, [first, second]) = (script.now, [script.any_node(), script.any_node()]);
+    let site = Site::BOTH[second.0 as usize % 2];
+    let cuts = [Outage::PairCut(Peer::Node(first), WITNESS), Outage::WitnessCut(site)];
+    let cut = script.dice.one_of(&cuts);
+    script.begin(cut);
+    script.wait(1300..=3000);
+    script.stop(Peer::Node(second));
+    script.wait(3000..=3000);
+    script.demand_service(since, STALL);
     script.finish()
 }
 
@@ -90,7 +104,7 @@ fn node_dies_as_witness_restarts(dice: &mut Dice) -> Scenario {
     script.wait(4000..=4000);
     // If both fail within the window that the journal states, hosts get errors after a second.
     let since = if downtime < ms(500) { since } else { restarted + ms(1000) };
-    script.demand_service(since, LONG_STALL);
+    script.demand_service(since, STALL);
     script.finish()
 }
 
@@ -161,7 +175,7 @@ fn shards_cross_at_once(dice: &mut Dice) -> Scenario {
     }
     script.wait(6000..=6000);
     script.demand_all_members();
-    script.demand_service(since, LONG_STALL);
+    script.demand_service(since, STALL);
     script.finish()
 }
 
@@ -182,7 +196,7 @@ fn shards_cross_during_rebuild(dice: &mut Dice) -> Scenario {
     script.act(Action::PauseResync(source, false));
     script.wait(5000..=5000);
     script.demand_all_members();
-    script.demand_service(since, LONG_STALL);
+    script.demand_service(since, STALL);
     script.finish()
 }
 

@@ -9,8 +9,12 @@ use crate::scenario::Scenario;
 
 /// The second histories of the counterexamples in `journal/two-faults.md`, and their neighbours.
 pub(crate) fn counterexample(dice: &mut Dice) -> Scenario {
-    let scripts: [fn(&mut Dice) -> Scenario; 3] =
-        [witness_forgets_a_survivor, site_returns_with_an_old_disk, witness_returns_to_a_split];
+    let scripts: [fn(&mut Dice) -> Scenario; 4] = [
+        witness_forgets_a_survivor,
+        witness_forgets_a_split,
+        site_returns_with_an_old_disk,
+        witness_returns_to_a_split,
+    ];
     dice.one_of(&scripts)(dice)
 }
 
@@ -28,6 +32,21 @@ fn witness_forgets_a_survivor(dice: &mut Dice) -> Scenario {
     script.lose(Peer::Node(survivor));
     script.replace_witness_disk(Disk::Old);
     script.end_each(outages);
+    script.wait(4000..=6000);
+    script.finish()
+}
+
+/// One site is cut off and loses. The witness is then rolled back, and reaches only that site.
+fn witness_forgets_a_split(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::with_two_copies(dice);
+    let loser = script.any_site();
+    script.act(Action::Snapshot);
+    script.begin(Outage::LinkCut);
+    let cut = script.begin(Outage::WitnessCut(loser));
+    script.wait(1000..=4000);
+    script.begin(Outage::WitnessCut(loser.other()));
+    script.replace_witness_disk(Disk::Old);
+    script.end(cut);
     script.wait(4000..=6000);
     script.finish()
 }
