@@ -27,7 +27,7 @@ Any one disk may forget, so a later quorum must share two voters with the decisi
   stalls nothing. Counterexample C shows why.
 - **Two siblings vouch for each other** if both logs are whole and reach the witness's commit watermark. The witness must still be in the term that they last
   promised, which proves that neither it nor the members decided anything else. This cures case 4.
-- **A witness that never restarted takes its groups back** from a single site, if that site's nodes have not restarted either. Without this rule, the takeover would have turned
+- **A witness that never restarted takes its groups back** from a single site, if that site's nodes have not restarted since they last heard from the members' term. Without this rule, the takeover would have turned
   "the witness is cut off, a site is lost, the witness returns" into an outage, which it was not in 0.2.
 
 ## What cannot be had
@@ -46,10 +46,40 @@ writes, site b goes dark, and a0 and a1 return, a1 on a disk from before the dec
 milliseconds after the witness's process ends, and about 0.8 s after it falls silent. In the other order, the witness needs about 1.1 s to remove the node. If both fail inside that window, the group
 waits until either returns.
 
+## What the model found
+The first version of these rules gave wrong answers with one old disk, in eight ways. Each is a test in `membership_model/two_copies.rs`, as are A, B and C.
+D, E, F and H were found by reasoning and confirmed in the model. G, I, J and K were found by its random walks, each after the earlier ones had been fixed.
+
+**A member's term must leave a witness's grant alone.** It now decides nothing while any member that it hears has adopted one. So if the witness dies between a grant and its
+coming into force, the group waits for it, as it did in 0.2.
+- **D.** a0 promises a member's term and is rolled back. Still in W's term, a0 and a1 adopt a grant, which W puts in force. Then a1 promises too. The member's term takes the
+  grant for void, on a0's earlier word, and goes on with a1, b0 and b1. W lets a0 go on alone, and both serve.
+- **E.** a1 and b0 adopt a grant, and W dies. A member's term inherits it, and they take writes. Only two disks know of that. a1 is rolled back, and W goes on with a0, a1 and b1.
+
+**A member's grant can be in force and be voided too.** All its members adopt it, the proposer puts it in force, and one member is rolled back before any other has heard so. A later term
+sees what it would see if that member had never adopted, and must be able to go on. This fork cannot be prevented, so it must be harmless. But news of the voided grant can still arrive, from
+its proposer or from anybody who heard.
+- **F.** The members of another shard hear the news after they have promised the later term, and serve. The later term keeps only the copy of that shard which the voided grant had removed.
+  Now a copy that hears of a member's grant after it has promised a later term does not serve until a term with a quorum has confirmed that configuration.
+- **G.** The good copies adopt the later term's grant, and then hear the news. None remembers adopting the voided grant, so each takes its own image for stale, and the old disk is the only member left.
+  Now a copy that has adopted a later grant keeps its image.
+- **H.** W makes a grant, hears the news before that is in force, and confirms the voided grant after all. Its next term inherits its own grant, which names the removed copy. A witness now drops such a grant.
+- **I.** A member's term voids the grant and goes on without b1. Then b1 hears the news and passes it to W. The voided grant has three members, so W takes it back from b1 alone.
+- **J.** Only a0 hears that a grant of three members is in force. W lets a0 go on alone, and a0 takes writes and is rolled back. The members void the grant and go on without asking W. Now a
+  witness leaves one member alone on top of a member's grant only if a second member has told it that the grant is in force. That cures I as well. It costs a wait when the witness is
+  cut off, the members remove a node, and then two of the remaining three are lost before the witness returns.
+
+**An oath that is carried over must come from a run that was trusted.**
+- **K.** a1 promises a member's term and hears no more. The others remove it and take writes. b1 is rolled back and reports to W, still in W's term. To W, a1 and b1 have both run since that
+  term, so it takes the group back from them. b1 could not have become trusted in that term without hearing of the members' term from a peer, so W now asks that it was.
+
+The model also showed that a witness which takes a group back after a complete takeover need not ask that the nodes be trusted. They have heard from the members' term in their present runs, which is enough, so that condition is gone.
+
 ## Options that were not built
 - **Plain majorities of five voters.** It has no window, and is simpler. But it gives the wrong answer of C, unless case 4 is given up.
 - **Trusting the witness's disk after a restart.** It cures case 1 with one line, and forks the group in the second history of A.
 - **A standby witness process in each data site.** It needs no change to the protocol, but such a witness could decide a split in favour of its own site, and operators would have two more processes to run.
+- **Never voiding a member's grant on one node's word.** F to J could not happen. But a proposer that died one adoption short of its grant would stop the group for good, with no disk at fault.
 - **Recording the takeover in the configuration.** The proof is shorter, but every group would stall for a view change whenever the witness came or went.
 
 ## What it costs

@@ -3,7 +3,7 @@
 //! They exist only where debug assertions do. In a release build [`active`] is the constant
 //! `false` and there is no switch.
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Bug {
     /// A member calls entries durable as soon as it has queued them for its journal.
     AckBeforeSync,
@@ -83,6 +83,26 @@ pub enum Bug {
     MembersDecideSplit,
     /// A restarted member with no sibling believes its own disk while the other site is silent.
     TrustLoneDisk,
+    /// A member's term voids or inherits a witness's grant.
+    MemberSettlesWitnessGrant,
+    /// A copy serves under a member's grant that a later term may have voided.
+    ServeOnHearsay,
+    /// A copy takes its image for stale on hearing of a member's grant that a later term has voided.
+    StaleOnHearsay,
+    /// A witness inherits a grant that was built before it heard of a member's grant.
+    InheritOtherBranch,
+    /// One member goes on alone from a member's grant that no other knows to be in force.
+    LoneSurvivorOfMembersGrant,
+    /// A run carries its oath over to the witness's next term, although it was not trusted in the last.
+    ContinueUntrusted,
+    /// A member's grant is voided although some of its members are unheard.
+    VoidUnheard,
+    /// A member's term goes on when a node that has restarted reports to it.
+    KeepTermAcrossRuns,
+    /// A witness takes a group back from one site, whichever term that site's nodes had left.
+    ReturnFromAnyTerm,
+    /// The same, but only if they had left this witness's last term, which never had a quorum.
+    ReturnFromUndecidedTerm,
     /// A group that needs both sites serves at each with only the witness's lease.
     ServeCrossedInSplit,
     /// A shard is admitted ahead of the rest of its site, which spoils that site's ordered image.

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Ruling;
 use crate::config::{Config, Seal, Term};
 use crate::ids::NodeId;
+use crate::sabotage::{self, Bug};
 
 /// What a copy durably knows and has promised.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -75,7 +76,36 @@ impl Allegiance {
 
     pub fn learn(&self, config: &Config) -> Option<Pledge> {
         let known = self.in_force.as_ref().map(|known| known.id);
-        (Some(config.id) > known).then(|| Pledge::InForce(config.clone()))
+        let keeps_its_image = !config.has(self.node) && self.has_moved_past(config);
+        (Some(config.id) > known && !keeps_its_image).then(|| Pledge::InForce(config.clone()))
+    }
+
+    /// Whether it has adopted the grant of a later term that took `config`, a member's grant, for void.
+    /// That grant may come into force and rely on this image, so `config` must not make it stale.
+    fn has_moved_past(&self, config: &Config) -> bool {
+        let is_later = |grant: &Config| grant.id.era == config.id.era && grant.id > config.id;
+        self.image == Image::Current
+            && config.id.term.is_a_members()
+            && self.adopted.as_ref().is_some_and(is_later)
+            && !sabotage::active(Bug::StaleOnHearsay)
+    }
+
+    /// Whether `ruling` shows that what this copy has in force, or will once it has learned from the
+    /// ruling, is the newest configuration.
+    pub fn is_confirmed_by(&self, ruling: &Ruling) -> bool {
+        let [ours, theirs] =
+            [&self.in_force, &ruling.in_force].map(|it| it.as_ref().map(|it| it.id));
+        ruling.decides && theirs.is_some() && theirs >= ours
+    }
+
+    /// Whether this copy, on learning that `config` is in force, must be confirmed again before it
+    /// serves. It has told a later term only that it adopted a member's grant, and that term may have
+    /// voided the grant on the word of one old disk.
+    pub fn needs_confirmation_of(&self, config: &Config) -> bool {
+        config.has(self.node)
+            && config.id.term.is_a_members()
+            && self.sworn > Some(config.id.term)
+            && !sabotage::active(Bug::ServeOnHearsay)
     }
 
     /// The grant that this copy should adopt. The caller first waits out its leases and, if it is
@@ -129,7 +159,7 @@ impl Allegiance {
         let admitted = self.is_admitted_by(config);
         // A configuration that names us cannot be in force unless we adopted it. If we do not
         // remember doing so, the disk has been rolled back.
-        let adopted = self.adopted.as_ref() == Some(config);
+        let adopted = self.adopted.as_ref() == Some(config) || self.has_moved_past(config);
         let complete = self.image == Image::Current
             || admitted
             || self.is_promotion(config)

@@ -115,6 +115,12 @@ impl Petition {
             (self.ruling, self.undecided_since, self.answered) = (None, None, Poll(0));
             self.repeat_progress();
         }
+        if let Pledge::InForce(config) = &pledge
+            && cx.copy.allegiance.needs_confirmation_of(config)
+            && self.ruling_on(config).is_none()
+        {
+            self.confirmed = false;
+        }
         self.pledged = cx.record_and_wait(Step::Pledge(Box::new(pledge)));
     }
 
@@ -140,8 +146,9 @@ impl Petition {
         }
         let sworn = cx.copy.allegiance.sworn.filter(|sworn| sworn.proposer == from)?;
         self.ruling = Some(ruling).filter(|ruling| ruling.term == sworn);
-        let Ruling { decides, poll, in_force, voucher, .. } = self.ruling.clone()?;
-        if let Some(config) = in_force.as_ref().filter(|_| decides) {
+        let confirms = self.ruling().is_some_and(|it| cx.copy.allegiance.is_confirmed_by(it));
+        let Ruling { poll, in_force, voucher, .. } = self.ruling.clone()?;
+        if let Some(config) = in_force.as_ref().filter(|_| confirms) {
             self.confirmed = true;
             if sworn.is_a_members() {
                 self.takeover = Takeover::Complete(cx.copy.allegiance.witness_term);

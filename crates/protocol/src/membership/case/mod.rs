@@ -25,9 +25,10 @@ mod promotion;
 mod term;
 
 pub use self::promotion::{Promotion, PromotionRefused};
-use super::{Poll, Report, Ruling};
+use super::{Fitness, Poll, Report, Ruling};
 use crate::config::{Config, ProposerId, Reach, Term};
 use crate::ids::{Boot, NodeId};
+use crate::sabotage::{self, Bug};
 use crate::status::Rule;
 use crate::tables::{Few, FewMap};
 use crate::time::WallTime;
@@ -77,6 +78,9 @@ struct Testimony {
     oaths: Few<Boot>,
     /// The same for [`Case::previous_term`].
     previous_oaths: Few<Boot>,
+    /// The last of our terms in which the run that made `report` was both sworn and trusted, and the
+    /// one before that.
+    trusted_in: [Option<Term>; 2],
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -169,8 +173,17 @@ impl Case {
         // A new run may have a disk from before some decision. A member has no record to check that
         // against, so it needs oaths that were all given after the run began.
         let is_new_run = self.testimonies.get(node).is_none_or(|it| it.report.boot != report.boot);
-        if is_new_run && self.term.is_some_and(Term::is_a_members) {
+        let restarts_term = is_new_run && !sabotage::active(Bug::KeepTermAcrossRuns);
+        if restarts_term && self.term.is_some_and(Term::is_a_members) {
             (self.term, self.phase) = (None, Phase::Swearing);
+        }
+        let same_run = self.testimonies.get(node).filter(|_| !is_new_run);
+        let mut trusted_in = same_run.map(|it| it.trusted_in).unwrap_or_default();
+        if report.fitness == Fitness::Trusted
+            && report.sworn == self.term
+            && trusted_in[0] != self.term
+        {
+            trusted_in = [self.term, trusted_in[0]];
         }
         let old = self.testimonies.get_mut(node);
         let (mut oaths, previous_oaths) = old
@@ -180,7 +193,8 @@ impl Case {
             oaths.insert(0, report.boot);
             oaths.truncate(OATHS_KEPT);
         }
-        self.testimonies.insert(node, Testimony { report, live: true, oaths, previous_oaths });
+        self.testimonies
+            .insert(node, Testimony { report, live: true, oaths, previous_oaths, trusted_in });
     }
 
     /// The connection to `node` has closed. Its oath stands.

@@ -9,6 +9,7 @@ use super::{Case, Circumstances, Patience, Phase};
 use crate::config::Config;
 use crate::ids::Site;
 use crate::membership::Report;
+use crate::sabotage::{self, Bug};
 use crate::status::Rule;
 
 impl Case {
@@ -84,5 +85,15 @@ impl Case {
         let is_witness = !self.term?.is_a_members();
         choice::choose(in_force, answer)
             .filter(|choice| is_witness || in_force.member_may_keep(&choice.members))
+            .filter(|choice| choice.members.len() > 1 || self.may_leave_one_member(in_force))
+    }
+
+    /// If only the survivor knew that a member's grant is in force, and its disk were rolled back, the
+    /// members could void that grant and go on without ever asking the witness.
+    fn may_leave_one_member(&self, in_force: &Config) -> bool {
+        let reports = in_force.members.iter().filter_map(|seat| self.oath(seat.node));
+        !in_force.id.term.is_a_members()
+            || reports.filter(|report| report.in_force_id() == Some(in_force.id)).count() > 1
+            || sabotage::active(Bug::LoneSurvivorOfMembersGrant)
     }
 }

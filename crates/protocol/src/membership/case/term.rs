@@ -41,7 +41,8 @@ impl Case {
         let highest = self.highest_term_heard(false).max(self.term).unwrap_or_default();
         let (proposer, nonce) = (circumstances.proposer, circumstances.nonce);
         // Only a witness's term is ever returned to.
-        let had_decided = std::mem::take(&mut self.has_decided);
+        let had_decided =
+            std::mem::take(&mut self.has_decided) || sabotage::active(Bug::ReturnFromUndecidedTerm);
         self.previous_term = self.term.filter(|term| had_decided && !term.is_a_members());
         self.term = Some(Term { counter: highest.counter.saturating_add(1), proposer, nonce });
         (self.phase, self.poll, self.epoch) = (Phase::Swearing, Poll(0), 0);
@@ -65,7 +66,9 @@ impl Case {
         let skip = sabotage::active(Bug::SkipOaths)
             && in_force.members.iter().any(|seat| self.oath(seat.node).is_some());
         let has_quorum = match self.term?.proposer {
-            ProposerId::Member(_) => self.is_quorum_for_member(|node| self.oath(node)),
+            ProposerId::Member(_) => {
+                self.is_quorum_for_member(|node| self.oath(node)) && !self.has_open_witness_grant()
+            }
             ProposerId::Witness(_) => self.has_quorum_for_witness(in_force),
         };
         let open = self.newest_open_grant();
@@ -85,22 +88,17 @@ impl Case {
         let is_reliable = |report: &Report| {
             report.fitness == Fitness::Trusted || (self.familiar && !report.is_out())
         };
-        // These went from this run's last term to a member's, and straight back. So no other witness
-        // has had a quorum meanwhile, and they took part in whatever the members decided.
-        let has_returned = |report: &Report| {
-            report.fitness == Fitness::Trusted
-                && self.previous_term.is_some()
-                && report.takeover == Takeover::Ending(self.previous_term)
-        };
+        let has_returned = |node| self.oath(node).is_some_and(|report| self.has_returned(report));
         in_force.members.iter().all(|seat| self.oath(seat.node).is_some())
             || !in_force.could_go_on_with(|node| !self.oath(node).is_some_and(is_reliable))
-            || in_force.could_go_on_with(|node| self.oath(node).is_some_and(has_returned))
+            || in_force.could_go_on_with(has_returned)
             || in_force.could_go_on_with(|node| self.continues_previous_term(node))
     }
 
-    /// Whether the present run of `node` swore to the previous term, and to no other witness's since.
-    /// If such nodes could go on by themselves, then any quorum in between contained one of them. The
-    /// present term is then as good as the previous one, even if a takeover was begun and not finished.
+    /// Whether the present run of `node` was trusted in the previous term, and has sworn to no other
+    /// witness since. Its oath alone is not enough, as an old disk may give that after the members have
+    /// decided. If such nodes could go on by themselves, then any quorum in between contained one of
+    /// them. The present term is then as good as the previous one, even after an unfinished takeover.
     fn continues_previous_term(&self, node: NodeId) -> bool {
         let Some((report, testimony)) = self.oath(node).zip(self.testimonies.get(node)) else {
             return false;
@@ -110,8 +108,25 @@ impl Case {
             Takeover::Ending(left) => left,
             Takeover::None | Takeover::Complete(_) => None,
         };
-        (left == self.previous_term && testimony.previous_oaths.contains(&report.boot))
+        let was_trusted =
+            testimony.trusted_in.contains(&left) || sabotage::active(Bug::ContinueUntrusted);
+        (left == self.previous_term && testimony.previous_oaths.contains(&report.boot) && was_trusted)
             || sabotage::active(Bug::ContinueForgottenTerm)
+    }
+
+    /// Whether a copy went from this run's last term to a member's, and straight back. If so, no other
+    /// witness has had a quorum meanwhile, and the copy has heard of whatever the members decided.
+    fn has_returned(&self, report: &Report) -> bool {
+        let Takeover::Ending(left) = report.takeover else { return false };
+        (left.is_some() && left == self.previous_term) || sabotage::active(Bug::ReturnFromAnyTerm)
+    }
+
+    /// Only a witness may settle a witness's grant. If a member's term voided it, a node could forget
+    /// its oath and let the witness put it in force after all. If a member's term put it in force, as
+    /// few as two disks would record that, and none of them the witness's.
+    fn has_open_witness_grant(&self) -> bool {
+        self.newer_adoptions().any(|grant| !grant.id.term.is_a_members())
+            && !sabotage::active(Bug::MemberSettlesWitnessGrant)
     }
 
     /// A member has no memory of its own, so it counts only the nodes that are trusted. It does
@@ -155,13 +170,20 @@ impl Case {
         (report.sworn == Some(term) && counts).then_some(report)
     }
 
-    /// The newest grant that an older term may have put in force. Only members' adoptions count,
+    /// The grants that members have adopted on top of what is in force. Only members' adoptions count,
     /// because every term is sure to hear of those.
+    fn newer_adoptions(&self) -> impl Iterator<Item = &Config> {
+        self.in_force.iter().flat_map(|in_force| {
+            let reports = in_force.members.iter().filter_map(|seat| self.oath(seat.node));
+            let adopted = reports.filter_map(|report| report.adopted.as_ref());
+            adopted.filter(|grant| grant.id > in_force.id)
+        })
+    }
+
+    /// The newest grant that an older term may have put in force.
     fn newest_open_grant(&self) -> Option<&Config> {
-        let in_force = self.in_force.as_ref()?;
-        let reports = in_force.members.iter().filter_map(|seat| self.oath(seat.node));
-        let adopted = reports.filter_map(|report| report.adopted.as_ref());
-        let open = adopted.filter(|grant| grant.id > in_force.id && !self.is_void(grant));
+        let open =
+            self.newer_adoptions().filter(|grant| !self.is_void(grant) && !self.is_bypassed(grant));
         open.max_by_key(|grant| (grant.id.term, grant.id.epoch))
     }
 
@@ -171,7 +193,24 @@ impl Case {
     fn is_void(&self, grant: &Config) -> bool {
         let oaths = || grant.members.iter().map(|seat| self.oath(seat.node));
         oaths().flatten().any(|report| report.adopted_id() != Some(grant.id))
-            && (!grant.id.term.is_a_members() || oaths().all(|oath| oath.is_some()))
+            && (!grant.id.term.is_a_members()
+                || oaths().all(|oath| oath.is_some())
+                || sabotage::active(Bug::VoidUnheard))
+    }
+
+    /// Whether a witness made `grant` before it heard that a member's term had removed one of its
+    /// members. The witness did not put it in force, and that member may have missed writes since.
+    fn is_bypassed(&self, grant: &Config) -> bool {
+        let Some(in_force) = &self.in_force else { return false };
+        let was_removed = |seat: &Seat| {
+            in_force.absent.contains(seat)
+                && grant.admission_of(seat.node) == in_force.admission_of(seat.node)
+        };
+        in_force.id.term.is_a_members()
+            && !grant.id.term.is_a_members()
+            && grant.id.era == in_force.id.era
+            && grant.members.iter().any(was_removed)
+            && !sabotage::active(Bug::InheritOtherBranch)
     }
 
     pub(super) fn is_adopted_by_all(&self, config: &Config) -> bool {
@@ -197,10 +236,9 @@ impl Case {
                 && !self.present(node).is_some_and(&answered)
                 && runs_met.any(|(_, boot)| !has_sworn(boot))
         };
-        let returned = |it: &Report| it.takeover == Takeover::Ending(self.previous_term);
         sabotage::active(Bug::SkipOaths)
             || (is_continued && sabotage::active(Bug::ContinueForgottenTerm))
             || !in_force.could_go_on_with(may_be_unsworn)
-            || (self.previous_term.is_some() && reports().all(returned))
+            || reports().all(|report| self.has_returned(report))
     }
 }
