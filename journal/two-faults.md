@@ -47,8 +47,8 @@ milliseconds after the witness's process ends, and about 0.8 s after it falls si
 waits until either returns.
 
 ## What the model found
-The first version of these rules gave wrong answers with one old disk, in eight ways. Each is a test in `membership_model/two_copies.rs`, as are A, B and C.
-D, E, F and H were found by reasoning and confirmed in the model. G, I, J and K were found by its random walks, each after the earlier ones had been fixed.
+The first version of these rules gave wrong answers with one old disk, in nine ways. Each is a test in `membership_model/two_copies.rs`, as are A, B and C.
+D, E, F and H were found by reasoning and confirmed in the model. G and I to L were found by its random walks, each after the earlier ones had been fixed.
 
 **A member's term must leave a witness's grant alone.** It now decides nothing while any member that it hears has adopted one. So if the witness dies between a grant and its
 coming into force, the group waits for it, as it did in 0.2.
@@ -68,6 +68,9 @@ its proposer or from anybody who heard.
 - **J.** Only a0 hears that a grant of three members is in force. W lets a0 go on alone, and a0 takes writes and is rolled back. The members void the grant and go on without asking W. Now a
   witness leaves one member alone on top of a member's grant only if a second member has told it that the grant is in force. That cures I as well. It costs a wait when the witness is
   cut off, the members remove a node, and then two of the remaining three are lost before the witness returns.
+- **L.** b0 and b1 promise W's new term, having adopted the grant. They then turn to a later member's term, which confirms the grant, and take writes with a0. a0 is rolled back and completes W's quorum. W voids the
+  grant and goes on with a0 and the removed a1. Now a term that voids a member's grant on one node's word must keep, in each shard, a copy that adopted it. That also cures the
+  short forms of F and H. Their rules are still needed once a further grant has replaced the adoptions of one shard, and the other is unheard.
 
 **An oath that is carried over must come from a run that was trusted.**
 - **K.** a1 promises a member's term and hears no more. The others remove it and take writes. b1 is rolled back and reports to W, still in W's term. To W, a1 and b1 have both run since that
@@ -79,7 +82,7 @@ The model also showed that a witness which takes a group back after a complete t
 - **Plain majorities of five voters.** It has no window, and is simpler. But it gives the wrong answer of C, unless case 4 is given up.
 - **Trusting the witness's disk after a restart.** It cures case 1 with one line, and forks the group in the second history of A.
 - **A standby witness process in each data site.** It needs no change to the protocol, but such a witness could decide a split in favour of its own site, and operators would have two more processes to run.
-- **Never voiding a member's grant on one node's word.** F to J could not happen. But a proposer that died one adoption short of its grant would stop the group for good, with no disk at fault.
+- **Never voiding a member's grant on one node's word.** F to J and L could not happen. But a proposer that died one adoption short of its grant would stop the group for good, with no disk at fault.
 - **Recording the takeover in the configuration.** The proof is shorter, but every group would stall for a view change whenever the witness came or went.
 
 ## What it costs

@@ -95,6 +95,8 @@ pub enum Bug {
     LoneSurvivorOfMembersGrant,
     /// A run carries its oath over to the witness's next term, although it was not trusted in the last.
     ContinueUntrusted,
+    /// A term voids a member's grant on one node's word, and then keeps none of those that adopted it.
+    DropEveryAdopter,
     /// A member's grant is voided although some of its members are unheard.
     VoidUnheard,
     /// A member's term goes on when a node that has restarted reports to it.

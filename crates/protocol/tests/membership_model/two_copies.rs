@@ -314,14 +314,21 @@ mod needs_its_rule {
         fails_with(Bug::MemberSettlesWitnessGrant, one_shard(history));
     }
 
+    /// Node 0 forgets a member's grant that removed node 7. The first shard then adopts another grant, so
+    /// the witness's next term, which hears of the second shard only from node 7, knows nothing of it.
+    fn lose_sight_of_a_members_grant(it: &mut Script) {
+        let kept = &BOTH_SHARDS[..7];
+        it.talk(member(2), BOTH_SHARDS).back_up(0).complain(member(2), kept);
+        it.adopt(member(2), kept).restart(&[0], NodeDisk::Old).talk(WITNESS, BOTH_SHARDS);
+        it.meet(ALL).adopt(WITNESS, ALL).restart_witness(WitnessDisk::Intact);
+        it.talk(WITNESS, &[0, 1, 2, 3, 7]).cut(WITNESS, &[0, 1, 2]);
+    }
+
     #[test]
     fn f_a_shard_serves_under_a_grant_that_a_later_term_has_voided() {
         let history = |it: &mut Script| {
-            let kept = &BOTH_SHARDS[..7];
-            it.talk(member(2), BOTH_SHARDS).back_up(0).complain(member(2), kept);
-            it.adopt(member(2), kept).restart(&[0], NodeDisk::Old).talk(WITNESS, BOTH_SHARDS);
-            it.talk(member(2), &[4, 5, 6]).write();
-            it.go_on_with(WITNESS, &[3, 7]);
+            lose_sight_of_a_members_grant(it);
+            it.talk(member(2), &[4, 5, 6]).write().go_on_with(WITNESS, &[3, 7]);
         };
         fails_with(Bug::ServeOnHearsay, two_shards(history));
     }
@@ -340,9 +347,7 @@ mod needs_its_rule {
     #[test]
     fn h_the_witness_inherits_a_grant_that_it_made_before_it_heard_of_a_members() {
         let history = |it: &mut Script| {
-            let kept = &BOTH_SHARDS[..7];
-            it.talk(member(2), BOTH_SHARDS).back_up(0).complain(member(2), kept);
-            it.adopt(member(2), kept).restart(&[0], NodeDisk::Old).talk(WITNESS, BOTH_SHARDS);
+            lose_sight_of_a_members_grant(it);
             it.complain(WITNESS, &[3, 7]).rule(WITNESS, &[3, 7], Sequel::Adopt);
             it.talk(member(2), &[4]).restart_witness(WitnessDisk::Intact).report(WITNESS, &[4], 0);
             it.talk(WITNESS, &[0, 1, 4, 5, 6]).write();
@@ -383,6 +388,20 @@ mod needs_its_rule {
             it.talk(WITNESS, &[1, 3]).meet(&[1, 3]).go_on_with(WITNESS, &[1, 3]);
         };
         fails_with(Bug::ContinueUntrusted, one_shard(history));
+    }
+
+    #[test]
+    fn l_a_grant_is_voided_on_oaths_that_a_later_term_has_overtaken() {
+        let history = |it: &mut Script| {
+            it.talk(member(2), ALL).back_up(0).complain(member(2), &[0, 2, 3]);
+            it.adopt(member(2), &[0, 2, 3])
+                .talk(member(2), &[0])
+                .restart_witness(WitnessDisk::Intact);
+            it.talk(WITNESS, &[2, 3]).talk(member(2), &[0, 2, 3]).write();
+            it.restart(&[0], NodeDisk::Old).talk(WITNESS, &[0, 1]).meet(&[0, 1]);
+            it.go_on_with(WITNESS, &[0, 1]);
+        };
+        fails_with(Bug::DropEveryAdopter, one_shard(history));
     }
 
     #[test]

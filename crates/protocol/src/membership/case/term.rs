@@ -110,7 +110,9 @@ impl Case {
         };
         let was_trusted =
             testimony.trusted_in.contains(&left) || sabotage::active(Bug::ContinueUntrusted);
-        (left == self.previous_term && testimony.previous_oaths.contains(&report.boot) && was_trusted)
+        (left == self.previous_term
+            && testimony.previous_oaths.contains(&report.boot)
+            && was_trusted)
             || sabotage::active(Bug::ContinueForgottenTerm)
     }
 
