@@ -247,6 +247,7 @@ fn a_backup_is_checked_before_anything_is_restored() {
 fn a_valid_backup_that_is_wrong_orders_nothing() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     let layout = |lab: &Deployment| lab.world().layouts[&A0].values().next().unwrap().clone();
+    eventually(1, || layout(&lab).volumes.len());
     let (mut backup, before) = (export(&lab), layout(&lab));
     lose_catalog(&mut lab, PATIENCE);
     let group = group_in(&mut backup);
