@@ -100,6 +100,8 @@ ways out, and neither is built:
 - We first let the witness take a group back from one site only after a complete takeover. If a site was lost in the few milliseconds of the takeover, the other had left
   the witness's term and could never return to it: 4 of 4,000 seeds of `--scenario availability` failed. Nodes that have run since the witness's previous term, and have promised no other witness, now carry
   that term's promises over to the next.
+- A node that had just started reported to a member only once it had a sign that the members had taken over. In case C they cannot take over without it, so its return changed nothing
+  until the witness was back too. A lab showed that. It now reports to a member after a second without a witness.
 - We first let a term inherit only the newest grant that it heard of, as before. With a member unheard, two terms could then disagree about an older grant that all its members had
   adopted. A term now takes the newest grant that is not provably void.
 - We first called a grant void as soon as one of its members had promised without adopting it. For a grant made by a member, no witness's disk backs that up, so one old disk could

@@ -41,6 +41,8 @@ pub(super) struct Petition {
     pledged: Lsn,
     reported: FewMap<ProposerId, Report, 1>,
     takeover: Takeover,
+    /// Whether this run has had time to reach a witness, and has not.
+    waited_for_witness: bool,
     /// The member that we report to while no witness can be reached.
     member: Option<NodeId>,
     /// Members that have said on their present connections that they do not know the group.
@@ -62,6 +64,7 @@ impl Petition {
             pledged: Lsn(0),
             reported: FewMap::default(),
             takeover: Takeover::None,
+            waited_for_witness: false,
             member: None,
             declined: Few::new(),
             progress: None,
@@ -177,12 +180,24 @@ impl Petition {
         }
     }
 
-    /// Whether a member should act as the proposer. A node that has only just started has not had
-    /// time to reach a witness, so it waits for a sign that the members have taken over.
+    /// Gives a node that has just started time to reach a witness. It must not wait for ever, because
+    /// members that lost it and the witness together cannot take over until it reports to them.
+    pub(super) fn wait_for_witness(&mut self, cx: &mut Cx) {
+        let is_waiting =
+            !self.confirmed && !self.waited_for_witness && !cx.host.reaches_a_witness();
+        if is_waiting && cx.membership().is_some_and(Config::has_spare_member) {
+            self.waited_for_witness = cx.has_passed(cx.host.sessions.awake_since() + SILENCE);
+        }
+    }
+
+    /// Whether a member should act as the proposer. A node that has only just started first waits
+    /// for a witness, unless it has a sign that the members have taken over.
     pub(super) fn needs_member(&self, cx: &Cx) -> bool {
         let allegiance = &cx.copy.allegiance;
         !cx.host.reaches_a_witness()
-            && (self.confirmed || allegiance.sworn.is_some_and(Term::is_a_members))
+            && (self.confirmed
+                || self.waited_for_witness
+                || allegiance.sworn.is_some_and(Term::is_a_members))
             && allegiance.in_force.as_ref().is_some_and(Config::has_spare_member)
     }
 

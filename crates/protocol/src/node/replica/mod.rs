@@ -139,6 +139,7 @@ impl Replica {
 
     /// Works out afresh where the copy stands, and tells whoever needs to know.
     fn reconsider(&mut self, cx: &mut Cx) {
+        self.petition.wait_for_witness(cx);
         self.connect_to_other_shards(cx);
         self.report_to(cx, self.petition.best_member(cx));
         self.seek_trust(cx);
