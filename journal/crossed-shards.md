@@ -33,6 +33,15 @@ Site b lost shard 0's disk, and came back with shard 1 alone. While shard 0 was 
 shard 1 never served again: 83 of 600 seeds of `--scenario availability` failed. Shard 0's copy at site a had no other member to complain of, so it neither connected to the other shard nor said that it
 reached site b, and the witness took that for a split. Copies now keep those connections whenever a site holds only part of the group.
 
+## What the operator sees
+- **No new state.** Such a group is `single-site` or `resyncing`, because its newest writes exist at one site only, and scripts know those names. A field, `needs_both_sites`, tells it apart.
+- **The witness reports the images that each site's promotion would take**, where it used to report only the older ones. The preview, the refusal, the event and the advice are all
+  made from that one list, so they cannot disagree.
+- **The manager names the empty copies, not the shards, that may start again.** With shards, the witness could have chosen an empty copy that had not yet heard of the deletion, and
+  that copy would have served the volumes as zeros.
+- **The configuration records for good when each shard started again.** A disk that turns up later compares that with its own era, and saves its whole image before it resyncs.
+  A mark on the absent copy was the other option, but it is dropped when the copy's seat moves, which is just when an old disk is likely to return.
+
 ## What remains
 Suppose that the second disk fails while the first node is still down, and more than a second after it. Its shard's copy at the other site has then left with its site. The operator
 must promote, and loses that shard's writes since the first failure. `status` shows them as at risk all that time. Two copies a site avoid this.

@@ -13,7 +13,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, state: unavailable }
             exp_annotations:
-              summary: "3 group(s) serve at neither site"
+              summary: "3 group(s) have volumes that neither site serves"
               description: "Hosts get errors. `twinsite status` says whom each waits for."
   - interval: 1m
     input_series:
@@ -71,8 +71,21 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: "5 group(s) could not survive another failure"
-              description: "No witness could arbitrate for them. Restart nothing else, and bring back or replace the witness."
+              summary: "5 group(s) could not survive a cut link or a lost site"
+              description: "No witness could arbitrate for them. Bring back or replace the witness. Until then restart no node, unless `twinsite status` allows it."
+  - interval: 1m
+    input_series:
+      - series: twinsite_groups_needing_both_sites
+        values: 0x10 2x60
+    alert_rule_test:
+      - { eval_time: 10m, alertname: TwinsiteGroupsNeedBothSites }
+      - eval_time: 60m
+        alertname: TwinsiteGroupsNeedBothSites
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "2 group(s) have lost a different shard in each site"
+              description: "They stop if the link is cut, and one more lost disk can lose volumes. Bring back or replace the nodes."
   - interval: 1m
     input_series:
       - series: twinsite_groups_with_warnings

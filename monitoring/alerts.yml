@@ -7,7 +7,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} group(s) serve at neither site"
+          summary: "{{ $value }} group(s) have volumes that neither site serves"
           description: "Hosts get errors. `twinsite status` says whom each waits for."
       - alert: TwinsiteWritesAtRisk
         # A survivor that dies at once leaves groups at risk, but no count.
@@ -17,6 +17,13 @@ groups:
         annotations:
           summary: "Only site {{ $labels.site }} holds at least {{ $value }} acknowledged write(s)"
           description: "Do no maintenance there or on the witness. Mend the link or the other site."
+      - alert: TwinsiteGroupsNeedBothSites
+        expr: twinsite_groups_needing_both_sites > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} group(s) have lost a different shard in each site"
+          description: "They stop if the link is cut, and one more lost disk can lose volumes. Bring back or replace the nodes."
       - alert: TwinsiteLinkDown
         expr: >-
           sum(twinsite_peers_up{from="a",to="b"} or twinsite_peers_up{from="b",to="a"}) == 0
@@ -31,8 +38,8 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} group(s) could not survive another failure"
-          description: "No witness could arbitrate for them. Restart nothing else, and bring back or replace the witness."
+          summary: "{{ $value }} group(s) could not survive a cut link or a lost site"
+          description: "No witness could arbitrate for them. Bring back or replace the witness. Until then restart no node, unless `twinsite status` allows it."
       - alert: TwinsiteDataWarning
         expr: twinsite_groups_with_warnings > 0
         for: 1m

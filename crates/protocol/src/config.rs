@@ -142,6 +142,9 @@ pub struct Roster {
     pub exposed: Few<ExposedShard, 1>,
     /// The empty copies with which this very promotion restarts shards that had lost every image.
     pub started_empty: Few<NodeId>,
+    /// The era in which each such shard last started again. An image from an earlier era holds
+    /// volumes that the group no longer has anywhere.
+    pub restarts: Few<(ShardIndex, Era), 1>,
 }
 
 impl From<Roster> for Config {
@@ -182,6 +185,7 @@ impl Config {
             last_defeat: [0; 2],
             exposed: Few::new(),
             started_empty: Few::new(),
+            restarts: Few::new(),
         })
     }
 
@@ -368,6 +372,7 @@ mod tests {
                 last_defeat: Default::default(),
                 exposed: Few::new(),
                 started_empty: Few::new(),
+                restarts: Few::new(),
             })
         };
         let led = (0..1000).filter(|lot| config(*lot).lead(shard, site) == Some(NodeId(0))).count();

@@ -162,8 +162,27 @@ pub struct GroupStatus {
     pub heard: Vec<NodeId>,
     /// Summed over the shards. It outlives the survivor.
     pub at_risk: Exposure,
-    /// Those that a promotion of their site would take now.
-    pub older_images: Vec<OlderImage>,
+    /// For each site, the images that its promotion would take now, while there may be cause for one.
+    pub promoted_images: [Vec<PromotedImage>; 2],
+}
+
+/// An image that a promotion would go on from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PromotedImage {
+    pub seat: Seat,
+    pub age: ImageAge,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ImageAge {
+    /// It is a member's, and as new as the witness knows its log to be.
+    Current,
+    /// It is from the moment when its site dropped out, and so are those of the other shards.
+    LeftWithSite(WallTime),
+    /// It is from this moment, and is an [`OlderImage`].
+    LeftEarlier(WallTime),
+    /// Its disk has been rolled back or damaged, so it is an [`OlderImage`] too.
+    Unknown,
 }
 
 /// An image that lacks writes from while its site was in sync.
@@ -183,7 +202,7 @@ pub struct Arbitration {
     pub rule: Rule,
 }
 
-/// Why the witness chose a configuration.
+/// Why a configuration was chosen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(rename_all = "kebab-case")]
@@ -210,6 +229,8 @@ pub enum Rule {
     Reissue,
     /// Every member had adopted it under an earlier term.
     Inherited,
+    /// No witness could be reached, so a member decided. Members do not report their reasons.
+    NoWitness,
     /// The operator's word.
     Promotion,
 }

@@ -119,7 +119,7 @@ impl Witness {
             waiting_for: file.case.waiting_for(),
             heard: members.filter(|node| self.sessions.is_up(Peer::Node(*node))).collect(),
             at_risk: docket.at_risk(),
-            older_images: file.case.older_images(&|node| docket.reach(node)),
+            promoted_images: file.case.promoted_images(&|node| docket.reach(node)),
         })
     }
 

@@ -105,10 +105,41 @@ pub(crate) enum Error {
     #[error("the witness will not promote group {group}: {refusal}; see `twinsite status`")]
     PromotionRefused { group: Name, refusal: PromotionRefused },
     #[error(
-        "nothing was changed: promotion of group {group} would also lose writes from while site \
-         {site} was in sync, since {images}; bring back a better disk, or add --accept-older-image"
+        "nothing was changed: promotion of group {group} at site {site} would take an older image \
+         ({consequences}); bring back a better disk, or add --accept-older-image"
     )]
-    OlderImageNotAccepted { group: Name, site: Site, images: String },
+    OlderImageNotAccepted { group: Name, site: Site, consequences: String },
+    #[error(
+        "nothing was changed: part of group {group} has no image ({consequences}); bring back a \
+         disk that has one, or add --give-up-lost-volumes to delete the lost volumes and recover \
+         the others"
+    )]
+    LostVolumesNotGivenUp { group: Name, consequences: String },
+    #[error(
+        "nothing was changed: site {site} has no image of some shards of group {group}, and cannot \
+         reach the site that has; mend the link, and the group goes on with nothing lost"
+    )]
+    PromotionNeedsLink { group: Name, site: Site },
+    #[error(
+        "nothing was deleted: each lost shard of group {0} needs a running node that holds no other \
+         copy of the group; start a lost node on an empty folder, or add a node, and try again"
+    )]
+    NoEmptyCopy(Name),
+    #[error(
+        "nothing was deleted: a running node of group {0} may have an image that the witness did \
+         not hear of; see that it reaches the witness, and try again"
+    )]
+    ImageTurnedUp(Name),
+    #[error(
+        "the lost volumes of group {0} have been deleted, but its empty copies have not heard so; \
+         see that their nodes run, and repeat the command"
+    )]
+    EmptyCopyUnheard(Name),
+    #[error(
+        "the lost volumes of group {group} have been deleted, but the witness will not promote it: \
+         {refusal}; see `twinsite status`"
+    )]
+    RefusedAfterDeletion { group: Name, refusal: PromotionRefused },
     #[error(
         "nothing was discarded: group {0} is resyncing, and may give up more; repeat this after \
          `twinsite wait in-sync`, or after `twinsite resync pause --group {0}`"

@@ -97,6 +97,7 @@ fn forged_note(record: &Value, thief: NodeId, key: GroupKey) -> Message {
         last_defeat: [0; 2],
         exposed: Default::default(),
         started_empty: Default::default(),
+        restarts: Default::default(),
     });
     config.id.era.promotions = 9;
     let group = GroupId(record["id"].as_u64().unwrap());

@@ -3,6 +3,7 @@
 mod access;
 mod client;
 mod nodes;
+mod promotion;
 mod request;
 mod resync;
 mod view;
@@ -11,6 +12,7 @@ mod vitals;
 pub use access::{Access, AccessError};
 pub use client::{Client, Error, OVERVIEW_PATH};
 pub use nodes::*;
+pub use promotion::*;
 pub use request::*;
 pub use resync::*;
 pub use view::*;

@@ -88,6 +88,9 @@ pub struct Promote {
     /// Go on even from an image that lacks writes from while the site was in sync.
     #[serde(default)]
     pub accept_older_image: bool,
+    /// Delete the volumes that have no image at either site, so that the others can go on.
+    #[serde(default)]
+    pub give_up_lost_volumes: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]

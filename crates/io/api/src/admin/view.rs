@@ -6,7 +6,7 @@ use twinsite_protocol::fence::Access;
 use twinsite_protocol::ids::Site;
 use twinsite_protocol::status::Rule;
 
-use super::{GroupOptions, Resync, ResyncControl};
+use super::{GroupOptions, PromotionPlan, Resync, ResyncControl};
 use crate::Name;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -66,20 +66,26 @@ pub struct CertificateView {
 pub struct GroupView {
     pub name: Name,
     pub state: GroupState,
-    /// The sites that have a current copy of every shard in service. For an unavailable group, the
-    /// sites that still have any shard in service.
+    /// The sites that have a current copy of every shard in service. If no site has, the sites that
+    /// have any shard in service.
     pub serving_sites: Vec<Site>,
+    /// Each site has a current copy of only some shards, so the group serves only while the link works.
+    pub needs_both_sites: bool,
     /// The volumes of an unavailable group that hosts can still read and write, because their own
     /// shard is in service. Null in every other state, in which all volumes are served.
     pub served_volumes: Option<Vec<Name>>,
     pub copies: Vec<CopyView>,
     pub at_risk: Option<AtRisk>,
+    /// The share of `at_risk` that each site holds. Both have one only if the group needs both sites.
+    pub at_risk_by_site: Vec<AtRisk>,
     pub resync: Option<Resync>,
     /// Why it is not in sync, or what is being rearranged, in words.
     pub reason: Option<String>,
-    /// Who an unavailable group waits for: names of nodes, `witness` or `operator`.
+    /// Who an unavailable group waits for: names of nodes, `witness`, `link` or `operator`.
     pub waiting_for: Vec<String>,
-    /// Whether a witness is heard that could arbitrate now. A new one first needs every member.
+    /// For an unavailable group, what a promotion would do, for each site that could be promoted.
+    pub promotions: Vec<PromotionPlan>,
+    /// Whether a witness is heard that could arbitrate now. A new one first needs enough members.
     pub witness_ready: bool,
     /// Sites whose hosts are kept out until `group resume`.
     pub held_sites: Vec<Site>,
@@ -104,7 +110,19 @@ pub struct GroupView {
 impl GroupView {
     /// Whether `site` has a current copy of every shard in service.
     pub fn is_wholly_served_at(&self, site: Site) -> bool {
-        self.state != GroupState::Unavailable && self.serving_sites.contains(&site)
+        self.state != GroupState::Unavailable
+            && !self.needs_both_sites
+            && self.serving_sites.contains(&site)
+    }
+
+    /// The writes that only `site` holds.
+    pub fn at_risk_at(&self, site: Site) -> Option<&AtRisk> {
+        self.at_risk_by_site.iter().find(|share| share.site == Some(site))
+    }
+
+    /// Whether its members could remove or confirm any one of their number without a witness.
+    pub fn survives_a_node_without_witness(&self) -> bool {
+        self.state == GroupState::InSync && self.options.copies_per_site > 1
     }
 }
 
@@ -116,7 +134,9 @@ pub enum GroupState {
     InSync,
     /// Both sites are current, but a copy is missing.
     Degraded,
+    /// As `single-site`, and a copy is catching up.
     Resyncing,
+    /// Every volume is served, but some shard is current at one site only.
     SingleSite,
     Unavailable,
 }
@@ -206,8 +226,15 @@ pub struct AtRisk {
     pub since: String,
     pub writes: u64,
     pub bytes: u64,
-    /// The site that holds them.
-    pub site: Site,
+    /// The site that holds them. Null if each site holds those of different shards.
+    pub site: Option<Site>,
+}
+
+impl AtRisk {
+    /// Where the writes are, in words.
+    pub fn place(&self) -> String {
+        self.site.map_or("one site or the other".to_owned(), |site| format!("site {site}"))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -232,33 +259,6 @@ pub struct VolumeView {
 pub struct Imported {
     pub groups: usize,
     pub volumes: usize,
-}
-
-/// What a promotion would give up.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct Loss {
-    /// None if no site is known to have run alone. The counts may be zero, as a lower bound.
-    pub exposure: Option<AtRisk>,
-    /// Promoting the site of one of these loses more than that.
-    pub older_images: Vec<OlderImage>,
-}
-
-/// A site's best image of a shard, which lacks writes from while the site was in sync.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct OlderImage {
-    pub node: String,
-    pub site: Site,
-    /// It has all that was acknowledged until then. None if its disk is old or damaged.
-    pub as_of: Option<String>,
-}
-
-impl std::fmt::Display for OlderImage {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match &self.as_of {
-            Some(time) => write!(f, "the image on {} is from {time}", self.node),
-            None => write!(f, "the image on {} is old or damaged, and of unknown age", self.node),
-        }
-    }
 }
 
 /// A comparison of a group's copies, summed over its shards.

@@ -3,7 +3,10 @@
 use twinsite_protocol::ids::Site;
 
 use super::Advice;
-use crate::admin::{Condition, CopyView, GroupState, GroupView, ResyncPhase, Status};
+use crate::Name;
+use crate::admin::{
+    Condition, CopyView, GroupState, GroupView, PromotionPlan, ResyncPhase, Status,
+};
 use crate::words::{self, count, some_of};
 
 /// What may be wrong with a group, the most urgent first.
@@ -13,11 +16,21 @@ pub(super) enum Trouble {
     Unseen,
     /// Its current copies are silent, and this site has an older image.
     SurvivorLost(Site),
+    /// Some shard has no image at either site, and the others could go on at this site.
+    LostVolumes(Site),
     NoCurrentCopy,
+    /// No witness runs, and a member is missing too.
+    NeedsWitnessAndLacksNode,
     NeedsWitness,
+    /// Members are missing, and a promotion of this site would lose nothing.
+    NeedsNodesOrPromotion(Site),
     NeedsNodes,
+    /// It needs both sites, and they are cut apart.
+    NeedsLink,
     /// Everybody whom it needs is there.
     Arbitrating,
+    /// It serves, but needs both sites for that.
+    Crossed,
     CutLink,
     CutNode,
     Stalled,
@@ -39,13 +52,14 @@ pub struct Surroundings {
 
 impl Surroundings {
     pub fn of(status: &Status) -> Surroundings {
-        use GroupState::{Degraded, InSync, Resyncing};
+        use GroupState::{Degraded, InSync, Resyncing, SingleSite, Unavailable};
         Surroundings {
             a_witness_reports: status.roles.witnesses.iter().any(|witness| witness.reachable),
-            link_works: status
-                .groups
-                .iter()
-                .any(|it| matches!(it.state, InSync | Degraded | Resyncing)),
+            link_works: status.groups.iter().any(|it| match it.state {
+                InSync | Degraded | Resyncing => true,
+                SingleSite => it.needs_both_sites,
+                Unavailable => false,
+            }),
         }
     }
 }
@@ -55,8 +69,9 @@ pub(super) fn troubles(group: &GroupView, around: Surroundings) -> impl Iterator
     let is_down = group.state == GroupState::Unavailable;
     let cut = if around.link_works { Trouble::CutNode } else { Trouble::CutLink };
     let all = [
-        is_down.then(|| outage(group)),
-        has(Condition::CutOff).then_some(cut),
+        is_down.then(|| outage(group, around)),
+        (group.needs_both_sites && !is_down).then_some(Trouble::Crossed),
+        (has(Condition::CutOff) && !(is_down && group.needs_both_sites)).then_some(cut),
         has(Condition::Stalled).then_some(Trouble::Stalled),
         group.resync.as_ref().filter(|it| it.state == ResyncPhase::NoRoom).map(|_| Trouble::NoRoom),
         group.resync_paused.then_some(Trouble::Paused),
@@ -68,7 +83,7 @@ pub(super) fn troubles(group: &GroupView, around: Surroundings) -> impl Iterator
     all.into_iter().flatten().chain(group.held_sites.iter().copied().map(Trouble::Held))
 }
 
-fn outage(group: &GroupView) -> Trouble {
+fn outage(group: &GroupView, around: Surroundings) -> Trouble {
     let any = |holds: &dyn Fn(&CopyView) -> bool| group.copies.iter().any(holds);
     let awaits = |whom: &str| group.waiting_for.iter().any(|name| name == whom);
     let is_missed = |copy: &CopyView| {
@@ -78,17 +93,30 @@ fn outage(group: &GroupView) -> Trouble {
         let mut there = group.copies.iter().filter(|copy| copy.site == *site);
         there.all(|copy| matches!(copy.condition, Condition::Behind | Condition::CutOff))
     };
+    let lacks_witness = any(&|copy| copy.condition == Condition::Waiting && !copy.heard_by_witness);
+    let cost =
+        |plan: &&PromotionPlan| (plan.goes_back(), plan.needs_link(), plan.site != group.prefer);
+    let best = group.promotions.iter().min_by_key(cost);
+    let incomplete = best.filter(|plan| plan.shards_without_image().next().is_some());
     if any(&|copy| copy.condition == Condition::Silent && copy.heard_by_witness) {
         Trouble::Unseen
+    } else if let Some(plan) = incomplete.filter(|_| !lacks_witness) {
+        Trouble::LostVolumes(plan.site)
     } else if awaits("operator") {
         Trouble::NoCurrentCopy
-    } else if any(&|copy| copy.condition == Condition::Waiting && !copy.heard_by_witness) {
+    } else if lacks_witness && !around.a_witness_reports && any(&is_missed) {
+        Trouble::NeedsWitnessAndLacksNode
+    } else if awaits("link") && !any(&is_missed) {
+        Trouble::NeedsLink
+    } else if lacks_witness {
         Trouble::NeedsWitness
-    } else if any(&is_missed) {
-        let site = Site::BOTH.into_iter().find(has_old_image);
-        site.map_or(Trouble::NeedsNodes, Trouble::SurvivorLost)
-    } else {
+    } else if !any(&is_missed) {
         Trouble::Arbitrating
+    } else if let Some(plan) = best.filter(|plan| plan.loses_nothing()) {
+        Trouble::NeedsNodesOrPromotion(plan.site)
+    } else {
+        let site = Site::BOTH.into_iter().find(has_old_image).or(best.map(|plan| plan.site));
+        site.map_or(Trouble::NeedsNodes, Trouble::SurvivorLost)
     }
 }
 
@@ -97,10 +125,15 @@ pub(super) fn advise(trouble: Trouble, groups: &[&GroupView]) -> Advice {
     match trouble {
         Trouble::Unseen => Advice::urgent(format!("The manager has lost sight of {them}"), text),
         Trouble::SurvivorLost(_)
+        | Trouble::LostVolumes(_)
         | Trouble::NoCurrentCopy
+        | Trouble::NeedsWitnessAndLacksNode
+        | Trouble::NeedsNodesOrPromotion(_)
+        | Trouble::NeedsLink
         | Trouble::NeedsWitness
         | Trouble::NeedsNodes => Advice::urgent(format!("Unavailable: {them}"), text),
         Trouble::Arbitrating => Advice::urgent(format!("In arbitration: {them}"), text),
+        Trouble::Crossed => Advice::urgent(format!("Neither site is complete for {them}"), text),
         Trouble::CutLink => Advice::urgent("The link between the sites is down", text),
         Trouble::CutNode => Advice::urgent("A node is cut off", text),
         Trouble::Stalled => Advice::urgent("A disk is full or has hung", text),
@@ -134,6 +167,41 @@ fn remedy(trouble: Trouble, groups: &[&GroupView]) -> String {
             "Bring back {} for {them}, and nothing is lost. Failing that, `twinsite group promote \
              {name} --site {site}` shows what going on from site {site}'s older image would cost.",
             awaited()
+        ),
+        Trouble::LostVolumes(site) => {
+            let plans = groups.iter().filter_map(|group| group.promotions.first());
+            let shards = plans.flat_map(PromotionPlan::shards_without_image);
+            let volumes = some_of(shards.flat_map(|it| &it.volumes).map(Name::as_str));
+            format!(
+                "Bring back a node or disk of {them}: part of it has no image within reach \
+                 (volumes: {volumes}). If those are gone for good, `twinsite group promote {name} \
+                 --site {site}` shows how to give them up and recover the other volumes."
+            )
+        }
+        Trouble::NeedsWitnessAndLacksNode => format!(
+            "Start the witness, on an empty folder if its own is lost: the copies of {them} cannot \
+             go on without {} by themselves, and a promotion needs a witness too. If that is not \
+             enough, `twinsite status` then says what is. With two copies a site, bringing back \
+             a single missing node is enough too.",
+            nodes(Condition::Silent)
+        ),
+        Trouble::NeedsNodesOrPromotion(site) => format!(
+            "Bring back {} for {them}, unless the witness can do without, which takes seconds. Or \
+             make sure that they are off, and run `twinsite group promote {name} --site {site} \
+             --accept-data-loss`. That loses nothing, unless a disk of the witness or of a \
+             remaining node has been replaced or restored.",
+            awaited()
+        ),
+        Trouble::NeedsLink => format!(
+            "Mend the link, and nothing is lost: each site has only some shards of {them}, so \
+             neither serves alone. A promotion helps only a site that has an old image of the \
+             shards that it lacks; `twinsite group promote {name} --site {}` shows if it has.",
+            first.promotions.iter().find(|it| !it.needs_link()).map_or(first.prefer, |it| it.site)
+        ),
+        Trouble::Crossed => format!(
+            "Keep the link up: each site has only some shards of {them}, so a cut stops all \
+             service, and one more lost disk can lose volumes. Start the missing nodes, on empty \
+             folders if need be. Otherwise their copies are rebuilt on spare nodes, if there are any."
         ),
         Trouble::NoCurrentCopy => format!(
             "No copy of {them} is current. Put the right disks back, or see what `twinsite group \
@@ -181,7 +249,7 @@ fn remedy(trouble: Trouble, groups: &[&GroupView]) -> String {
         Trouble::Warned => format!("Read the warnings of {them}: `twinsite group show {name}`."),
         Trouble::NoWitness => format!(
             "Restart nothing until `twinsite wait witness` returns: the witness has yet to hear \
-             from every member of {them}."
+             from enough members of {them}."
         ),
         Trouble::GivenUp => {
             format!("Export or discard what {them} gave up: `twinsite group given-up {name}`.")

@@ -7,7 +7,10 @@ use crate::admin::{GroupState, GroupView, RoleView, Status};
 use crate::words::some_of;
 
 const NO_WITNESS: &str = "Start the witness, or mend the network to it, and restart nothing else: \
-    without it no group survives another failure.";
+    without it some groups survive no other failure.";
+
+const NO_WITNESS_WITH_SPARE_COPIES: &str = "Start the witness, or mend the network to it: without \
+    it no group survives a cut link or a lost site. One node at a time may fail or be restarted.";
 
 pub(super) fn full_nodes(names: &[String]) -> Option<Advice> {
     let text = format!(
@@ -34,7 +37,9 @@ pub(super) fn silences(status: &Status) -> Vec<Advice> {
     if roles.witnesses.iter().any(|witness| witness.reachable) {
         silent.extend(roles.witnesses.iter().filter(|witness| !witness.reachable));
     } else {
-        advice.insert(0, Advice::urgent("No witness", NO_WITNESS));
+        let has_spares = status.groups.iter().all(GroupView::survives_a_node_without_witness);
+        let text = if has_spares { NO_WITNESS_WITH_SPARE_COPIES } else { NO_WITNESS };
+        advice.insert(0, Advice::urgent("No witness", text));
     }
     if !silent.is_empty() {
         let names = some_of(silent.iter().map(|role| &*role.name));

@@ -15,7 +15,7 @@ use crate::ids::{NodeId, ShardIndex, Site};
 use crate::layout::Seat;
 use crate::membership::{Fitness, Report};
 use crate::sabotage::{self, Bug};
-use crate::status::OlderImage;
+use crate::status::{ImageAge, OlderImage, PromotedImage};
 use crate::time::WallTime;
 
 /// An image within the witness's reach.
@@ -83,9 +83,14 @@ impl Case {
         heirs
     }
 
-    /// An empty copy with which `shard` could start again, at `site` if there is one.
-    pub(super) fn empty_copy(&self, shard: ShardIndex, site: Site) -> Option<Seat> {
-        let reports = self.testimonies.keys().filter_map(|node| self.live(node));
+    /// An empty copy among `nodes` with which `shard` could start again, at `site` if there is one.
+    pub(super) fn empty_copy(
+        &self,
+        shard: ShardIndex,
+        site: Site,
+        nodes: &[NodeId],
+    ) -> Option<Seat> {
+        let reports = nodes.iter().filter_map(|node| self.live(*node));
         let empty = reports.filter(|it| it.fitness == Fitness::Blank && it.seat.shard == shard);
         empty.map(|report| report.seat).min_by_key(|seat| seat.site != site)
     }
@@ -110,18 +115,26 @@ impl Case {
         Some(Heir { seat, reach, damaged: report.damaged, age })
     }
 
-    /// The older images that a promotion of either site would take. With every member well, there
-    /// can be no promotion.
-    pub fn older_images(&self, vouchers: Vouchers) -> Vec<OlderImage> {
+    /// The images that a promotion of each site would take now. There are none while every member
+    /// is well, unless the group needs both sites and so may be stopped by a cut link.
+    pub fn promoted_images(&self, vouchers: Vouchers) -> [Vec<PromotedImage>; 2] {
         let is_well = |node| self.live(node).is_some_and(|it| it.fitness == Fitness::Trusted);
-        let is_troubled = |config: &&Config| !config.members.iter().all(|it| is_well(it.node));
-        let Some(base) = self.in_force.as_ref().filter(is_troubled) else { return Vec::new() };
-        let heirs = Site::BOTH.into_iter().map(|site| self.heirs(base, site, vouchers));
-        let complete = heirs.filter(|heirs| shards_without(base, heirs).is_empty());
-        let mut older: Vec<_> = complete.flatten().filter_map(|heir| heir.as_older()).collect();
-        older.sort_by_key(|image| (image.seat.site, image.seat));
-        older.dedup_by_key(|image| image.seat);
-        older
+        let is_troubled = |config: &&Config| {
+            config.is_crossed() || !config.members.iter().all(|it| is_well(it.node))
+        };
+        let Some(base) = self.in_force.as_ref().filter(is_troubled) else {
+            return Default::default();
+        };
+        let describe = |heir: Heir| {
+            let age = match (heir.age, base.leaver(heir.seat.node)) {
+                (Age::Latest, None) => ImageAge::Current,
+                (Age::Latest, Some(leaver)) => ImageAge::LeftWithSite(leaver.at),
+                (Age::LeftEarlier(at), _) => ImageAge::LeftEarlier(at),
+                (Age::RolledBack, _) => ImageAge::Unknown,
+            };
+            PromotedImage { seat: heir.seat, age }
+        };
+        Site::BOTH.map(|site| self.heirs(base, site, vouchers).into_iter().map(describe).collect())
     }
 
     /// Brings the leavers of `next` into line with its absent copies. Whatever any member has

@@ -51,6 +51,15 @@ fn has_unique_writes(cx: &Cx) -> bool {
     cx.copy.at_risk.is_exposed() || leaver.is_some_and(|leaver| leaver.passed_over)
 }
 
+/// Whether the shard has started again empty since this image was current. The image is then the
+/// only one of its volumes, which the operator gave up as lost.
+pub(super) fn has_lost_volumes(cx: &Cx) -> bool {
+    let allegiance = &cx.copy.allegiance;
+    let mut restarts = allegiance.in_force.iter().flat_map(|config| &config.restarts);
+    allegiance.image != Image::Blank
+        && restarts.any(|(shard, era)| *shard == cx.copy.seat.shard && cx.copy.era < *era)
+}
+
 impl Farewell {
     pub(super) fn if_due(cx: &Cx) -> Option<Farewell> {
         let allegiance = &cx.copy.allegiance;
@@ -63,11 +72,13 @@ impl Farewell {
         (outlived && ahead && allegiance.image != Image::Blank).then(Farewell::default)
     }
 
-    /// For an ex-survivor that has been replaced. No resync will show where it differs.
+    /// For an ex-survivor that has been replaced, or an image of lost volumes. No resync will show
+    /// where it differs.
     pub(super) fn of_whole_image(cx: &mut Cx) -> Farewell {
         let allegiance = &cx.copy.allegiance;
         let outlived = allegiance.in_force.as_ref().is_some_and(|it| it.id.era != cx.copy.era);
-        if !outlived || !has_unique_writes(cx) || allegiance.image == Image::Blank {
+        let is_unique = has_unique_writes(cx) || has_lost_volumes(cx);
+        if !outlived || !is_unique || allegiance.image == Image::Blank {
             return Farewell::default();
         }
         // The tail may hold acknowledged writes, and only what is in the store is handed over.

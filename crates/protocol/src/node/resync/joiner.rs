@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 
-use super::farewell::Farewell;
+use super::farewell::{Farewell, has_lost_volumes};
 use super::{StagingStep, survey};
+use crate::config::Era;
 use crate::ids::{Lsn, NodeId};
 use crate::log::Index;
 use crate::membership::Image;
@@ -28,6 +29,10 @@ pub(in crate::node) struct Joiner {
     /// Of a copy that is to be dropped instead. A parting may be called off and begun again while
     /// the disk is still busy with the first, so each has a name of its own.
     parting: Option<(Attempt, Farewell)>,
+    /// A source's request to begin, which waits until an image of lost volumes has been handed over.
+    postponed: Option<(NodeId, Attempt, ResyncNote)>,
+    /// The era of the last such image that this run has handed over.
+    handed_over: Option<Era>,
 }
 
 fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, note: ResyncNote) {
@@ -36,7 +41,7 @@ fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, note: ResyncNote) {
 
 impl Joiner {
     pub(in crate::node) fn stop(&mut self) {
-        self.intake = None;
+        (self.intake, self.postponed) = (None, None);
     }
 
     /// Hands over whatever only this copy has, and says whether it may now be dropped.
@@ -57,6 +62,11 @@ impl Joiner {
     }
 
     pub(in crate::node) fn advance(&mut self, cx: &mut Cx) {
+        if self.postponed.is_some() && self.part(cx) {
+            self.handed_over = Some(cx.copy.era);
+            let (source, attempt, begin) = self.postponed.take().expect("it was just seen");
+            self.handle_note(cx, source, attempt, begin);
+        }
         let Some(Intake { source, attempt, answers, farewell }) = &mut self.intake else { return };
         if let Some(farewell) = farewell {
             farewell.advance(cx, *attempt);
@@ -80,7 +90,11 @@ impl Joiner {
         if let ResyncNote::Begin { config, staging, staged, basis } = note {
             // Knowing the source's configuration, we know whether our last seal was admitted.
             let known = cx.copy.allegiance.in_force.as_ref().is_some_and(|it| it.id == config);
-            if known && cx.membership().is_none() {
+            if known && has_lost_volumes(cx) && self.handed_over != Some(cx.copy.era) {
+                // A parting from before the promotion was known has nothing to hand over.
+                self.parting.take_if(|(_, farewell)| farewell.is_over());
+                self.postponed = Some((from, attempt, note));
+            } else if known && cx.membership().is_none() {
                 self.parting = None;
                 self.intake = Intake::begin(cx, from, attempt, staging, staged, basis);
                 if self.intake.is_none() {

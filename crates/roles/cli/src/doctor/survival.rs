@@ -16,8 +16,8 @@ pub(super) fn losing_site(lost: Site, status: &Status) -> Finding {
         group.witness_ready && members.all(|copy| copy.heard_by_witness)
     };
     let unjudged: Vec<_> = current.into_iter().filter(|group| !could_win(group)).collect();
-    let holdings = behind.iter().filter_map(|group| group.at_risk.as_ref());
-    let writes: u64 = holdings.filter(|risk| risk.site == lost).map(|risk| risk.writes).sum();
+    let holdings = behind.iter().filter_map(|group| group.at_risk_at(lost));
+    let writes: u64 = holdings.map(|risk| risk.writes).sum();
     let has_gateway = status.roles.gateways.iter().any(|it| it.site == Some(left) && it.reachable);
 
     let complaints = [
@@ -37,9 +37,17 @@ pub(super) fn losing_site(lost: Site, status: &Status) -> Finding {
 
 /// A site that runs alone needs a lease from the witness, unless it reaches the other site.
 pub(super) fn losing_witness(groups: &[GroupView]) -> Finding {
-    let alone = Vec::from_iter(groups.iter().filter(|it| it.state >= GroupState::SingleSite));
-    match stop(&alone) {
+    let relies_on_witness = |group: &&GroupView| match group.state {
+        GroupState::SingleSite => !group.needs_both_sites,
+        state => state == GroupState::Unavailable,
+    };
+    match stop(&Vec::from_iter(groups.iter().filter(relies_on_witness))) {
         Some(groups) => Failed.because(format!("{groups}, with the sites out of touch.")),
+        None if !groups.is_empty()
+            && groups.iter().all(GroupView::survives_a_node_without_witness) =>
+        {
+            Ok.because("Every group would carry on, and could then still lose any one node.")
+        }
         None => Ok.because("Every group would carry on, though with no failure to spare."),
     }
 }

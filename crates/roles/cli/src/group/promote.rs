@@ -2,7 +2,7 @@
 
 use anyhow::bail;
 use twinsite_api::Name;
-use twinsite_api::admin::{AtRisk, Client, Loss};
+use twinsite_api::admin::{AtRisk, Client, Loss, Promote, PromotionPlan};
 use twinsite_protocol::ids::Site;
 
 use crate::output::{Format, count, sites};
@@ -17,53 +17,76 @@ pub(super) struct Args {
     /// Without it, the command only shows what would be lost.
     #[arg(long)]
     accept_data_loss: bool,
-    /// Go on even if the site's best image lacks writes from while it was in sync.
+    /// Go on even if an image lacks writes from while its site was in sync, or if the shards'
+    /// images are from different moments.
     #[arg(long, requires = "accept_data_loss")]
     accept_older_image: bool,
+    /// Delete the volumes that have no image at either site, and recover the others. A disk that
+    /// turns up later keeps those volumes for `group given-up`.
+    #[arg(long, requires = "accept_data_loss")]
+    give_up_lost_volumes: bool,
 }
 
 pub(super) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result<()> {
-    let Args { name, site, accept_data_loss, accept_older_image } = args;
+    let Args { name, site, accept_data_loss, accept_older_image, give_up_lost_volumes } = args;
     let mut loss = client.loss(&name)?;
-    loss.older_images.retain(|image| image.site == site);
+    loss.promotions.retain(|plan| plan.site == site);
     if !accept_data_loss {
-        format.print(&loss, |loss| stakes(&name, loss))?;
-        let further = if loss.older_images.is_empty() { "" } else { " --accept-older-image" };
+        format.print(&loss, |loss| stakes(&name, loss, site))?;
         bail!(
-            "nothing was changed; make sure that the survivor is off, then repeat this with \
-             --accept-data-loss{further}"
+            "nothing was changed; make sure that the nodes that do not report are off, then repeat \
+             this with --accept-data-loss{}",
+            loss.plan(site).map(further_flags).unwrap_or_default()
         );
     }
-    format.remark(&stakes(&name, &loss))?;
-    format.print(&client.promote(&name, site, accept_older_image)?, |group| {
+    format.remark(&stakes(&name, &loss, site))?;
+    let request = Promote { site, accept_data_loss, accept_older_image, give_up_lost_volumes };
+    format.print(&client.promote(&name, request)?, |group| {
         if group.held_sites.contains(&site) {
             format!(
                 "Group {name} is promoted at site {site}. Its hosts there stay held until \
                  `twinsite group resume {name} --site {site}`."
             )
+        } else if group.needs_both_sites {
+            format!("Group {name} is promoted, and serves from both sites while the link works.")
         } else {
             format!("Group {name} is promoted, and serves at site {}.", sites(&group.serving_sites))
         }
     })
 }
 
-fn stakes(name: &Name, loss: &Loss) -> String {
-    let images = Vec::from_iter(loss.older_images.iter().map(ToString::to_string)).join(", and ");
-    if images.is_empty() {
-        return exposure(name, loss);
-    }
-    format!(
-        "{}\nIt also gives up EARLIER writes: {images}. If the group has several shards, they \
-         may be from different moments.",
+fn further_flags(plan: &PromotionPlan) -> String {
+    let older = plan.older_images().next().map(|_| " --accept-older-image");
+    let lost = plan.shards_without_image().next().map(|_| " --give-up-lost-volumes");
+    older.into_iter().chain(lost).collect()
+}
+
+fn stakes(name: &Name, loss: &Loss, site: Site) -> String {
+    let Some(plan) = loss.plan(site) else { return exposure(name, loss) };
+    let summary = if plan.loses_nothing() {
+        format!(
+            "Promotion loses no write of group {name}, unless a disk of the witness or of a \
+             remaining node has been replaced or restored."
+        )
+    } else if !plan.goes_back() {
+        format!(
+            "Promotion DELETES the volumes of group {name} that are lost, and keeps the others."
+        )
+    } else if plan.older_images().next().is_none() {
         exposure(name, loss)
-    )
+    } else {
+        format!("Promotion takes an OLDER image of group {name}, and gives up the writes since.")
+    };
+    let lines = plan.consequences().into_iter().map(|clause| format!("\n- {clause}"));
+    summary + &String::from_iter(lines)
 }
 
 fn exposure(name: &Name, loss: &Loss) -> String {
     match &loss.exposure {
-        Some(AtRisk { since, writes, bytes, site }) => format!(
-            "Group {name} has run on site {site} alone since {since}. Promotion gives up what was \
-             written since then: at least {} ({}).",
+        Some(at_risk @ AtRisk { since, writes, bytes, .. }) => format!(
+            "Group {name} has run on {} alone since {since}. Promotion gives up what was written \
+             since then: at least {} ({}).",
+            at_risk.place(),
             count(*writes, "acknowledged write"),
             size::show(*bytes)
         ),

@@ -34,20 +34,14 @@ pub(super) fn run(client: &Client, name: &Name, format: Format) -> anyhow::Resul
 fn describe(Report { group, advice, events }: &Report, status: &Status) -> String {
     let mut sheet = Sheet::new(Page::of_stdout());
     sheet.field("group", [group.name.to_string()]);
-    sheet.field("state", [format!("{}: {}", group.state, meaning(group.state))]);
+    sheet.field("state", [format!("{}: {}", group.state, meaning(group))]);
     sheet.field("reason", group.reason.clone());
     sheet.field("serving", [sites(&group.serving_sites)]);
-    sheet.field(
-        "at risk",
-        group.at_risk.as_ref().map(|it| {
-            let (writes, bytes) = (count(it.writes, "write"), size::show(it.bytes));
-            format!(
-                "{writes} ({bytes}) or more only at site {}, since {}",
-                it.site,
-                moment(&it.since)
-            )
-        }),
-    );
+    let at_risk = group.at_risk_by_site.iter().map(|it| {
+        let (writes, bytes) = (count(it.writes, "write"), size::show(it.bytes));
+        format!("{writes} ({bytes}) or more only at {}, since {}", it.place(), moment(&it.since))
+    });
+    sheet.field("at risk", at_risk);
     let resync = group.resync.as_ref();
     sheet.field("resync", resync.map(|it| words::describe(&group.name, it, status.resync.paused)));
     sheet.field("warning", group.warnings.clone());
@@ -61,12 +55,15 @@ fn describe(Report { group, advice, events }: &Report, status: &Status) -> Strin
     [sheet.lines().join("\n"), copies, events::listing(events)].join("\n\n")
 }
 
-fn meaning(state: GroupState) -> &'static str {
-    match state {
+fn meaning(group: &GroupView) -> &'static str {
+    match group.state {
+        GroupState::Resyncing | GroupState::SingleSite if group.needs_both_sites => {
+            "every volume is served, but neither site is current for all of them"
+        }
         GroupState::InSync => "every copy is current",
         GroupState::Degraded => "both sites are current, but a copy is missing",
         GroupState::Resyncing => "one site is current, and the other is catching up",
-        GroupState::SingleSite => "only one site is current",
+        GroupState::SingleSite => "only one site is current for every volume",
         GroupState::Unavailable => "some or all of its volumes are not known to be served",
     }
 }

@@ -58,9 +58,10 @@ fn health(Summary { health, states, .. }: &Summary) -> String {
     format!("{}. {detail}", verdict.bold())
 }
 
-fn serving(&Serving { both, only_a, only_b, neither }: &Serving) -> Option<String> {
+fn serving(&Serving { both, part_each, only_a, only_b, neither }: &Serving) -> Option<String> {
     let all = [
         (neither, "no known site"),
+        (part_each, "part at each site"),
         (only_a, "site a alone"),
         (only_b, "site b alone"),
         (both, "both sites"),
@@ -72,7 +73,7 @@ fn serving(&Serving { both, only_a, only_b, neither }: &Serving) -> Option<Strin
 
 fn at_risk(summary: &Summary) -> Vec<String> {
     let describe = |risk: &AtRisk| {
-        format!("{} only at site {}, since {}", writes(risk), risk.site, moment(&risk.since))
+        format!("{} only at {}, since {}", writes(risk), risk.place(), moment(&risk.since))
     };
     match summary.health {
         _ if !summary.at_risk.is_empty() => summary.at_risk.iter().map(describe).collect(),

@@ -36,6 +36,8 @@ pub(crate) enum Health {
 #[derive(Default, Serialize)]
 pub(crate) struct Serving {
     pub both: u64,
+    /// Each site has only some of the shards.
+    pub part_each: u64,
     pub only_a: u64,
     pub only_b: u64,
     pub neither: u64,
@@ -48,6 +50,7 @@ impl Summary {
             *states.entry(group.state).or_default() += 1;
             *match group.serving_sites[..] {
                 [] => &mut serving.neither,
+                [_, _] if group.needs_both_sites => &mut serving.part_each,
                 [Site::A] => &mut serving.only_a,
                 [Site::B] => &mut serving.only_b,
                 _ => &mut serving.both,
@@ -68,11 +71,11 @@ impl Summary {
 }
 
 fn at_risk(status: &Status, site: Site) -> Option<AtRisk> {
-    let all = status.groups.iter().filter_map(|group| group.at_risk.clone());
-    all.filter(|one| one.site == site).reduce(|sum, one| AtRisk {
+    let all = status.groups.iter().filter_map(|group| group.at_risk_at(site).cloned());
+    all.reduce(|sum, one| AtRisk {
         since: sum.since.min(one.since),
         writes: sum.writes.saturating_add(one.writes),
         bytes: sum.bytes.saturating_add(one.bytes),
-        site,
+        site: Some(site),
     })
 }

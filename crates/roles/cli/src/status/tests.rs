@@ -22,15 +22,19 @@ fn group(number: usize, state: GroupState, conditions: [Condition; 2]) -> GroupV
     let copies = Site::BOTH.map(copy);
     let serving = Vec::from_iter(copies.iter().filter(|it| it.in_sync).map(|it| it.site));
     let silent = copies.iter().filter(|it| it.condition == Silent && state == Unavailable);
+    let at_risk = (state == SingleSite).then(|| AtRisk {
+        since: "2020-01-01T00:00:00.000Z".into(),
+        writes: 10,
+        bytes: 4096,
+        site: Some(serving[0]),
+    });
     GroupView {
         name: format!("group-{number}").parse().unwrap(),
         state,
-        at_risk: (state == SingleSite).then(|| AtRisk {
-            since: "2020-01-01T00:00:00.000Z".into(),
-            writes: 10,
-            bytes: 4096,
-            site: serving[0],
-        }),
+        at_risk_by_site: Vec::from_iter(at_risk.clone()),
+        at_risk,
+        needs_both_sites: false,
+        promotions: Vec::new(),
         serving_sites: serving,
         served_volumes: None,
         waiting_for: silent.map(|it| it.node.clone()).collect(),

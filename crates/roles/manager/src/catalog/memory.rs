@@ -13,6 +13,9 @@ pub(crate) struct Memory {
     pub config: Config,
     /// The highest counts that anybody has reported for its exposure.
     pub at_risk: Exposure,
+    /// The same for the shards that are exposed at each site. Only the copies report these.
+    #[serde(default)]
+    pub at_risk_by_site: [Exposure; 2],
     /// Those that the history has an event for.
     #[serde(default)]
     pub findings: BTreeSet<(NodeId, Finding)>,
@@ -44,13 +47,18 @@ impl Finding {
 
 impl Memory {
     pub(crate) fn new(config: &Config) -> Memory {
-        Memory { config: config.clone(), at_risk: Exposure::default(), findings: BTreeSet::new() }
+        Memory {
+            config: config.clone(),
+            at_risk: Exposure::default(),
+            at_risk_by_site: Default::default(),
+            findings: BTreeSet::new(),
+        }
     }
 
     pub(crate) fn see_config(&mut self, config: &Config) {
         if config.id > self.config.id {
             if !is_continued(&self.config, config) {
-                self.at_risk = Exposure::default();
+                (self.at_risk, self.at_risk_by_site) = Default::default();
             }
             self.config = config.clone();
         }
@@ -58,6 +66,15 @@ impl Memory {
 
     pub(crate) fn see_counts(&mut self, counts: Exposure) {
         self.at_risk = highest(self.at_risk, counts);
+    }
+
+    pub(crate) fn see_counts_by_site(&mut self, counts: [Exposure; 2]) {
+        let [a, b] = [0, 1].map(|site| highest(self.at_risk_by_site[site], counts[site]));
+        self.at_risk_by_site = [a, b];
+        self.see_counts(Exposure {
+            writes: a.writes.saturating_add(b.writes),
+            bytes: a.bytes.saturating_add(b.bytes),
+        });
     }
 
     /// Whether counts made under `config` belong to the exposure that is going on. One exposure may

@@ -103,6 +103,11 @@ fn status_of(error: &Error) -> StatusCode {
         | PromotionUnderWay(_)
         | StillGivingUp(_)
         | OlderImageNotAccepted { .. }
+        | LostVolumesNotGivenUp { .. }
+        | PromotionNeedsLink { .. }
+        | NoEmptyCopy(_)
+        | ImageTurnedUp(_)
+        | RefusedAfterDeletion { .. }
         | PromotionRefused { .. } => StatusCode::CONFLICT,
         Standby | Superseded => StatusCode::MISDIRECTED_REQUEST,
         CannotFound { .. }
@@ -114,6 +119,7 @@ fn status_of(error: &Error) -> StatusCode {
         | Stranded
         | CatalogDown
         | NoWitness(_)
+        | EmptyCopyUnheard(_)
         | KeeperSilent(_)
         | PromotionUnfinished { .. }
         | ResumeUnheard(_)

@@ -117,7 +117,7 @@ pub(crate) fn loss(state: &State, name: &Name) -> Result<Loss, Error> {
     let group = state.wanted.group(name)?;
     Ok(Loss {
         exposure: state.memories.get(&group.id).and_then(health::exposure),
-        older_images: health::Evidence::of(state, group).older_images().collect(),
+        promotions: Evidence::of(state, group).promotions(),
     })
 }
 

@@ -8,6 +8,7 @@ mod growth;
 pub(crate) mod hosts;
 pub(crate) mod import;
 pub(crate) mod inspect;
+mod lost_volumes;
 pub(crate) mod nodes;
 pub(crate) mod recovery;
 pub(crate) mod resync;

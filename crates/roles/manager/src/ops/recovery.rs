@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use twinsite_api::Name;
-use twinsite_api::admin::{AtRisk, EventKind, GroupView, Promote, ResumeMode};
+use twinsite_api::admin::{AtRisk, EventKind, GroupView, Loss, Promote, PromotionPlan, ResumeMode};
 use twinsite_protocol::ids::{GroupId, Site, WitnessId};
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
-use super::{inspect, reason, record};
+use super::{inspect, lost_volumes, reason, record};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::fences;
-use crate::rules::health::{self, Evidence};
+use crate::rules::health::Evidence;
 use crate::rules::revisions;
 use crate::state::{Moment, State};
 
@@ -30,15 +30,19 @@ pub(crate) async fn promote(
     if !request.accept_data_loss {
         return Err(Error::LossNotAccepted);
     }
-    let lost = match inspect::loss(&manager.state(), &name)?.exposure {
+    let _hurry = manager.hurry();
+    let loss = obtain_grant(&manager, &name, id, request).await?;
+    let plan = loss.plan(site);
+    let lost = match loss.exposure.as_ref().filter(|_| plan.is_none_or(PromotionPlan::goes_back)) {
         Some(AtRisk { since, writes, .. }) => format!("at least {writes} write(s) since {since}"),
+        None if plan.is_some_and(|plan| !plan.loses_nothing()) => "what follows".to_owned(),
         None => "no known writes".to_owned(),
     };
-    let _hurry = manager.hurry();
-    let older = obtain_grant(&manager, &name, id, request).await?;
-    record(&manager, Some(&name), format!("promoted at site {site}, giving up {lost}"));
-    if let Some(images) = older {
-        let message = format!("the promotion also gave up earlier writes: {images}");
+    let details =
+        plan.map_or(String::new(), |plan| format!(": {}", plan.consequences().join("; ")));
+    record(&manager, Some(&name), format!("promoted at site {site}, giving up {lost}{details}"));
+    if plan.is_some_and(|plan| plan.older_images().next().is_some()) {
+        let message = format!("the promotion took an older image{details}");
         manager.update(|state| state.record_as(EventKind::Warning, Some(&name), message));
     }
 
@@ -54,38 +58,69 @@ pub(crate) async fn promote(
     })
 }
 
-/// Describes the older images, if it takes any. It does so only once every witness has had time to
-/// hear of better ones.
+/// Returns what the promotion gives up, as that was known just before it was granted.
+///
+/// The request's further consents are passed on only after a refusal has stood for some time, so
+/// that every witness has been able to hear of better images.
 async fn obtain_grant(
     manager: &Manager,
     name: &Name,
     group: GroupId,
-    Promote { site, accept_older_image, .. }: Promote,
-) -> Result<Option<String>, Error> {
-    let (began, mut older) = (manager.now(), None);
+    request: Promote,
+) -> Result<Loss, Error> {
+    let site = request.site;
+    let (mut began, mut accept_older, mut emptied) = (manager.now(), false, Vec::new());
     loop {
         await_fences(manager, name, group, site, began).await?;
+        let loss = inspect::loss(&manager.state(), name)?;
         let known = manager.state().config(group).map(|config| config.id.era).unwrap_or_default();
-        let promotion =
-            Promotion { site, known, accept_older: older.is_some(), emptied: Vec::new() };
-        let Err(refusal) = ask_witnesses(manager, name, group, promotion).await? else {
-            return Ok(older);
+        let promotion = Promotion { site, known, accept_older, emptied: emptied.clone() };
+        let answer = match loss.plan(site).filter(|it| is_futile(&manager.state(), group, it)) {
+            Some(_) => Err(None),
+            None => ask_witnesses(manager, name, group, promotion).await?.map_err(Some),
         };
+        let Err(refusal) = answer else { return Ok(loss) };
         if manager.now() - began < REFUSAL_GRACE {
             tokio::time::sleep(ASK_AGAIN).await;
             continue;
         }
-        let images = older_images(&manager.state(), &refusal);
-        if accept_older_image && images.is_some() && older.is_none() {
-            older = images;
-            continue;
-        }
-        record(manager, Some(name), format!("promotion at site {site} refused: {refusal}"));
-        let group = name.clone();
-        return Err(match images {
-            Some(images) => Error::OlderImageNotAccepted { group, site, images },
-            None => Error::PromotionRefused { group, refusal },
-        });
+        let (plan, group) = (loss.plan(site), name.clone());
+        let consequences = plan.map(|plan| plan.consequences().join("; "));
+        let takes_older = matches!(refusal, Some(PromotionRefused::OlderImages(_)))
+            || plan.is_some_and(|plan| plan.older_images().next().is_some());
+        let error = match (refusal, consequences) {
+            (None, _) => Error::PromotionNeedsLink { group, site },
+            (Some(PromotionRefused::ShardsWithoutImage(shards)), Some(consequences))
+                if emptied.is_empty() =>
+            {
+                if !request.give_up_lost_volumes {
+                    Error::LostVolumesNotGivenUp { group, consequences }
+                } else if takes_older && !request.accept_older_image {
+                    Error::OlderImageNotAccepted { group, site, consequences }
+                } else {
+                    emptied = lost_volumes::give_up(manager, name, &shards, site).await?;
+                    // The witness may not have heard from the empty copies yet.
+                    (began, accept_older) = (manager.now(), request.accept_older_image);
+                    continue;
+                }
+            }
+            (Some(PromotionRefused::OlderImages(_)), _)
+                if request.accept_older_image && !accept_older =>
+            {
+                accept_older = true;
+                continue;
+            }
+            (Some(refusal), _) if !emptied.is_empty() => {
+                Error::RefusedAfterDeletion { group, refusal }
+            }
+            (Some(refusal @ PromotionRefused::OlderImages(_)), consequences) => {
+                let consequences = consequences.unwrap_or_else(|| refusal.to_string());
+                Error::OlderImageNotAccepted { group, site, consequences }
+            }
+            (Some(refusal), _) => Error::PromotionRefused { group, refusal },
+        };
+        record(manager, Some(name), format!("promotion at site {site} refused: {error}"));
+        return Err(error);
     }
 }
 
@@ -102,7 +137,13 @@ async fn await_fences(
     let orders = |state: &State| {
         let Some(group) = state.wanted.get(id) else { return Some(Vec::new()) };
         let has_fences = group.volumes.iter().any(|volume| !volume.fence.is_default());
-        let seats = group.holders().filter(|seat| has_fences && seat.site == site);
+        let plans = Evidence::of(state, group).promotions();
+        let is_borrowed = |node| {
+            let mut images = plans.iter().filter(|it| it.site == site).flat_map(|it| it.images());
+            images.any(|image| image.node == state.fleet.name(node))
+        };
+        let seats = group.holders().filter(|seat| seat.site == site || is_borrowed(seat.node));
+        let seats = seats.filter(|_| has_fences);
         let versions = seats.map(|seat| (seat.node, state.orders.version_for(seat.node)));
         (!fences::is_unsaved(state, group)).then(|| Vec::from_iter(versions))
     };
@@ -119,10 +160,10 @@ async fn await_fences(
     manager.until(manager.patience() / 2, obeyed).await.ok_or_else(unheard)
 }
 
-fn older_images(state: &State, refusal: &PromotionRefused) -> Option<String> {
-    let PromotionRefused::OlderImages(images) = refusal else { return None };
-    let images = images.iter().map(|image| health::older_image(&state.fleet, image).to_string());
-    Some(Vec::from_iter(images).join(", and "))
+/// Whether the promoted group would need both sites while they are cut apart, and so still not serve.
+fn is_futile(state: &State, group: GroupId, plan: &PromotionPlan) -> bool {
+    let waits_for_link = |group| Evidence::of(state, group).waits_for_link();
+    plan.needs_link() && state.wanted.get(group).is_some_and(waits_for_link)
 }
 
 /// A witness that the copies have left for a standby does not know it, and just finds no image, or

@@ -43,6 +43,11 @@ pub(crate) fn bytes<'a>(parcels: impl Iterator<Item = &'a ParcelStatus>) -> u64 
 fn volume_name(group: &Group, id: VolumeId) -> Name {
     match group.volumes.iter().find(|volume| volume.spec.id == id) {
         Some(volume) => volume.name.clone(),
-        None => format!("deleted-{:016x}", id.0).parse().expect("that is a plain name"),
+        None => {
+            let stem = format!("deleted-{:016x}", id.0);
+            let former = group.deleted_volumes.iter().find(|(deleted, _)| *deleted == id);
+            let named = former.and_then(|(_, name)| format!("{stem}-{name}").parse().ok());
+            named.unwrap_or_else(|| stem.parse().expect("that is a plain name"))
+        }
     }
 }

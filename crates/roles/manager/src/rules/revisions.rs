@@ -29,6 +29,22 @@ pub(crate) fn current(state: &State, group: &Group) -> Result<Group, Error> {
     Ok(volumes::settle(state, &group).unwrap_or(group))
 }
 
+/// As [`next`], for a group that has no image of the `lost` shards. No member of those can report,
+/// so a copy of each other shard is enough. It need not be current, because a promotion may find no
+/// better one.
+pub(crate) fn next_without(
+    state: &State,
+    group: &Group,
+    lost: &[ShardIndex],
+) -> Result<Group, Error> {
+    let has_reported = |shard| state.reports.copies(group).any(|it| it.status.seat.shard == shard);
+    let is_known = !group.is_restored()
+        && group.volumes.iter().all(|volume| !volume.unconfirmed)
+        && group.shards().all(|shard| lost.contains(&shard) || has_reported(shard))
+        && newer_layout(state, group).is_none();
+    if is_known { Ok(raised(group)) } else { Err(Error::MembersUnheard(group.name.clone())) }
+}
+
 /// Whether a member of every shard has reported since this manager started, and no node has
 /// reported a newer layout.
 pub(super) fn is_current(state: &State, group: &Group) -> bool {

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use twinsite_api::admin::Duty;
 use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::NodeId;
+use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::layout::Seat;
 
 use super::health::Evidence;
@@ -130,11 +130,33 @@ fn predecessor(state: &State, group: &Group, seat: Seat) -> Option<NodeId> {
     let may_return = |node: &NodeId| match state.fleet.duty(*node) {
         Duty::InService => true,
         // Getting its site back in sync comes before the drain, which then starts again.
-        Duty::Draining => !config.has_site(seat.site),
+        Duty::Draining => is_site_out(config, seat),
         Duty::Removed => false,
     };
     let nodes = group.vacating.iter().filter(|old| is_beside(old, &seat)).map(|old| old.node);
     nodes.filter(may_return).find(|node| Evidence::of(state, group).is_merely_behind(*node))
+}
+
+/// Whether the seat's site has no current copy of the seat's shard. It may have one of other shards.
+fn is_site_out(config: &Config, seat: Seat) -> bool {
+    config.lead(seat.shard, seat.site).is_none()
+}
+
+/// The group with a seat of `shard` moved to a node that is heard, at `site` if possible. Repair
+/// never does this for a shard that does not serve, since a lost node may have its last image.
+pub(crate) fn reseat_lost_shard(
+    state: &State,
+    mut group: Group,
+    shard: ShardIndex,
+    site: Site,
+) -> Option<Group> {
+    let mut seats: Vec<_> = group.seats.iter().copied().filter(|it| it.shard == shard).collect();
+    seats.sort_by_key(|seat| seat.site != site);
+    let (mut placer, former) = (placer(state), Vec::from_iter(state.reports.former(&group)));
+    let step = seats.iter().find_map(|it| placer.relocate(&group, *it, Motive::Repair, &former))?;
+    group.reseat(step.from, step.to);
+    group.vacating = vacating(&group.seats, state.config(group.id)?);
+    Some(group)
 }
 
 /// Whether two seats are for the same shard in the same site.
@@ -176,7 +198,7 @@ fn compulsion(state: &State, config: &Config, evidence: &Evidence, seat: Seat) -
         return Some(Motive::Repair);
     }
     // In a site that is out, a sound copy need only catch up, and can then be copied locally.
-    let awaits_its_site = !config.has_site(seat.site)
+    let awaits_its_site = is_site_out(config, seat)
         && evidence.is_merely_behind(node)
         && !blocks_its_site(config, evidence, seat);
     (state.fleet.duty(node) != Duty::InService && !awaits_its_site).then_some(Motive::Drain)
@@ -185,5 +207,5 @@ fn compulsion(state: &State, config: &Config, evidence: &Evidence, seat: Seat) -
 /// Whether `seat` is a new copy with no room for its data, in a site that is out of sync. A copy
 /// from before the site dropped out never counts, or two full nodes would swap the seat for ever.
 fn blocks_its_site(config: &Config, evidence: &Evidence, seat: Seat) -> bool {
-    !config.has_site(seat.site) && !is_needed(config, &seat) && evidence.has_no_room(seat.node)
+    is_site_out(config, seat) && !is_needed(config, &seat) && evidence.has_no_room(seat.node)
 }

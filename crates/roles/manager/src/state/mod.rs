@@ -207,12 +207,19 @@ impl State {
             return;
         };
         let memory = self.memories.entry(id).or_insert_with(|| Memory::new(newest));
+        // A witness reports what it has decided, but nobody reports what a member has.
+        let by_member = (newest.id > memory.config.id && newest.id.term.is_a_members())
+            .then(|| (memory.config.clone(), newest.clone()));
         memory.see_config(newest);
-        memory.see_counts(counted_by_copies(&self.reports, group, memory));
+        let counts = Site::BOTH.map(|site| counted_by_copies(&self.reports, group, memory, site));
+        memory.see_counts_by_site(counts);
         for docket in self.reports.dockets(id) {
             if memory.is_exposure_of(&docket.status.config) {
                 memory.see_counts(docket.status.at_risk);
             }
+        }
+        if let Some((before, after)) = by_member {
+            self.record_change_by_member(id, &before, after);
         }
     }
 }
@@ -226,11 +233,11 @@ fn is_usable(group: &Group) -> bool {
 }
 
 /// The copies of one shard count the same writes, and those of different shards different ones.
-fn counted_by_copies(reports: &Reports, group: &Group, memory: &Memory) -> Exposure {
+fn counted_by_copies(reports: &Reports, group: &Group, memory: &Memory, site: Site) -> Exposure {
     let shares = group.shards().filter_map(|shard| {
         let copies = reports.copies(group).map(|copy| copy.status);
         copies
-            .filter(|copy| copy.seat.shard == shard)
+            .filter(|copy| (copy.seat.shard, copy.seat.site) == (shard, site))
             .filter(|copy| {
                 // An ex-survivor knows the new configuration, but its counts are of what it gave up.
                 let as_member = copy.config.as_ref().filter(|config| config.has(copy.seat.node));

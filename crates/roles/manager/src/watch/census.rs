@@ -43,6 +43,7 @@ pub(crate) struct Totals {
     pub resync: Resyncs,
     pub with_warnings: usize,
     pub held: usize,
+    pub needing_both_sites: usize,
     pub without_witness: usize,
     pub volumes: usize,
     pub size_bytes: u64,
@@ -128,13 +129,14 @@ impl Totals {
         }
         self.with_warnings += usize::from(!group.warnings.is_empty());
         self.held += usize::from(!group.held_sites.is_empty());
+        self.needing_both_sites += usize::from(group.needs_both_sites);
         self.without_witness += usize::from(!group.witness_ready);
         self.volumes += group.volumes;
         grow(&mut self.size_bytes, group.size_bytes);
         grow(&mut self.scrubbed_bytes, group.scrub.scrubbed_bytes);
         self.scrub_lag_seconds = self.scrub_lag_seconds.max(group.scrub.lag_seconds);
-        if let Some(at_risk) = &group.at_risk {
-            let risk = &mut self.at_risk[at_risk.site.index()];
+        for (site, risk) in Site::BOTH.into_iter().zip(&mut self.at_risk) {
+            let Some(at_risk) = group.at_risk_at(site) else { continue };
             risk.groups += 1;
             grow(&mut risk.writes, at_risk.writes);
             grow(&mut risk.bytes, at_risk.bytes);

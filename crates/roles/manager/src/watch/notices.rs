@@ -57,8 +57,8 @@ fn witness_path(Census { map, status, .. }: &Census) -> Option<Advice> {
     })
 }
 
-fn exposure(Census { totals, .. }: &Census) -> Option<Advice> {
-    let exposed: usize = totals.at_risk.iter().map(|risk| risk.groups).sum();
+fn exposure(Census { status, .. }: &Census) -> Option<Advice> {
+    let exposed = status.groups.iter().filter(|group| group.at_risk.is_some()).count();
     (exposed > 0).then(|| {
         Advice::lesser(
             format!("One site alone holds the newest writes of {}", count(exposed as u64, "group")),

@@ -27,6 +27,8 @@ fn groups(page: &mut Page, totals: &Totals) {
         .set(&[], totals.with_warnings as f64);
     page.gauge("groups_held", "Those that keep a site's hosts out until `group resume`.")
         .set(&[], totals.held as f64);
+    page.gauge("groups_needing_both_sites", "Those of which each site has only some shards.")
+        .set(&[], totals.needing_both_sites as f64);
     page.gauge("groups_without_witness", "Those for which no witness could arbitrate now.")
         .set(&[], totals.without_witness as f64);
     page.gauge("volumes", "How many there are.").set(&[], totals.volumes as f64);

@@ -17,6 +17,12 @@ use twinsite_settings::{ManagerSettings, NodeEntry};
 
 use crate::world::World;
 
+pub(crate) const PROMOTE_B: Promote = Promote {
+    site: Site::B,
+    accept_data_loss: true,
+    accept_older_image: false,
+    give_up_lost_volumes: false,
+};
 pub(crate) const A0: NodeId = NodeId(0);
 pub(crate) const B0: NodeId = NodeId(1);
 pub(crate) const MIB: u64 = 1 << 20;

@@ -76,7 +76,7 @@ fn exposure_and_history_outlive_everybody() {
     lab.world().only_group().at_risk_by_witness = writes(12);
     eventually(Some(12), || writes_at_risk(&lab));
     let at_risk = lab.group().at_risk.unwrap();
-    assert_eq!((at_risk.since.as_str(), at_risk.site), ("1970-01-01T00:00:01.000Z", A));
+    assert_eq!((at_risk.since.as_str(), at_risk.site), ("1970-01-01T00:00:01.000Z", Some(A)));
     // The pass that records this volume as committed saves all that came before it.
     lab.create_volume("w", MIB).unwrap();
     let events = lab.client.events(None).unwrap();
@@ -101,7 +101,7 @@ fn no_witness_is_asked_to_promote_while_the_survivor_is_heard_to_serve() {
     let lab = Deployment::with_volume(GroupOptions::default());
     lab.arbitrate(&[A], Rule::Preference);
     eventually(SingleSite, || lab.group().state);
-    assert_refused(lab.client.promote(&name("g"), B, false), "a current copy is reachable");
+    assert_refused(lab.client.promote(&name("g"), PROMOTE_B), "a current copy is reachable");
     assert_eq!(lab.world().witness_orders, []);
 }
 
@@ -113,7 +113,7 @@ fn promotion_is_the_witness_s_to_grant_or_refuse() {
     eventually(Some(3), || writes_at_risk(&lab));
     lab.nodes.remove(&A0);
     lab.world().refusal = Some(PromotionRefused::CurrentCopyReachable(A0));
-    assert_refused(lab.client.promote(&name("g"), B, false), "a current copy is reachable");
+    assert_refused(lab.client.promote(&name("g"), PROMOTE_B), "a current copy is reachable");
 
     lab.world().refusal = None;
     lab.world().witness_orders.clear();
@@ -124,7 +124,7 @@ fn promotion_is_the_witness_s_to_grant_or_refuse() {
     assert_eq!(lab.world().witness_orders, [], "the operator's word has lapsed");
 
     assert_eq!(lab.client.loss(&name("g")).unwrap().exposure.unwrap().writes, 3);
-    let group = lab.client.promote(&name("g"), B, false).unwrap();
+    let group = lab.client.promote(&name("g"), PROMOTE_B).unwrap();
     assert_eq!((group.state, group.serving_sites, group.at_risk), (SingleSite, vec![B], None));
 }
 

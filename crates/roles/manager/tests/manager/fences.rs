@@ -73,10 +73,10 @@ fn a_site_is_not_promoted_before_it_has_heard_of_a_detachment() {
     lab.nodes.remove(&A0);
     lab.await_roles();
 
-    assert_refused(lab.client.promote(&name("g"), Site::B, false), "which hosts are fenced");
+    assert_refused(lab.client.promote(&name("g"), PROMOTE_B), "which hosts are fenced");
     assert_eq!(lab.world().witness_orders, []);
     lab.start_node(B0);
     lab.await_roles();
-    lab.client.promote(&name("g"), Site::B, false).unwrap();
+    lab.client.promote(&name("g"), PROMOTE_B).unwrap();
     assert!(lab.world().layouts[&B0].values().all(|layout| !layout.fences.is_empty()));
 }

@@ -106,7 +106,7 @@ impl World {
             config: group.config.clone(),
             waiting_for: Vec::new(),
             heard: Vec::new(),
-            older_images: Vec::new(),
+            promoted_images: Default::default(),
             at_risk: group.at_risk_by_witness,
         };
         self.groups.iter().map(status).collect()

@@ -31,8 +31,8 @@ impl Promotions {
     ) {
         let known = evidence.membership(group).newest().id.era;
         let layout = evidence.layout(group);
-        let shards = layout.seats.iter().map(|seat| seat.shard);
-        let emptied = shards.filter(|it| layout.volumes.iter().all(|volume| volume.shard != *it));
+        let is_empty = |shard| layout.volumes.iter().all(|volume| volume.shard != shard);
+        let emptied = layout.seats.iter().filter(|seat| is_empty(seat.shard)).map(|seat| seat.node);
         let promotion = Promotion { site, known, accept_older: false, emptied: emptied.collect() };
         self.begin(world, evidence, group, promotion);
     }

@@ -46,14 +46,8 @@ impl Client {
         self.get(&format!("groups/{group}/loss"))
     }
 
-    /// Accepts the loss, and returns once the group serves at `site`.
-    pub fn promote(
-        &self,
-        group: &Name,
-        site: Site,
-        accept_older_image: bool,
-    ) -> Result<GroupView, Error> {
-        let request = Promote { site, accept_data_loss: true, accept_older_image };
+    /// Returns once the group serves again.
+    pub fn promote(&self, group: &Name, request: Promote) -> Result<GroupView, Error> {
         self.post(&format!("groups/{group}/promote"), &request, Some(CHANGE_TIMEOUT))
     }
 

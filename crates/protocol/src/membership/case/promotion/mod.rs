@@ -18,8 +18,9 @@ pub struct Promotion {
     pub known: Era,
     /// Whether the word extends to an [`OlderImage`].
     pub accept_older: bool,
-    /// Shards whose volumes have all been deleted, so that they may start again on an empty copy.
-    pub emptied: Vec<ShardIndex>,
+    /// Empty copies whose layout deletes every volume of their shard. A shard that has no image
+    /// may start again on one of these. Any other empty copy would serve its volumes as zeros.
+    pub emptied: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -73,7 +74,7 @@ impl Case {
             return Err(PromotionRefused::NoImage);
         }
         let lost = shards_without(base, &heirs);
-        let restart = |shard| self.empty_copy(shard, site).filter(|_| emptied.contains(&shard));
+        let restart = |shard| self.empty_copy(shard, site, &emptied);
         let Some(empty) = lost.iter().copied().map(restart).collect::<Option<Vec<_>>>() else {
             return Err(PromotionRefused::ShardsWithoutImage(lost));
         };
@@ -101,6 +102,9 @@ impl Case {
         let promotions = base.id.era.max(known).promotions.saturating_add(1);
         self.start_term(circumstances);
         promoted.id.era = Era { promotions, term: self.term.expect("a term has just begun") };
+        let era = promoted.id.era;
+        promoted.restarts.retain(|(shard, _)| !lost.contains(shard));
+        promoted.restarts.extend(lost.iter().map(|shard| (*shard, era)));
         self.grant(promoted, Rule::Promotion, circumstances);
         Ok(())
     }

@@ -3,6 +3,7 @@ use crate::config::{Config, ConfigId, Leaver, ProposerId, Reach, Roster, Term};
 use crate::ids::{Boot, ShardIndex, WitnessId};
 use crate::log::Index;
 use crate::membership::{Allegiance, Image, Patience, Pledge, Poll, Report};
+use crate::status::ImageAge;
 use crate::tables::Few;
 use crate::time::WallTime;
 
@@ -35,6 +36,7 @@ fn base() -> Config {
         last_defeat: [0; 2],
         exposed: Few::new(),
         started_empty: Few::new(),
+        restarts: Few::new(),
     })
 }
 
@@ -126,7 +128,13 @@ fn the_newest_image_is_taken_and_an_older_one_only_by_consent() {
             case.hear(NodeId(node), report(&left_behind(node), end));
         }
         let older = Vec::from_iter(older.map(|left| OlderImage { seat: seat(heir), left }));
-        assert_eq!(case.older_images(circumstances.vouchers), older, "{ends:?}");
+        let [at_a, _] = case.promoted_images(circumstances.vouchers);
+        let foreseen = at_a.iter().filter_map(|image| match image.age {
+            ImageAge::Current | ImageAge::LeftWithSite(_) => None,
+            ImageAge::LeftEarlier(at) => Some(OlderImage { seat: image.seat, left: Some(at) }),
+            ImageAge::Unknown => Some(OlderImage { seat: image.seat, left: None }),
+        });
+        assert_eq!(Vec::from_iter(foreseen), older, "{ends:?}");
 
         let order = |accept_older| Promotion {
             site: Site::A,

@@ -1,7 +1,7 @@
 //! How each copy of a group is doing, and whom it waits for.
 
 use twinsite_api::admin::{Condition, CopyView, Scrub, ScrubProgress};
-use twinsite_protocol::ids::NodeId;
+use twinsite_protocol::ids::{NodeId, ShardIndex};
 use twinsite_protocol::layout::Seat;
 use twinsite_protocol::status::{CopyState, Wait};
 
@@ -89,13 +89,13 @@ impl Evidence<'_> {
 
     pub(super) fn waiting_for(&self) -> Vec<String> {
         let members = self.group.holders().filter(|seat| self.is_member(seat.node));
-        let mut names: Vec<_> = members.flat_map(|seat| self.awaited_by(seat.node)).collect();
+        let mut names: Vec<_> = members.flat_map(|seat| self.awaited_by(*seat)).collect();
         names.sort();
         names.dedup();
         names
     }
 
-    fn awaited_by(&self, member: NodeId) -> Vec<String> {
+    fn awaited_by(&self, Seat { node: member, shard, .. }: Seat) -> Vec<String> {
         let names = |nodes: &[NodeId]| nodes.iter().map(|node| self.fleet.name(*node)).collect();
         match self.copy(member).map(|copy| &copy.state) {
             Some(CopyState::Serving) => Vec::new(),
@@ -106,15 +106,16 @@ impl Evidence<'_> {
                 Some(docket) if !docket.waiting_for.is_empty() => names(&docket.waiting_for),
                 _ => vec!["witness".to_owned()],
             },
-            Some(CopyState::Out) if self.another_member_may_be_current() => Vec::new(),
+            Some(CopyState::Out) if self.another_member_may_be_current(shard) => Vec::new(),
             Some(CopyState::Out | CopyState::Waiting(Wait::Promotion)) => {
                 vec!["operator".to_owned()]
             }
         }
     }
 
-    fn another_member_may_be_current(&self) -> bool {
-        let mut members = self.group.holders().filter(|seat| self.is_member(seat.node));
+    fn another_member_may_be_current(&self, shard: ShardIndex) -> bool {
+        let holders = self.group.holders().filter(|seat| seat.shard == shard);
+        let mut members = holders.filter(|seat| self.is_member(seat.node));
         members.any(|seat| self.copy(seat.node).is_none_or(|copy| copy.state != CopyState::Out))
     }
 }

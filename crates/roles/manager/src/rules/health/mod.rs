@@ -4,17 +4,20 @@
 //! from reports that are fresh. So a dead node's last words never make a group look well.
 
 mod copies;
+mod promotion;
 mod resync;
 #[cfg(test)]
 mod tests;
 
-use twinsite_api::admin::{AtRisk, GroupState, GroupView, OlderImage};
+use std::collections::BTreeSet;
+
+use twinsite_api::admin::{AtRisk, GroupState, GroupView, PromotionPlan};
 use twinsite_api::sync::GivenUpStatus;
 use twinsite_api::{Name, words};
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::layout::Seat;
-use twinsite_protocol::status::{self, CopyState, CopyStatus, GroupStatus, Wait};
+use twinsite_protocol::status::{CopyState, CopyStatus, Exposure, GroupStatus, Wait};
 
 use super::{fences, given_up, warnings};
 use crate::catalog::{Finding, Group, Memory};
@@ -44,18 +47,23 @@ pub(crate) fn view(state: &State, group: &Group) -> GroupView {
 
 /// The exposure that is going on, even if no write has been counted in it.
 pub(crate) fn exposure(memory: &Memory) -> Option<AtRisk> {
-    let first = memory.config.exposed.iter().min_by_key(|exposed| exposed.since)?;
+    let exposed = &memory.config.exposed;
+    let first = exposed.iter().min_by_key(|exposed| exposed.since)?;
     Some(AtRisk {
-        site: first.site,
+        site: Some(first.site).filter(|site| exposed.iter().all(|it| it.site == *site)),
         since: clock::rfc3339(first.since),
         writes: memory.at_risk.writes,
         bytes: memory.at_risk.bytes,
     })
 }
 
-pub(crate) fn older_image(fleet: &Fleet, image: &status::OlderImage) -> OlderImage {
-    let as_of = image.left.map(clock::rfc3339);
-    OlderImage { node: fleet.name(image.seat.node), site: image.seat.site, as_of }
+/// The part of [`exposure`] that lies at `site`.
+fn exposure_at(memory: &Memory, site: Site) -> Option<AtRisk> {
+    let exposed = memory.config.exposed.iter().filter(|exposed| exposed.site == site);
+    let since = clock::rfc3339(exposed.map(|exposed| exposed.since).min()?);
+    let Exposure { writes, bytes } = memory.at_risk_by_site[site.index()];
+    let share = AtRisk { site: Some(site), since, writes, bytes };
+    exposure(memory).filter(|whole| whole.site.is_some()).or(Some(share))
 }
 
 impl<'a> Evidence<'a> {
@@ -85,25 +93,33 @@ impl<'a> Evidence<'a> {
     pub(crate) fn view(&self) -> GroupView {
         let (group, state, held_sites) = (self.group, self.state(), self.held_sites());
         let is_serving = |site: Site| match state {
-            GroupState::Unavailable => group.shards().any(|shard| self.in_sync(shard, site) > 0),
+            GroupState::Unavailable => self.serves_a_shard_at(site),
             _ => self.is_shown_serving(site),
         };
         let serves_hosts = |site: &Site| is_serving(*site) && !held_sites.contains(site);
         // A survivor that has gone may have acknowledged writes that it had no time to tell of.
         let is_real = |at_risk: &AtRisk| at_risk.writes > 0 || state == GroupState::Unavailable;
+        let at_risk = self.memory.and_then(exposure).filter(is_real);
+        let shares = Site::BOTH.into_iter().filter_map(|site| exposure_at(self.memory?, site));
         let sizes = group.volumes.iter().filter_map(|volume| volume.committed);
         GroupView {
             name: group.name.clone(),
             state,
             serving_sites: Site::BOTH.into_iter().filter(serves_hosts).collect(),
+            needs_both_sites: self.config().is_some_and(Config::is_crossed),
             served_volumes: (state == GroupState::Unavailable)
                 .then(|| self.served_volumes().cloned().collect()),
             copies: group.holders().map(|seat| self.copy_view(*seat)).collect(),
-            at_risk: self.memory.and_then(exposure).filter(is_real),
+            at_risk_by_site: shares.filter(|_| at_risk.is_some()).collect(),
+            at_risk,
             resync: self.resync(),
             reason: (state != GroupState::InSync || !self.is_arranged()).then(|| self.reason()),
             waiting_for: match state {
                 GroupState::Unavailable => self.waiting_for(),
+                _ => Vec::new(),
+            },
+            promotions: match state {
+                GroupState::Unavailable => self.promotions(),
                 _ => Vec::new(),
             },
             witness_ready: self.docket.is_some_and(|docket| docket.waiting_for.is_empty()),
@@ -174,8 +190,17 @@ impl<'a> Evidence<'a> {
         self.copy(node).is_some_and(|copy| copy.state != CopyState::Waiting(Wait::Disk))
     }
 
+    /// Whether every shard has a copy in service, at one site or the other.
     pub(crate) fn serves(&self) -> bool {
-        Site::BOTH.into_iter().any(|site| self.serves_at(site))
+        self.group.founded && self.group.shards().all(|shard| self.is_served(shard))
+    }
+
+    fn is_served(&self, shard: ShardIndex) -> bool {
+        Site::BOTH.into_iter().any(|site| self.in_sync(shard, site) > 0)
+    }
+
+    fn serves_a_shard_at(&self, site: Site) -> bool {
+        self.group.shards().any(|shard| self.in_sync(shard, site) > 0)
     }
 
     /// One of the copies in service, if the group serves.
@@ -184,16 +209,16 @@ impl<'a> Evidence<'a> {
         self.serves().then_some(seat.node)
     }
 
-    /// Whether every shard has a copy in service at the site, even if its hosts are held.
+    /// Whether every shard has a copy in service at the site, even if its hosts are held. If the
+    /// group serves although neither site has every shard, it serves at both.
     pub(crate) fn serves_at(&self, site: Site) -> bool {
-        self.group.founded && self.group.shards().all(|shard| self.in_sync(shard, site) > 0)
+        let has_all = |site| self.group.shards().all(|shard| self.in_sync(shard, site) > 0);
+        self.serves() && (has_all(site) || !has_all(site.other()))
     }
 
     /// The volumes whose own shard has a copy in service, whatever has become of the other shards.
     fn served_volumes(&self) -> impl Iterator<Item = &'a Name> {
-        let is_served =
-            |shard: &ShardIndex| Site::BOTH.into_iter().any(|site| self.in_sync(*shard, site) > 0);
-        let shards: Vec<_> = self.group.shards().filter(is_served).collect();
+        let shards: Vec<_> = self.group.shards().filter(|shard| self.is_served(*shard)).collect();
         let volumes = self.group.volumes.iter().filter(move |it| shards.contains(&it.spec.shard));
         volumes.map(|volume| &volume.name)
     }
@@ -227,12 +252,6 @@ impl<'a> Evidence<'a> {
             })
     }
 
-    /// Those that a promotion would take, while there is cause for one.
-    pub(crate) fn older_images(&self) -> impl Iterator<Item = OlderImage> {
-        let images = self.docket.into_iter().flat_map(|docket| &docket.older_images);
-        images.filter(|_| !self.serves()).map(|image| older_image(self.fleet, image))
-    }
-
     /// What is wrong with each copy that is not in sync.
     pub(crate) fn reason(&self) -> String {
         let seats = self.group.seats.iter().filter(|seat| !self.is_in_sync(**seat));
@@ -244,9 +263,13 @@ impl<'a> Evidence<'a> {
             leaving.map(|seat| format!("{} is being replaced", self.fleet.name(seat.node)));
         let preference = (!self.has_wanted_preference())
             .then(|| format!("its preference for site {} is not in force yet", self.group.prefer));
-        let parts = founding.into_iter().chain(self.partial_service());
+        let crossed = (self.config().is_some_and(Config::is_crossed))
+            .then(|| "each site has only some of its shards".to_owned());
+        let parts = founding.into_iter().chain(self.partial_service()).chain(crossed);
         let parts = parts.chain(seats.map(complaint)).chain(leaving);
-        let older = self.older_images().map(|image| image.to_string());
+        let plans = self.promotions();
+        let older = plans.iter().flat_map(PromotionPlan::older_images).map(ToString::to_string);
+        let older = BTreeSet::from_iter(older);
         let parts: Vec<_> = parts.chain(older).chain(preference).collect();
         if parts.is_empty() { "all its copies serve".to_owned() } else { parts.join("; ") }
     }

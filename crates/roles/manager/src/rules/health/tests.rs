@@ -92,7 +92,7 @@ impl Scene {
             config: self.memory.config.clone(),
             waiting_for: vec![node(name)],
             heard: Vec::new(),
-            older_images: Vec::new(),
+            promoted_images: Default::default(),
             at_risk: Exposure::default(),
         });
         self
@@ -132,6 +132,7 @@ impl Scene {
 fn the_state_follows_from_members_and_fresh_reports() {
     let all = "a0 b0 a1 b1";
     let alone = || pair("a0").says("a0", Serving);
+    let crossed = || scene(1, 2, "a0 b1");
     let for_b0 = Waiting(Wait::Members(vec![node("b0")]));
     let paused = |members| Scene { just_served: &[Site::A], ..pair(members) };
     let admitting = || paused("a0 b0").says("a0", Waiting(Wait::Witness));
@@ -162,6 +163,11 @@ fn the_state_follows_from_members_and_fresh_reports() {
         (scene(2, 1, "a0 a1 b1").says(all, Serving),          Degraded,    "a b", "a1 a0 b1", ""),
         (scene(2, 1, "b0 b1").says("b0 b1", Serving),         SingleSite,  "b",   "b0 b1",    ""),
         (scene(1, 2, "a0 a1").says("a0 a1", Serving),         SingleSite,  "a",   "a0 a1",    ""),
+        (crossed().says("a0 b1", Serving),                    SingleSite,  "a b", "a0 b1",    ""),
+        (crossed().says("a0 b1", Serving).feeding("a1", Copying), Resyncing, "a b", "a0 b1",  ""),
+        (crossed().says("a0 b1", Waiting(Wait::OtherSite)),   Unavailable, "",    "",         "link"),
+        (scene(1, 2, "a0 a1 b1").says("a0 a1 b1", Serving),   SingleSite,  "a",   "a0 a1 b1", ""),
+        (scene(1, 2, all).says("a0 b0", Serving).says("a1 b1", Out), Unavailable, "a b", "a0 b0", "operator"),
         (scene(1, 2, "a0 a1").says("a0", Serving),            Unavailable, "a",   "a0",       "a1"),
     ];
     for (row, (scene, state, sites, in_sync, waiting_for)) in table.into_iter().enumerate() {
@@ -231,7 +237,7 @@ fn only_writes_that_one_site_holds_are_at_risk() {
 #[test]
 fn a_survivor_that_dies_before_it_has_counted_leaves_its_window() {
     let at_risk = pair("a0").says("b0", Out).view().at_risk.unwrap();
-    assert_eq!((at_risk.site, at_risk.writes), (Site::A, 0));
+    assert_eq!((at_risk.site, at_risk.writes), (Some(Site::A), 0));
     assert_eq!(pair("a0 b0").view().at_risk, None);
 }
 

@@ -1,0 +1,130 @@
+//! What a promotion would do to each volume of a group.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::ids::Site;
+
+use super::AtRisk;
+use crate::Name;
+
+/// What a promotion would give up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Loss {
+    /// None if no site is known to have run alone. The counts may be zero, as a lower bound.
+    pub exposure: Option<AtRisk>,
+    /// One for each site that has an image within the witness's reach, while the group is unavailable.
+    pub promotions: Vec<PromotionPlan>,
+}
+
+/// The images that a promotion of `site` would go on from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct PromotionPlan {
+    pub site: Site,
+    pub shards: Vec<ShardPlan>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ShardPlan {
+    pub shard: u16,
+    pub volumes: Vec<Name>,
+    /// Null if neither site has an image of the shard within the witness's reach.
+    pub image: Option<Image>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Image {
+    pub node: String,
+    pub site: Site,
+    pub kind: ImageKind,
+    /// It has all that was acknowledged until then. Null if it is current, or of unknown age.
+    pub as_of: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum ImageKind {
+    /// It has every write that is known to have been acknowledged.
+    Current,
+    /// It is from the moment when its site dropped out, and so are the images of the other shards.
+    FromSplit,
+    /// It is from some other moment, so promoting it needs `accept_older_image`.
+    Older,
+}
+
+impl std::fmt::Display for Image {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "the image on {} is ", self.node)?;
+        match (self.kind, &self.as_of) {
+            (ImageKind::Current, _) => f.write_str("current"),
+            (_, Some(time)) => write!(f, "from {time}"),
+            (_, None) => f.write_str("old or damaged, and of unknown age"),
+        }
+    }
+}
+
+impl Loss {
+    pub fn plan(&self, site: Site) -> Option<&PromotionPlan> {
+        self.promotions.iter().find(|plan| plan.site == site)
+    }
+}
+
+impl PromotionPlan {
+    pub fn images(&self) -> impl Iterator<Item = &Image> {
+        self.shards.iter().filter_map(|shard| shard.image.as_ref())
+    }
+
+    pub fn older_images(&self) -> impl Iterator<Item = &Image> {
+        self.images().filter(|image| image.kind == ImageKind::Older)
+    }
+
+    pub fn shards_without_image(&self) -> impl Iterator<Item = &ShardPlan> {
+        self.shards.iter().filter(|shard| shard.image.is_none())
+    }
+
+    /// Whether any volume that has an image goes back in time.
+    pub fn goes_back(&self) -> bool {
+        self.images().any(|image| image.kind != ImageKind::Current)
+    }
+
+    pub fn loses_nothing(&self) -> bool {
+        !self.goes_back() && self.shards_without_image().next().is_none()
+    }
+
+    /// Whether it takes an image from the other site, so that the group then needs the link.
+    pub fn needs_link(&self) -> bool {
+        self.images().any(|image| image.site != self.site)
+    }
+
+    /// What becomes of each volume, in clauses that suit a preview, a refusal and an event alike.
+    pub fn consequences(&self) -> Vec<String> {
+        let mut clauses: Vec<_> = self.shards.iter().map(ShardPlan::consequence).collect();
+        if self.older_images().next().is_some() && self.images().count() > 1 {
+            let order = "the order of writes is no longer promised between volumes that stand at \
+                         different moments";
+            clauses.push(order.to_owned());
+        }
+        if self.needs_link() {
+            let link = "the group serves only while the link works, until one site has every shard";
+            clauses.push(link.to_owned());
+        }
+        clauses
+    }
+}
+
+impl ShardPlan {
+    fn consequence(&self) -> String {
+        let names = Vec::from_iter(self.volumes.iter().map(Name::as_str)).join(", ");
+        let subject = match self.volumes.len() {
+            0 => format!("shard {}, which has no volume,", self.shard),
+            1 => format!("volume {names}"),
+            _ => format!("each of the volumes {names}"),
+        };
+        match &self.image {
+            None => format!("{subject} has no image at either site, and is lost"),
+            Some(image) if image.kind == ImageKind::Current => {
+                format!("{subject} stays current, on {}", image.node)
+            }
+            Some(image) => format!("{subject} goes back: {image}"),
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Gives up the volumes of shards that have no image left, so that a promotion can go on without them.
+//!
+//! Such a shard starts again on an empty copy. That copy would create every volume that its layout
+//! lists, and serve it as zeros, so it is named to the witness only once its layout deletes them.
+
+use twinsite_api::Name;
+use twinsite_api::admin::EventKind;
+use twinsite_protocol::ids::{GroupId, NodeId, ShardIndex, Site};
+
+use super::record;
+use crate::catalog::Edit;
+use crate::error::Error;
+use crate::manager::Manager;
+use crate::rules::health::Evidence;
+use crate::rules::{revisions, seating};
+use crate::state::State;
+
+/// Deletes the volumes of `shards`, and returns the copies on which the shards may start again.
+/// Nothing is deleted until each shard has such a copy.
+pub(super) async fn give_up(
+    manager: &Manager,
+    name: &Name,
+    shards: &[ShardIndex],
+    site: Site,
+) -> Result<Vec<NodeId>, Error> {
+    let id = manager.state().wanted.founded_group(name)?.id;
+    let (planned, lost) = (name.clone(), shards.to_vec());
+    manager.edit(move |state| seat_empty_copies(state, &planned, &lost, site)).await?;
+    let no_copy = || Error::NoEmptyCopy(name.clone());
+    await_copies(manager, id, shards, 0).await.ok_or_else(no_copy)?;
+
+    let (planned, lost) = (name.clone(), shards.to_vec());
+    let delete = move |state: &State| {
+        let old = state.wanted.founded_group(&planned)?;
+        // An image may have turned up since the witness answered.
+        let evidence = Evidence::of(state, old);
+        let plan = evidence.promotions().into_iter().find(|it| it.site == site);
+        let without = plan.iter().flat_map(|plan| plan.shards_without_image());
+        if !without.map(|it| ShardIndex(it.shard)).eq(lost.iter().copied())
+            || lost.iter().any(|shard| evidence.hears_an_image_of(*shard))
+        {
+            return Err(Error::ImageTurnedUp(planned));
+        }
+        let mut group = revisions::next_without(state, old, &lost)?;
+        let (revision, mut names) = (group.revision, Vec::new());
+        for volume in group.volumes.iter_mut().filter(|it| lost.contains(&it.spec.shard)) {
+            volume.deleted_in.get_or_insert(revision);
+            names.push(volume.name.clone());
+        }
+        Ok((vec![group.into()], (revision, names)))
+    };
+    let (revision, volumes) = manager.edit(delete).await?;
+    for volume in volumes {
+        record(manager, Some(name), format!("volume {volume} deleted"));
+        let message = format!("volume {volume} had no image at either site, and was given up");
+        manager.update(|state| state.record_as(EventKind::Warning, Some(name), message));
+    }
+    let ready = await_copies(manager, id, shards, revision).await;
+    ready.ok_or_else(|| Error::EmptyCopyUnheard(name.clone()))
+}
+
+/// Moves a seat of each shard that has no copy on a running node.
+fn seat_empty_copies(
+    state: &State,
+    name: &Name,
+    shards: &[ShardIndex],
+    site: Site,
+) -> Result<(Vec<Edit>, ()), Error> {
+    let old = state.wanted.founded_group(name)?;
+    let mut group = revisions::next_without(state, old, shards)?;
+    for shard in shards {
+        let mut seats = old.seats.iter().filter(|seat| seat.shard == *shard);
+        if !seats.any(|seat| state.reports.hears(seat.node, state.now)) {
+            group = seating::reseat_lost_shard(state, group, *shard, site)
+                .ok_or_else(|| Error::NoEmptyCopy(name.clone()))?;
+        }
+    }
+    let edit = (group.seats != old.seats).then(|| group.into());
+    Ok((edit.into_iter().collect(), ()))
+}
+
+/// Waits until each shard has a copy to start again on, with a layout as new as `revision`.
+async fn await_copies(
+    manager: &Manager,
+    id: GroupId,
+    shards: &[ShardIndex],
+    revision: u64,
+) -> Option<Vec<NodeId>> {
+    let ready = |state: &State| {
+        let evidence = Evidence::of(state, state.wanted.get(id)?);
+        let copies = shards.iter().map(|shard| evidence.copies_to_restart(*shard, revision));
+        let copies: Vec<_> = copies.collect();
+        copies.iter().all(|nodes| !nodes.is_empty()).then(|| copies.concat())
+    };
+    manager.until(manager.patience(), ready).await
+}

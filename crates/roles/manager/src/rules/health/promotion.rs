@@ -1,0 +1,64 @@
+//! What a promotion would do to a group that does not serve.
+
+use twinsite_api::admin::{Image, ImageKind, PromotionPlan, ShardPlan};
+use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
+use twinsite_protocol::status::{CopyState, ImageAge, PromotedImage, Wait};
+
+use super::Evidence;
+use crate::clock;
+
+impl Evidence<'_> {
+    /// A witness that has missed a configuration would call images current that are not, so it is
+    /// believed only if it knows the newest.
+    pub(crate) fn promotions(&self) -> Vec<PromotionPlan> {
+        let newest = self.config().map(|config| config.id);
+        let docket = self.docket.filter(|it| Some(it.config.id) == newest && !self.serves());
+        let plan = |site: Site| {
+            let images = &docket?.promoted_images[site.index()];
+            let shards = self.group.shards().map(|shard| self.shard_plan(shard, images));
+            (!images.is_empty()).then(|| PromotionPlan { site, shards: shards.collect() })
+        };
+        Site::BOTH.into_iter().filter_map(plan).collect()
+    }
+
+    /// Whether the group needs both sites, and a member says that it cannot reach the other.
+    pub(crate) fn waits_for_link(&self) -> bool {
+        self.copies.iter().any(|copy| copy.state == CopyState::Waiting(Wait::OtherSite))
+    }
+
+    /// Whether a node that the manager hears holds a volume of `shard`, whatever the witness hears.
+    pub(crate) fn hears_an_image_of(&self, shard: ShardIndex) -> bool {
+        self.copies.iter().any(|copy| copy.seat.shard == shard && !copy.volumes.is_empty())
+    }
+
+    /// The nodes that have a seat for `shard` but no current image, and a layout as new as `revision`.
+    pub(crate) fn copies_to_restart(&self, shard: ShardIndex, revision: u64) -> Vec<NodeId> {
+        let copies = self.copies.iter().filter(|copy| {
+            copy.seat.shard == shard
+                && self.group.wants(copy.seat.node)
+                && copy.state == CopyState::Out
+                && copy.layout_revision >= revision
+        });
+        copies.map(|copy| copy.seat.node).collect()
+    }
+
+    fn shard_plan(&self, shard: ShardIndex, images: &[PromotedImage]) -> ShardPlan {
+        let volumes = self.group.volumes.iter().filter(|volume| volume.spec.shard == shard);
+        ShardPlan {
+            shard: shard.0,
+            volumes: volumes.map(|volume| volume.name.clone()).collect(),
+            image: images.iter().find(|it| it.seat.shard == shard).map(|it| self.image(it)),
+        }
+    }
+
+    fn image(&self, image: &PromotedImage) -> Image {
+        let (kind, as_of) = match image.age {
+            ImageAge::Current => (ImageKind::Current, None),
+            ImageAge::LeftWithSite(at) => (ImageKind::FromSplit, Some(at)),
+            ImageAge::LeftEarlier(at) => (ImageKind::Older, Some(at)),
+            ImageAge::Unknown => (ImageKind::Older, None),
+        };
+        let (node, site) = (self.fleet.name(image.seat.node), image.seat.site);
+        Image { node, site, kind, as_of: as_of.map(clock::rfc3339) }
+    }
+}

@@ -1,0 +1,217 @@
+//! What an operator sees and can do when a group has lost shards in both sites.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Expect, KIB, Lab, Load, MIB, SITES, eventually};
+
+const PROMOTE: &str = "group promote g --site a --accept-data-loss";
+
+/// Group `g` has volume `v` in shard 0 and volume `w` in shard 1.
+struct Scene {
+    lab: Lab,
+    v: Vec<u8>,
+    w: Vec<u8>,
+    /// The group's copies at the start.
+    copies: Vec<Value>,
+}
+
+impl Scene {
+    fn start(flags: &str) -> Scene {
+        let lab = Lab::up(flags);
+        lab.admin("group create g --prefer a --shards 2").succeeds();
+        for (shard, volume) in ["v", "w"].into_iter().enumerate() {
+            let created = lab.report(&format!("volume create {volume} --group g --size 8MiB"));
+            assert_eq!(created["shard"], shard);
+        }
+        let [v, w] = ["v", "w"].map(|volume| lab.fill("a", volume, 0, MIB));
+        lab.wait_in_sync();
+        let copies = lab.group("g")["copies"].as_array().unwrap().clone();
+        Scene { lab, v, w, copies }
+    }
+
+    fn node(&self, site: &str, shard: u16) -> &str {
+        let copy = self.copies.iter().find(|it| it["site"] == site && it["shard"] == shard);
+        copy.unwrap()["node"].as_str().unwrap()
+    }
+
+    fn control(&self, verb: &str, copies: &[(&str, u16)]) {
+        for (site, shard) in copies {
+            self.lab.control(&format!("{verb} {}", self.node(site, *shard))).succeeds();
+        }
+    }
+
+    fn cross(&self) {
+        self.control("kill", &[("a", 0), ("b", 1)]);
+        eventually("the group goes on with both sites", || {
+            let group = self.lab.group("g");
+            group["needs_both_sites"] == true && group["state"] == "single-site"
+        });
+    }
+
+    fn expect_preview(&self, phrases: &[&str]) {
+        eventually(&format!("the preview says {phrases:?}"), || {
+            let preview = self.lab.admin("group promote g --site a").output().unwrap();
+            let text = String::from_utf8([preview.stdout, preview.stderr].concat()).unwrap();
+            !preview.status.success() && phrases.iter().all(|phrase| text.contains(phrase))
+        });
+    }
+
+    /// Volume `v` must be gone, not empty, and its shard must take new volumes.
+    fn give_up_v(&self) {
+        let lab = &self.lab;
+        lab.admin(&format!("{PROMOTE} --give-up-lost-volumes")).succeeds();
+        lab.expect_contents("a", "w", &self.w);
+        eventually("the volume is gone", || {
+            lab.report("volume list")["volumes"].as_array().unwrap().len() == 1
+        });
+        assert!(lab.admin("events").succeeds().contains("volume v had no image at either site"));
+        assert_eq!(lab.report("volume create new --group g --size 1MiB")["shard"], 0);
+        lab.fill("a", "new", 0, MIB);
+    }
+}
+
+#[test]
+fn a_crossed_group_is_shown_as_it_is_and_can_be_administered() {
+    let scene = Scene::start("--nodes-per-site 2");
+    let lab = &scene.lab;
+    let loads = [("a", "left"), ("b", "right")].map(|(site, volume)| {
+        lab.admin(&format!("volume create {volume} --group g --size 8MiB")).succeeds();
+        Load::start(lab, site, volume)
+    });
+    scene.cross();
+    assert_eq!(lab.group("g")["serving_sites"], json!(["a", "b"]));
+    eventually("each site has writes at risk", || {
+        let shares = lab.group("g")["at_risk_by_site"].take();
+        [0, 1].iter().all(|site| shares[site]["writes"].as_u64() > Some(0))
+    });
+    lab.expect_status_says(&["AT RISK", "part at each site", "only at site a", "only at site b"]);
+    lab.expect_status_says(&["Keep the link up"]);
+    let doctor = String::from_utf8(lab.admin("doctor").output().unwrap().stdout).unwrap();
+    for site in SITES {
+        assert!(doctor.contains(&format!("g, which site {site} does not serve")), "{doctor}");
+    }
+    lab.admin("wait in-sync --timeout 0s").fails_saying("only some of its shards");
+    lab.admin(PROMOTE).fails_saying("a current copy is reachable");
+    for change in ["create x --group g --size 1MiB", "grow x --size 2MiB", "delete x"] {
+        lab.admin(&format!("volume {change}")).succeeds();
+    }
+
+    scene.control("start", &[("a", 0), ("b", 1)]);
+    lab.wait_in_sync();
+    loads.into_iter().for_each(|load| load.finish(lab));
+}
+
+#[test]
+fn a_crossed_group_with_the_link_cut_is_promoted_only_where_that_helps() {
+    let scene = Scene::start("--nodes-per-site 2");
+    let lab = &scene.lab;
+    scene.cross();
+    let newer = lab.fill("b", "v", 0, MIB);
+    let w = lab.fill("a", "w", 0, MIB);
+    assert!(newer != scene.v);
+    lab.control("cut a b").succeeds();
+    lab.expect_status_says(&["DOWN", "needs link", "Mend the link, and nothing is lost"]);
+    lab.admin(PROMOTE).fails_saying("mend the link");
+
+    scene.control("start", &[("a", 0)]);
+    scene.expect_preview(&["volume v goes back", "volume w stays current", "--accept-older-image"]);
+    lab.admin(&format!("{PROMOTE} --accept-older-image")).succeeds();
+    lab.expect_contents("a", "v", &scene.v);
+    lab.expect_contents("a", "w", &w);
+    assert!(lab.connect("b", "v").read(0, 4 * KIB).is_err());
+}
+
+#[test]
+fn a_promotion_that_borrows_an_image_says_which_volumes_go_back() {
+    let scene = Scene::start("--nodes-per-site 2");
+    let lab = &scene.lab;
+    scene.control("kill", &[("a", 0)]);
+    eventually("site a has dropped out", || {
+        lab.admin("events").succeeds().contains("site b carries on alone")
+    });
+    let v = lab.fill("b", "v", 0, MIB);
+    lab.fill("b", "w", 0, MIB);
+    scene.control("kill", &[("b", 1)]);
+
+    let back = format!("volume w goes back: the image on {} is from 2", scene.node("a", 1));
+    let phrases = [&back, "volume v stays current", "order of writes is no longer promised"];
+    scene.expect_preview(&phrases);
+    for phrase in phrases {
+        lab.admin(PROMOTE).fails_saying(phrase);
+    }
+    lab.admin(&format!("{PROMOTE} --accept-older-image")).succeeds();
+    let events = lab.report("events").to_string();
+    let (_, promoted) = events.split_once("promoted at site a").unwrap();
+    assert!(phrases.iter().all(|phrase| promoted.contains(phrase)), "{events}");
+    for site in SITES {
+        lab.expect_contents(site, "v", &v);
+        lab.expect_contents(site, "w", &scene.w);
+    }
+
+    scene.control("start", &[("a", 0), ("b", 1)]);
+    lab.expect_mirrored("g", "w", &scene.w);
+    assert_eq!(lab.report("group given-up g")["volumes"][0]["volume"], "w");
+}
+
+#[test]
+fn a_shard_whose_disks_were_both_replaced_is_given_up_only_on_request() {
+    let scene = Scene::start("--nodes-per-site 2");
+    let lab = &scene.lab;
+    for verb in ["kill", "wipe", "start"] {
+        scene.control(verb, &[("a", 0), ("b", 0)]);
+    }
+    lab.expect_status_says(&["no image within reach (volumes: v)", "group promote g --site a"]);
+    scene.expect_preview(&["volume v has no image", "w stays current", "--give-up-lost-volumes"]);
+    lab.admin(&format!("{PROMOTE} --accept-older-image")).fails_saying("volume v has no image");
+    let mut host = lab.connect("a", "v");
+    assert!(host.read(0, 4 * KIB).is_err());
+
+    scene.give_up_v();
+    assert!(host.read(0, 4 * KIB).is_err(), "a lost volume must not read as zeros");
+    lab.expect_mirrored("g", "w", &scene.w);
+}
+
+#[test]
+fn a_lost_shard_starts_again_on_a_new_node_and_disks_that_turn_up_keep_its_volumes() {
+    let scene = Scene::start("--nodes-per-site 2");
+    let lab = &scene.lab;
+    let lost = [("a", 0), ("b", 0)];
+    scene.control("kill", &lost);
+    scene.expect_preview(&["volume v has no image"]);
+    lab.admin(&format!("{PROMOTE} --give-up-lost-volumes")).fails_saying("add a node");
+    assert_eq!(lab.report("volume list")["volumes"][0]["pending"], false);
+    lab.control("add-node --site a").succeeds();
+    scene.give_up_v();
+
+    // The node at site a has lost its seat, and the one at site b has not.
+    scene.control("start", &lost);
+    lab.expect_mirrored("g", "w", &scene.w);
+    let of_v = |report: Value| {
+        let volumes = report["volumes"].as_array().unwrap().iter();
+        Vec::from_iter(volumes.filter(|it| it["volume"].as_str().unwrap().ends_with("-v")).cloned())
+    };
+    eventually("both have kept all of the volume", || {
+        let kept = of_v(lab.report("group given-up g"));
+        kept.len() == 2 && kept.iter().all(|it| it["bytes"] == 8 * MIB)
+    });
+    for kept in of_v(lab.report("group given-up g --export out")) {
+        let raw = fs::read(Path::new(kept["path"].as_str().unwrap()).with_extension("raw"));
+        assert!(raw.unwrap().starts_with(&scene.v), "{kept}");
+    }
+}
+
+#[test]
+fn a_lost_shard_is_given_up_after_its_nodes_have_been_removed() {
+    let scene = Scene::start("--nodes-per-site 3 --repair-after 2s");
+    let lab = &scene.lab;
+    scene.control("kill", &[("a", 0), ("b", 0)]);
+    for site in SITES {
+        let remove = format!("node remove {}", scene.node(site, 0));
+        eventually("it counts as lost", || lab.admin(&remove).output().unwrap().status.success());
+    }
+    scene.give_up_v();
+    lab.expect_mirrored("g", "w", &scene.w);
+}
