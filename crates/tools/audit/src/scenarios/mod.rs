@@ -1,6 +1,7 @@
 //! The named scenarios. Each begins in sync and under load, and ends by comparing the copies.
 
 mod catalog;
+mod crossed;
 mod disks;
 mod network;
 mod processes;
@@ -10,6 +11,7 @@ mod rot;
 mod runner;
 mod scale;
 mod soak;
+mod two_faults;
 mod witness;
 
 use anyhow::Result;
@@ -135,6 +137,17 @@ pub const ALL: &[Scenario] = &[
     scenario!(resync::ex_survivor_returns).on(resync::ROOMY),
     scenario!(resync::site_destroyed_once_in_sync).on(TWO_COPIES),
     scenario!(resync::each_site_loses_a_shard).on(resync::TWO_LONE_SHARDS),
+    scenario!(crossed::crossed_shards_at_once).on(crossed::TWO_SHARDS).timed(),
+    scenario!(crossed::crossed_shards_apart).on(crossed::TWO_SHARDS).timed(),
+    scenario!(crossed::crossed_shards_link_cut).on(crossed::TWO_SHARDS),
+    scenario!(crossed::crossed_shards_are_rebuilt).on(crossed::WITH_SPARE_NODES),
+    scenario!(two_faults::witness_restarts_as_node_fails).on(TWO_COPIES),
+    scenario!(two_faults::witness_down_node_restart).on(TWO_COPIES).timed(),
+    scenario!(two_faults::witness_then_node_lost).on(TWO_COPIES).timed(),
+    scenario!(two_faults::node_then_witness_lost).on(TWO_COPIES).timed(),
+    scenario!(two_faults::witness_and_node_lost_node_returns).on(TWO_COPIES),
+    scenario!(two_faults::both_sites_dip_one_returns).on(TWO_COPIES),
+    scenario!(two_faults::both_sites_dip_one_returns_on_an_old_disk).on(TWO_COPIES),
     scenario!(soak::soak),
     Scenario::new("soak_two_copies", soak::soak).on(TWO_COPIES),
     Scenario::new("soak_two_witnesses", soak::soak).on(TWO_WITNESSES),

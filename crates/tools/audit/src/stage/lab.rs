@@ -53,6 +53,8 @@ pub(crate) struct GroupStatus {
 #[derive(Debug, Deserialize)]
 pub(crate) struct CopyStatus {
     pub(crate) node: String,
+    pub(crate) site: Site,
+    pub(crate) shard: u16,
     pub(crate) in_sync: bool,
 }
 
