@@ -46,5 +46,8 @@ reached site b, and the witness took that for a split. Copies now keep those con
 Suppose that the second disk fails while the first node is still down, and more than a second after it. Its shard's copy at the other site has then left with its site. The operator
 must promote, and loses that shard's writes since the first failure. `status` shows them as at risk all that time. Two copies a site avoid this.
 
+Going on has a price too. If a whole site is then destroyed, the other site's shards stand at different moments even if its lost node returns. Version 0.2 stopped
+instead, and so could promote that site with the order of writes intact. The promotion now says what it would break, and needs `--accept-older-image`.
+
 ## An option that was not built
 The group could have refused all requests until one site was whole again. That needs no connections between shards, but a shard of some terabytes takes hours to copy.
