@@ -85,6 +85,7 @@ scenarios! {
     ex_survivor_returns,
     site_destroyed_once_in_sync,
     each_site_loses_a_shard,
+    each_site_loses_a_shard_and_goes_on,
     crossed_shards_at_once,
     crossed_shards_apart,
     crossed_shards_link_cut,

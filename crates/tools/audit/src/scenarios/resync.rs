@@ -152,8 +152,8 @@ pub(super) fn site_destroyed_once_in_sync(stage: &mut Stage) -> Result<()> {
     stage.rejoins(stage.undo(SURVIVOR_DIES)?)
 }
 
-/// Neither site is whole. The one that is made whole again and promoted keeps the order of writes.
-pub(super) fn each_site_loses_a_shard(stage: &mut Stage) -> Result<()> {
+/// Each site loses a different shard. Then site a is lost altogether, and site b is made whole again.
+fn lose_a_shard_in_each_site_then_site_a(stage: &mut Stage) -> Result<()> {
     let faults = ["a-node-0", "b-node-1"].map(Fault::PowerLoss);
     faults.iter().try_for_each(|&fault| stage.inject(fault).map(drop))?;
     stage.hold(PAST_ANY_LEASE);
@@ -161,6 +161,26 @@ pub(super) fn each_site_loses_a_shard(stage: &mut Stage) -> Result<()> {
     stage.undo(faults[1])?;
     stage.hold(PAST_REPORTING_LAG);
     stage.stop_load();
+    Ok(())
+}
+
+/// The group has gone on with both sites, so site b's shards stand at different moments. It must
+/// not be promoted as if they did not (P4), and nothing is lost once site a is back.
+pub(super) fn each_site_loses_a_shard_and_goes_on(stage: &mut Stage) -> Result<()> {
+    lose_a_shard_in_each_site_then_site_a(stage)?;
+    let answer = promote_b(stage).map_err(|error| error.to_string());
+    let is_refused = answer.as_ref().is_err_and(|text| text.contains("--accept-older-image"));
+    ensure!(is_refused, "P4: the promotion of images from different moments gave {answer:?}");
+    stage.start_load();
+    stage.undo(SURVIVOR_DIES).map(drop)
+}
+
+/// Neither site is whole, and the cut keeps the group from going on with both. The site that is
+/// made whole again and promoted keeps the order of writes.
+pub(super) fn each_site_loses_a_shard(stage: &mut Stage) -> Result<()> {
+    stage.inject(LINK)?;
+    lose_a_shard_in_each_site_then_site_a(stage)?;
+    stage.undo(LINK)?;
     stage.promote_what_is_unavailable(Site::B)?;
     stage.recorder.take_images(&[GROUP], &[Site::B])?;
     stage.start_load();
