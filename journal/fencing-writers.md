@@ -46,7 +46,13 @@ always safe.
 
 The first plan was that a write through the current writer's gateway never fences anybody, so that a writer that reconnects spares the
 destination of its migration. That left a hole. A host that last wrote through A starts on B, has its first write held up, and goes
-back to A: the write from B would take over. Now only a **standby**, a session that was open at the same time as one of the writer's, is spared.
+back to A: the write from B would take over. The second plan spared only a *standby*, a session that was open at the same time as one of the writer's, and
+always fenced every session of the last writer's gateway. A review broke both halves in a lab. The hole was still there if the host had left its first
+connection open. And a guest that had not yet written at A could not migrate to B if B had written last, because its next write fenced the destination.
+
+Now there is one rule: **a write fences the sessions of other gateways that are no newer than its own.** A source that has lost its connection
+keeps its rank, and so spares its destination. One that closes its connection itself and makes another fences the destination. The log cannot tell
+that from the host that went back, and a failed migration costs less than a lost write.
 
 A client that reconnects after its gateway has restarted takes the place and the rank of one lost session. With a fresh rank it would escape
 a takeover by a connection made between its two. Taking over all the lost sessions at once would let any client without a certificate
@@ -75,6 +81,6 @@ To skip the second and third for exclusive volumes alone would add a case, and s
 
 ## How it is checked
 The simulator gives three stormy seeds in ten a volume whose hosts connect, move, are detached and go on writing by their old connections.
-Its checker works out who must be fenced from the order of requests and answers, and also that nobody else is. Each of the nine planted
-bugs was caught within 3,100 seeds. The rule that the layout's fences are numbered before any write has none. It matters only for a write that a
+Its checker works out who must be fenced from the order of requests and answers, and also that nobody else is. It catches each of the ten planted
+bugs. The rule that the layout's fences are numbered before any write has none. It matters only for a write that a
 far lead forwards, and a shard that has just been promoted has no far lead. Registering, and going back to shared access, have only unit and end-to-end tests.

@@ -27,10 +27,12 @@ pub enum Bug {
     ReviveAttachment,
     /// A takeover does not fence the writer that it replaces.
     SpareFormerWriter,
-    /// A takeover does not fence older sessions that have yet to write.
+    /// A newer session through the writer's own gateway fences no older one.
     SpareOlderSessions,
     /// A writer that reconnects fences the destination of its migration.
-    FenceStandby,
+    RenewLostRank,
+    /// A write also fences newer sessions.
+    FenceNewerSessions,
     /// A client that lost a fenced session is given a new one that may take over.
     ForgetLostSessions,
     /// A connection from before its volume became exclusive is never fenced.
@@ -125,7 +127,8 @@ impl Bug {
         Bug::ReviveAttachment,
         Bug::SpareFormerWriter,
         Bug::SpareOlderSessions,
-        Bug::FenceStandby,
+        Bug::RenewLostRank,
+        Bug::FenceNewerSessions,
         Bug::ForgetLostSessions,
         Bug::SessionlessBypass,
         Bug::ForgetLostTakeover,

@@ -129,7 +129,8 @@ impl Fences {
         if epoch < self.policy.sessionless_floor(gateway) { Err(Fenced::Replaced) } else { Ok(()) }
     }
 
-    /// Makes the gateway of an accepted write the volume's writer, and fences those it replaces.
+    /// Makes the gateway of an accepted write the volume's writer, and fences the connections
+    /// through other gateways that are no newer. Those include every earlier writer.
     pub(crate) fn note_write(&mut self, origin: Origin, token: FencingToken) {
         let (gateway, access) = (origin.gateway, self.policy.access);
         let rank = match token.connection {
@@ -139,8 +140,10 @@ impl Fences {
             Connection::Sessionless(_) => Rank::OLDEST,
             Connection::Session(number) => self.sessions.rank(SessionId::of(origin, number)),
         };
-        let writer = self.policy.writer();
-        if writer == Some(gateway) && !self.sessions.has_any_replaced_by(gateway, rank, writer) {
+        if self.policy.writer() == Some(gateway)
+            && (!self.sessions.has_any_replaced_by(gateway, rank)
+                || sabotage::active(Bug::SpareOlderSessions))
+        {
             return;
         }
         let takeover = Takeover {
@@ -148,7 +151,7 @@ impl Fences {
             gateway,
             access,
             sessionless_floor: self.policy.sessionless_floor(gateway),
-            spared: self.sessions.not_replaced_by(gateway, rank, writer),
+            spared: self.sessions.not_replaced_by(gateway, rank),
         };
         self.sessions.fence_all_but(&takeover.spared);
         self.policy.takeover = Some(takeover);
@@ -157,7 +160,7 @@ impl Fences {
     /// Applies a change to the table of sessions.
     pub(crate) fn change_session(&mut self, id: SessionId, change: &SessionChange) {
         match change {
-            SessionChange::Open { host } => self.sessions.open(id, host, self.policy.writer()),
+            SessionChange::Open { host } => self.sessions.open(id, host),
             SessionChange::Register { host, since } => {
                 self.sessions.register(id, host, self.check_sessionless(id.gateway, *since).err());
             }

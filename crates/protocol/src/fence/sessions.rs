@@ -95,9 +95,6 @@ struct Session {
     id: SessionId,
     host: Option<String>,
     rank: Rank,
-    /// It has been open at the same time as a session of the writer's, as the destination of a live
-    /// migration is. So it survives if the writer reconnects.
-    standby: bool,
     /// It has taken the place of a session that was lost.
     resumed: bool,
     lost: bool,
@@ -106,8 +103,7 @@ struct Session {
 
 impl Session {
     fn new(id: SessionId, host: &Option<String>, rank: Rank) -> Session {
-        let (standby, resumed, lost) = (false, false, false);
-        Session { id, host: host.clone(), rank, standby, resumed, lost, fenced: None }
+        Session { id, host: host.clone(), rank, resumed: false, lost: false, fenced: None }
     }
 
     fn was_lost_by(&self, gateway: GatewayId, host: &Option<String>) -> bool {
@@ -115,17 +111,10 @@ impl Session {
     }
 
     /// Whether a write of this `rank` through `gateway` fences it.
-    fn is_replaced_by(&self, gateway: GatewayId, rank: Rank, writer: Option<GatewayId>) -> bool {
-        let is_older = self.rank <= rank && !sabotage::active(Bug::SpareOlderSessions);
-        if self.id.gateway == gateway {
-            false
-        } else if writer == Some(gateway) {
-            is_older && (!self.standby || sabotage::active(Bug::FenceStandby))
-        } else if writer == Some(self.id.gateway) {
-            !sabotage::active(Bug::SpareFormerWriter)
-        } else {
-            is_older
-        }
+    fn is_replaced_by(&self, gateway: GatewayId, rank: Rank) -> bool {
+        self.id.gateway != gateway
+            && (self.rank <= rank || sabotage::active(Bug::FenceNewerSessions))
+            && !sabotage::active(Bug::SpareFormerWriter)
     }
 }
 
@@ -155,20 +144,21 @@ impl SessionTable {
 
     /// A client that has lost a session is presumed to be reconnecting, so it gets no newer rank
     /// than it had, and stays fenced if it was. Nothing is opened if the table is full.
-    pub(super) fn open(&mut self, id: SessionId, host: &Option<String>, writer: Option<GatewayId>) {
+    pub(super) fn open(&mut self, id: SessionId, host: &Option<String>) {
         self.note_run(id);
+        self.newest.0 += 1;
         let is_ours = |session: &Session| {
             session.was_lost_by(id.gateway, host) && !sabotage::active(Bug::ForgetLostSessions)
         };
         let is_barred = self.sessions.iter().any(|it| is_ours(it) && it.fenced.is_some());
         if !is_barred && let Some(lost) = self.sessions.iter_mut().find(|it| is_ours(it)) {
             (lost.id, lost.lost, lost.resumed) = (id, false, true);
+            if sabotage::active(Bug::RenewLostRank) {
+                lost.rank = self.newest;
+            }
             return;
         }
-        self.newest.0 += 1;
-        let standby = self.unfenced().any(|session| Some(session.id.gateway) == writer);
         self.insert(Session {
-            standby,
             fenced: is_barred.then_some(Fenced::Reconnected),
             ..Session::new(id, host, self.newest)
         });
@@ -224,33 +214,18 @@ impl SessionTable {
         self.sessions.iter().filter(|session| session.fenced.is_none())
     }
 
-    pub(super) fn has_any_replaced_by(
-        &self,
-        gateway: GatewayId,
-        rank: Rank,
-        writer: Option<GatewayId>,
-    ) -> bool {
-        self.unfenced().any(|session| session.is_replaced_by(gateway, rank, writer))
+    pub(super) fn has_any_replaced_by(&self, gateway: GatewayId, rank: Rank) -> bool {
+        self.unfenced().any(|session| session.is_replaced_by(gateway, rank))
     }
 
-    pub(super) fn not_replaced_by(
-        &self,
-        gateway: GatewayId,
-        rank: Rank,
-        writer: Option<GatewayId>,
-    ) -> Vec<SessionId> {
-        let spared = self.unfenced().filter(|it| !it.is_replaced_by(gateway, rank, writer));
+    pub(super) fn not_replaced_by(&self, gateway: GatewayId, rank: Rank) -> Vec<SessionId> {
+        let spared = self.unfenced().filter(|it| !it.is_replaced_by(gateway, rank));
         spared.map(|session| session.id).collect()
     }
 
-    /// Those that are spared are open beside the new writer, and so become standbys.
     pub(super) fn fence_all_but(&mut self, spared: &[SessionId]) {
-        for session in &mut self.sessions {
-            if spared.contains(&session.id) {
-                session.standby = true;
-            } else {
-                session.fenced.get_or_insert(Fenced::Replaced);
-            }
+        for session in self.sessions.iter_mut().filter(|it| !spared.contains(&it.id)) {
+            session.fenced.get_or_insert(Fenced::Replaced);
         }
     }
 

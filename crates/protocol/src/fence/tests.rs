@@ -151,13 +151,13 @@ fn the_repeat_of_a_refused_write_is_refused() {
 }
 
 #[test]
-fn a_writer_that_reconnects_spares_the_destination_of_its_migration() {
+fn a_writer_that_lost_its_connection_spares_the_destination_of_its_migration() {
     for restarts in [false, true] {
         let mut scene = Scene::new(Access::Exclusive);
         let (source, destination) = (scene.writer(A), scene.open(B));
         match restarts {
             true => scene.boots[A] += 1,
-            false => scene.close(source, Ending::ByClient),
+            false => scene.close(source, Ending::Lost),
         }
         let again = scene.writer(A);
         assert_eq!([destination, again].map(|host| scene.write(host)), [Ok(()), REPLACED]);
@@ -169,12 +169,26 @@ fn a_writer_that_reconnects_spares_the_destination_of_its_migration() {
 
 #[test]
 fn a_host_that_returns_to_the_last_writers_gateway_fences_the_one_that_it_tried_between() {
+    for closes_first in [false, true] {
+        let mut scene = Scene::new(Access::Exclusive);
+        let first = scene.writer(A);
+        if closes_first {
+            scene.close(first, Ending::ByClient);
+        }
+        let tried = scene.open(B);
+        scene.writer(A);
+        assert_eq!(scene.write(tried), REPLACED);
+    }
+}
+
+#[test]
+fn a_migration_to_the_last_writers_gateway_survives_the_first_write_of_its_source() {
     let mut scene = Scene::new(Access::Exclusive);
-    let first = scene.writer(A);
-    scene.close(first, Ending::ByClient);
-    let tried = scene.open(B);
-    scene.writer(A);
-    assert_eq!(scene.write(tried), REPLACED);
+    let earlier = scene.writer(B);
+    scene.close(earlier, Ending::ByClient);
+    let (source, destination) = (scene.open(A), scene.open(B));
+    let verdicts = [source, destination, source].map(|host| scene.write(host));
+    assert_eq!(verdicts, [Ok(()), Ok(()), REPLACED]);
 }
 
 #[test]

@@ -79,6 +79,13 @@ fn nor_does_the_first_write_of_an_older_connection_to_an_exclusive_volume() {
 }
 
 #[test]
+fn nor_does_that_of_a_host_that_has_gone_back_to_the_writers_gateway() {
+    let lab = exclusive_lab();
+    let _left_open = writer(&lab, "b", 0);
+    hold_a_write_back(&lab, connect(&lab, "a"), || writer(&lab, "b", 2));
+}
+
+#[test]
 fn a_host_moves_there_and_back_with_no_command_and_a_reader_fences_nobody() {
     let lab = exclusive_lab();
     let (_before, mut destination) = (writer(&lab, "a", 0), connect(&lab, "b"));

@@ -12,7 +12,7 @@ use super::{Verdict, require};
 use crate::agenda::{NEVER, Time};
 use crate::coverage::Mark;
 use crate::evidence::sector::{self, Value};
-use crate::evidence::{Cause, Connection, Evidence, Fence, Request};
+use crate::evidence::{Cause, Connection, Connections, Evidence, Fence, Request};
 use crate::trace::trace;
 use crate::world::World;
 
@@ -88,13 +88,8 @@ fn take_over(world: &mut World, evidence: &mut Evidence, index: usize, write: &R
     writer.became_writer = writer.became_writer.min(world.now);
     let (connections, group) = (&evidence.connections, write.address.group);
     let writer = &connections.all[index];
-    let is_older = |other: &Connection| {
-        let had_closed = |it: &Connection| it.by_client && it.end_logged < other.requested;
-        other.opened < writer.requested
-            && writer.has_session()
-            && !writer.in_doubt
-            && connections.siblings(index).all(|it| had_closed(it) && !it.in_doubt)
-    };
+    let is_fresh = is_fresh(connections, index);
+    let is_older = |other: &Connection| is_fresh && other.opened < writer.requested;
     let is_replaced = |other: &Connection| {
         other.gateway != writer.gateway
             && !other.in_doubt
@@ -107,6 +102,16 @@ fn take_over(world: &mut World, evidence: &mut Evidence, index: usize, write: &R
     for other in Vec::from_iter(replaced) {
         fence(world, evidence, other, Cause::Takeover(heard));
     }
+}
+
+/// Whether it has a session that cannot have taken the place of a lost one, and so was the newest.
+fn is_fresh(connections: &Connections, index: usize) -> bool {
+    let new = &connections.all[index];
+    let was_not_lost = |sibling: &Connection| {
+        let had_closed = sibling.by_client && sibling.end_logged <= new.requested;
+        !sibling.has_session() || (!sibling.in_doubt && (sibling.ended > new.opened || had_closed))
+    };
+    new.has_session() && !new.in_doubt && connections.siblings(index).all(was_not_lost)
 }
 
 fn fence(world: &mut World, evidence: &mut Evidence, index: usize, cause: Cause) {
@@ -172,35 +177,29 @@ pub(crate) fn on_refusal(evidence: &Evidence, write: &Request, fenced: Fenced) -
             return connection.token.attachment.is_some_and(|it| connections.revoked.contains(it));
         }
         let promoted = !evidence.membership(write.address.group).era_began().is_zero();
-        let has_rivals = rival_writes(evidence, connection).next().is_some();
-        promoted || !connection.is_open() || (has_rivals && !is_destination(evidence, index, write))
+        let is_fresh =
+            is_fresh(connections, index) && connections.exclusive_since < connection.requested;
+        let may_fence = |rival: &usize| {
+            connections.all[*rival].gateway != connection.gateway
+                && !(is_fresh && ranks_below(connections, *rival, connection))
+        };
+        promoted || !connection.is_open() || connections.writes.values().any(may_fence)
     });
     require!(possible, "P10 a host was fenced for no reason", "{write}: {fenced:?}");
     Ok(())
 }
 
-fn rival_writes<'a>(evidence: &'a Evidence, of: &Connection) -> impl Iterator<Item = &'a Request> {
-    let (gateway, tags) = (of.gateway, evidence.connections.writes.keys());
-    tags.map(|tag| evidence.history.request(*tag)).filter(move |write| write.gateway != gateway)
-}
-
-/// Whether this is the first write of a live migration's destination: it connected beside the only
-/// writer so far, and writes now that the other has every answer.
-fn is_destination(evidence: &Evidence, index: usize, write: &Request) -> bool {
-    let connections = &evidence.connections;
-    let destination = &connections.all[index];
-    let is_source = |source: &Connection| {
-        let is_done = |rival: &Request| {
-            rival.gateway == source.gateway && rival.answer.is_some_and(|(at, _)| at < write.issued)
-        };
-        source.has_session()
-            && source.became_writer < destination.requested
-            && source.ended > destination.opened
-            && rival_writes(evidence, destination).all(is_done)
+/// Whether a connection is certainly older than `new`, or has taken the place of one that was.
+fn ranks_below(connections: &Connections, index: usize, new: &Connection) -> bool {
+    let is_older = |it: &Connection| !it.has_session() || it.opened < new.requested;
+    let connection = &connections.all[index];
+    let earlier = || connections.siblings(index).filter(|it| it.requested <= connection.requested);
+    let is_resumed = |lost: &Connection| {
+        lost.has_session()
+            && !lost.by_client
+            && lost.end_logged < connection.requested
+            && earlier().all(|it| it.requested < lost.ended)
     };
-    let first = connections.writes.iter().find(|(_, of)| **of == index).map(|(tag, _)| *tag);
-    destination.has_session()
-        && first == Some(write.tag)
-        && connections.siblings(index).next().is_none()
-        && connections.all.iter().any(is_source)
+    is_older(connection)
+        || (!connections.unfence_ordered && earlier().all(is_older) && earlier().any(is_resumed))
 }
