@@ -34,6 +34,10 @@ pub trait Backend {
     /// client may reconnect by itself, and send its unanswered writes again.
     fn lost(&self, _: &Self::Volume) {}
 
+    /// The client has ended the connection, after a request or a goodbye. One that leaves without
+    /// either may have given up on the handshake, and be about to try again.
+    fn closed(&self, _: &Self::Volume) {}
+
     /// Waits until there is room for a request. Those behind it wait too.
     fn permit(&self, volume: &Self::Volume, need: Need) -> impl Future<Output = Self::Permit>;
 

@@ -77,7 +77,7 @@ pub enum Ending {
     ByClient,
     /// The client did not, so it may reconnect and send its unanswered writes again.
     Lost,
-    /// Its handshake failed, so the table goes back to what it was before.
+    /// Its handshake failed or was given up, so the table goes back to what it was before.
     Unused,
 }
 

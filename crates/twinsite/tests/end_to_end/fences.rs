@@ -1,6 +1,7 @@
 //! P10: once a host has been detached or replaced as the exclusive writer, no write of its lands.
 
 use std::io::Write;
+use std::net::Shutdown;
 
 use serde_json::{Value, json};
 
@@ -138,6 +139,18 @@ fn so_is_one_whose_connection_the_gateway_closed() {
     let (mut old, _new) = (writer(&lab, "a", 0), writer(&lab, "b", 1));
     old.socket.write_all(&[0xff; 28]).unwrap();
     old.expect_hang_up();
+    assert_eq!(write(&mut connect(&lab, "a"), 2), REFUSED);
+}
+
+#[test]
+fn and_one_that_gave_up_its_first_attempt_to_reconnect() {
+    let lab = exclusive_lab();
+    let _old = writer(&lab, "a", 0);
+    restart_gateway(&lab, "a");
+    let attempt = connect(&lab, "a");
+    attempt.socket.shutdown(Shutdown::Write).unwrap();
+    attempt.expect_hang_up();
+    let _new = writer(&lab, "b", 1);
     assert_eq!(write(&mut connect(&lab, "a"), 2), REFUSED);
 }
 

@@ -42,6 +42,8 @@ pub(crate) async fn run<B: Backend>(
     let by_client = matches!(ended, Ok(()) | Err(ConnectionError::Gone));
     if !by_client || line.is_some_and(Line::has_failed) {
         backend.lost(receiver.volume());
+    } else if receiver.has_received() {
+        backend.closed(receiver.volume());
     }
     ended
 }

@@ -32,6 +32,7 @@ pub(super) struct Receiver<'a, R, B: Backend> {
     backend: &'a B,
     session: Session<B::Volume>,
     elders: Vec<Elder>,
+    has_received: bool,
 }
 
 impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
@@ -44,11 +45,16 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
     ) -> Self {
         let inbox = Inbox::new(Lookahead::new(reader, line, allowance));
         let intake = Intake::new(inbox, outbox, line, backend.waking());
-        Receiver { intake, backend, session, elders }
+        Receiver { intake, backend, session, elders, has_received: false }
     }
 
     pub(super) fn volume(&self) -> &B::Volume {
         &self.session.volume
+    }
+
+    /// Whether the client has sent a request or a goodbye.
+    pub(super) fn has_received(&self) -> bool {
+        self.has_received
     }
 
     /// Ends well once the client has said goodbye and every request before that is finished.
@@ -56,6 +62,7 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
         let (outbox, terms) = (self.intake.outbox, self.session.terms);
         loop {
             let (header, arrived) = self.intake.inbox.header().await?;
+            self.has_received = true;
             if header.command == command::DISCONNECT {
                 return self.intake.after_goodbye(outbox.drained()).await;
             }

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use twinsite_api::sync::{Directory, Listing};
 use twinsite_nbd::{self as nbd, Backend, ConnectionId, Export, Need, Reply};
 use twinsite_net::{Host, Network, clock};
-use twinsite_protocol::fence::Fenced;
+use twinsite_protocol::fence::{Ending, Fenced};
 use twinsite_protocol::gateway::{
     Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
 };
@@ -197,7 +197,11 @@ impl Backend for Desk {
     }
 
     fn lost(&self, visit: &Rc<Visit>) {
-        visit.lose();
+        visit.end(Ending::Lost);
+    }
+
+    fn closed(&self, visit: &Rc<Visit>) {
+        visit.end(Ending::ByClient);
     }
 
     fn permit(&self, visit: &Rc<Visit>, need: Need) -> impl Future<Output = Permit> {

@@ -18,13 +18,13 @@ use super::visit::OpenVolume;
 /// The pause before a change that found its shard unavailable is sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
-/// A connection's hold on its session. Dropping it says that the client has closed the connection.
+/// A connection's hold on its session. Dropping it says that the connection was never used.
 pub(super) struct Session(oneshot::Sender<Ending>);
 
 impl Session {
-    pub(super) fn lose(self) {
+    pub(super) fn end(self, ending: Ending) {
         // The task has ended already if the volume has been deleted.
-        let _ = self.0.send(Ending::Lost);
+        let _ = self.0.send(ending);
     }
 }
 
@@ -85,7 +85,7 @@ impl OpenVolume {
         turn: MutexGuard<'_, ()>,
     ) {
         drop(turn);
-        let ending = ended.await.unwrap_or(Ending::ByClient);
+        let ending = ended.await.unwrap_or(Ending::Unused);
         let _turn = self.session_turn.lock().await;
         self.send_until_answered(number, SessionChange::Close(ending)).await;
     }

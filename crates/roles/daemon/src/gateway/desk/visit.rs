@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::sync::Mutex;
 use twinsite_api::sync::Listing;
 use twinsite_protocol::fence::{
-    Access, AccessEpoch, AttachmentEpoch, Connection, FencingToken, SessionNumber,
+    Access, AccessEpoch, AttachmentEpoch, Connection, Ending, FencingToken, SessionNumber,
 };
 use twinsite_protocol::gateway::{Failure, VolumeAddress};
 
@@ -114,10 +114,9 @@ impl Visit {
         }
     }
 
-    /// The connection has ended, and its client did not end it.
-    pub(super) fn lose(&self) {
+    pub(super) fn end(&self, ending: Ending) {
         if let Some(session) = self.session.take() {
-            session.lose();
+            session.end(ending);
         }
     }
 }
