@@ -58,6 +58,9 @@ A client that reconnects after its gateway has restarted takes the place and the
 a takeover by a connection made between its two. Taking over all the lost sessions at once would let any client without a certificate
 erase the traces of the others.
 
+A promoted log enters the sessions that a missed takeover spared as lost. Otherwise a guest that was started on the survivor after the split
+would look new when its gateway came back, and take its disk from the guest that had replaced it.
+
 Connections from before a volume became exclusive have no place in the log's order, and giving them one afterwards would make a frozen
 gateway's look newest. They count as equally old, and the first to write wins. Their gateway registers them when it hears of the change,
 so that the log notices if they are lost.

@@ -90,8 +90,8 @@ pub struct Takeover {
     pub access: AccessEpoch,
     /// The sessionless connections of `gateway` itself from before this epoch are fenced.
     pub sessionless_floor: AccessEpoch,
-    /// The sessions that it left able to write.
-    pub spared: Vec<SessionId>,
+    /// The sessions that it left able to write, each with the name in its client's certificate.
+    pub spared: Vec<(SessionId, Option<String>)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -218,14 +218,27 @@ impl SessionTable {
         self.unfenced().any(|session| session.is_replaced_by(gateway, rank))
     }
 
-    pub(super) fn not_replaced_by(&self, gateway: GatewayId, rank: Rank) -> Vec<SessionId> {
+    pub(super) fn not_replaced_by(
+        &self,
+        gateway: GatewayId,
+        rank: Rank,
+    ) -> Vec<(SessionId, Option<String>)> {
         let spared = self.unfenced().filter(|it| !it.is_replaced_by(gateway, rank));
-        spared.map(|session| session.id).collect()
+        spared.map(|session| (session.id, session.host.clone())).collect()
     }
 
-    pub(super) fn fence_all_but(&mut self, spared: &[SessionId]) {
-        for session in self.sessions.iter_mut().filter(|it| !spared.contains(&it.id)) {
-            session.fenced.get_or_insert(Fenced::Replaced);
+    /// A promoted log may never have opened some of those that are spared. They count as lost, so
+    /// that their clients are recognised when they reconnect.
+    pub(super) fn fence_all_but(&mut self, spared: &[(SessionId, Option<String>)]) {
+        for session in &mut self.sessions {
+            if !spared.iter().any(|(id, _)| *id == session.id) {
+                session.fenced.get_or_insert(Fenced::Replaced);
+            }
+        }
+        for (id, host) in spared {
+            if !self.contains(*id) {
+                self.insert(Session { lost: true, ..Session::new(*id, host, Rank::OLDEST) });
+            }
         }
     }
 

@@ -257,6 +257,19 @@ fn a_promoted_log_repeats_the_takeover_that_it_missed() {
 }
 
 #[test]
+fn a_promoted_log_recognises_the_writer_that_only_the_survivor_knew() {
+    let mut survivor = Scene::new(Access::Exclusive);
+    let mut promoted = survivor.clone();
+    let old = survivor.writer(A);
+    promoted.requests = survivor.requests;
+    promoted.order(survivor.policy());
+    assert_eq!(promoted.write(old), REPLACED);
+    promoted.writer(B);
+    promoted.boots[A] += 1;
+    assert_eq!(promoted.try_open(A, None).1, RECONNECTED);
+}
+
+#[test]
 fn one_gateway_cannot_fill_the_table() {
     let mut scene = Scene::new(Access::Exclusive);
     (0..GATEWAY_SESSIONS_MAX).for_each(|_| _ = scene.open(A));
