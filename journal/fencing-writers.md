@@ -20,7 +20,8 @@ A refusal is permanent. So the gateway passes it on at once, where other errors 
 
 ### One policy, merged in both directions
 Revocations, the access mode, the count of `volume unfence` and the latest takeover form a `FencePolicy`, in which every field only
-moves forwards. The sequencer merges the layout's policy into the log before it numbers any write, and the manager merges what nodes
+moves forwards. The sequencer merges the layout's policy into the log before it numbers any write, and the other members pass it theirs, since the site
+whose host is to be detached may be the one that the manager cannot reach. The manager merges what nodes
 report into the catalog. That one rule covers commands, old catalogs and promotions. A copy also merges the policies of all the
 layouts that it is sent, since a catalog that has been restored may send one without any just before that copy is promoted.
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::{Config, ConfigId, Era, Seal, Term};
 use crate::extent::{Extent, Piece};
+use crate::fence::FencePolicy;
 use crate::gateway::{Failure, Outcome};
 use crate::ids::{Boot, GroupId, GroupKey, NodeId, Site, VolumeId, newtype};
 use crate::layout::Seat;
@@ -245,6 +246,8 @@ pub enum ViewNote {
     Fetched(Vec<Piece>),
     /// Asks the sequencer to log the deletion of a volume that the sender freed while it was out.
     Deleted(VolumeId),
+    /// Asks the sequencer, which may not hear the manager, to log a volume's fence policy.
+    Fence(VolumeId, Box<FencePolicy>),
     /// A member's answer to the [`Entry::Compare`] at this index.
     Digests(Index, Digests),
 }

@@ -74,7 +74,17 @@ fn a_write_held_back_in_a_detached_gateway_does_not_land() {
 }
 
 #[test]
-fn nor_does_the_first_write_of_an_older_connection_to_an_exclusive_volume() {
+fn a_host_is_detached_although_its_site_orders_the_writes_and_cannot_hear_the_manager() {
+    let lab = Lab::with_volume("8MiB");
+    lab.admin("volume attach v --host a-gateway-0").succeeds();
+    let mut old = writer(&lab, "a", 0);
+    lab.control("cut a witness").succeeds();
+    lab.admin("volume detach v --host a-gateway-0").succeeds();
+    assert_eq!(write(&mut old, 1), REFUSED);
+}
+
+#[test]
+fn a_held_first_write_of_an_older_connection_to_an_exclusive_volume_does_not_land() {
     let lab = exclusive_lab();
     hold_a_write_back(&lab, connect(&lab, "a"), || writer(&lab, "b", 2));
 }

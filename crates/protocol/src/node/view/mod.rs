@@ -211,6 +211,9 @@ impl OpenView {
             ViewNote::Deleted(volume) if sequencing => {
                 self.append(cx, Entry::Delete { volume }, None);
             }
+            ViewNote::Fence(volume, policy) if sequencing => {
+                self.append(cx, Entry::Fence { volume, policy }, None);
+            }
             ViewNote::Digests(index, digests) => self.hear_digests(from, index, digests),
             _ => return Err(OutOfStep),
         }
@@ -268,7 +271,7 @@ impl OpenView {
     }
 
     /// As the sequencer, puts the volume changes that the manager wants into the log. Any member
-    /// also has the deletions logged that it made while it was out.
+    /// also has the deletions logged that it made while it was out, and the fences that it knows of.
     pub(super) fn follow_layout(&mut self, cx: &mut Cx) {
         if std::mem::replace(&mut self.follows_layout, true) {
             return;
@@ -279,10 +282,9 @@ impl OpenView {
                 false => self.send(cx, self.sequencer, ViewNote::Deleted(volume)),
             }
         }
-        if self.sequencer != cx.host.id {
-            return;
+        if self.sequencer == cx.host.id {
+            self.schedule_scrub(cx);
         }
-        self.schedule_scrub(cx);
         let (layout, log) = (&cx.copy.layout, &cx.copy.log);
         let ours = layout.volumes.iter().filter(|spec| spec.shard == cx.copy.seat.shard);
         let fences = cx.copy.wanted_fences.iter().filter(|(volume, wanted)| {
@@ -290,8 +292,14 @@ impl OpenView {
             log.fences().get(volume).is_none_or(|it| !it.policy().includes(wanted))
                 && (log.volumes().contains_key(volume) || is_new())
         });
-        let fences =
-            fences.map(|(volume, policy)| Entry::Fence { volume, policy: policy.clone().into() });
+        let fences = fences.map(|(volume, policy)| (volume, Box::new(policy.clone())));
+        if self.sequencer != cx.host.id {
+            for (volume, policy) in Vec::from_iter(fences) {
+                self.send(cx, self.sequencer, ViewNote::Fence(volume, policy));
+            }
+            return;
+        }
+        let fences = fences.map(|(volume, policy)| Entry::Fence { volume, policy });
         let resizes = ours
             .clone()
             .filter(|spec| {
