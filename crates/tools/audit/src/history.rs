@@ -60,6 +60,10 @@ pub struct VolumeId(pub usize);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WriteId(pub u64);
 
+/// Names one guest: a client that can be fenced, with all the connections that it makes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct GuestId(pub usize);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Group {
     pub name: String,
@@ -130,6 +134,8 @@ pub enum Outcome {
 pub struct Op {
     /// The site whose gateway was asked.
     pub site: Site,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guest: Option<GuestId>,
     pub volume: VolumeId,
     pub sectors: Range<u64>,
     pub action: Action,
@@ -251,6 +257,13 @@ pub struct AcceptedLoss {
     pub during: Range<Time>,
 }
 
+/// By `since`, `volume detach` had returned or a newer guest's first write had been acknowledged.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Fence {
+    pub guest: GuestId,
+    pub since: Time,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Run {
     /// Stamped on every sector written.
@@ -277,6 +290,8 @@ pub struct History {
     #[serde(default)]
     pub node_outages: Vec<Outage>,
     pub accepted_losses: Vec<AcceptedLoss>,
+    #[serde(default)]
+    pub fences: Vec<Fence>,
 }
 
 impl History {
@@ -304,6 +319,7 @@ impl History {
                     sectors = sectors.end..sectors.end + count as u64;
                     sequel.ops.extend(matches!(value, Value::Data(_)).then(|| Op {
                         site: image.site,
+                        guest: None,
                         volume,
                         sectors: sectors.clone(),
                         action: Action::Write(value),

@@ -96,6 +96,7 @@ mod tests {
         history.add_group("h".into(), vec!["w".into()], 8);
         history.ops.push(Op {
             site: Site::A,
+            guest: None,
             volume: VolumeId(0),
             sectors: 0..8,
             action: Action::Write(Value::Zeros),

@@ -12,6 +12,9 @@
 //! A failed write that nobody saw is ignored. One that was seen may have landed after its error,
 //! but not after a write issued later than the error. A broken connection counts as an error only
 //! towards later writes through the same gateway, as the other cannot know of it.
+//!
+//! A fence (P10) is a deadline: a guest's writes have taken effect by then, or never do. A history
+//! that has an order only if the deadlines are ignored holds a fenced write that landed.
 
 use std::collections::HashMap;
 
@@ -22,10 +25,34 @@ pub(super) fn check(record: &GroupRecord) -> Vec<Violation> {
     // A promotion rewrites the past, so each era is judged with what was still true at its end.
     let era_ends = record.accepted_losses.iter().map(|loss| loss.end).chain([Time::MAX]);
     let eras = era_ends.flat_map(|end| record.group.volumes.iter().map(move |&id| (id, end)));
-    eras.filter_map(|(volume, end)| check_volume(record, volume, end)).collect()
+    let check = |(volume, end)| {
+        check_volume(record, volume, end, |_| Time::MAX)
+            .or_else(|| check_fences(record, volume, end))
+    };
+    eras.filter_map(check).collect()
 }
 
-fn check_volume(record: &GroupRecord, volume: VolumeId, era_end: Time) -> Option<Violation> {
+fn check_fences(record: &GroupRecord, volume: VolumeId, era_end: Time) -> Option<Violation> {
+    if record.history.fences.is_empty() {
+        return None;
+    }
+    let deadline = |op: &Op| record.fenced_since(op);
+    let mut writes = record.ops_on(volume).filter(|op| op.is_acknowledged_write());
+    let evidence = match writes.find(|op| deadline(op) < op.start) {
+        Some(late) => {
+            format!("{}: {late} by a guest fenced at {:.4?}", record.name(volume), deadline(late))
+        }
+        None => check_volume(record, volume, era_end, deadline)?.evidence,
+    };
+    Some(Violation::of(Promise::FencedMeansFenced, evidence))
+}
+
+fn check_volume(
+    record: &GroupRecord,
+    volume: VolumeId,
+    era_end: Time,
+    deadline: impl Fn(&Op) -> Time,
+) -> Option<Violation> {
     let mut sectors: Vec<Sector> = Vec::new();
     for op in record.ops_on(volume).filter(|op| op.start < era_end) {
         if sectors.len() < op.sectors.end as usize {
@@ -33,11 +60,12 @@ fn check_volume(record: &GroupRecord, volume: VolumeId, era_end: Time) -> Option
         }
         let touched = &mut sectors[op.sectors.start as usize..op.sectors.end as usize];
         let stands = op.succeeded() && !record.given_up(op, era_end - Time::from_nanos(1));
+        let deadline = deadline(op);
         match &op.action {
+            Action::Write(_) if deadline < op.start => {}
             &Action::Write(value) => {
-                touched
-                    .iter_mut()
-                    .for_each(|sector| sector.writes.push(Write { op, value, stands }));
+                let write = Write { op, value, stands, deadline };
+                touched.iter_mut().for_each(|sector| sector.writes.push(write));
             }
             Action::Read(values) if stands => {
                 let seen = touched.iter_mut().zip(values.iter());
@@ -65,6 +93,8 @@ struct Write<'h> {
     value: Value,
     /// Whether it must have happened.
     stands: bool,
+    /// If it happens at all, it has done so by this time.
+    deadline: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -74,11 +104,13 @@ struct Reign<'h> {
     first: Option<&'h Op>,
     /// The request that started last.
     last: &'h Op,
+    deadline: Time,
 }
 
 impl<'h> Reign<'h> {
     fn of(write: Write<'h>) -> Self {
-        Reign { write: write.op, first: write.stands.then_some(write.op), last: write.op }
+        let Write { op, stands, deadline, .. } = write;
+        Reign { write: op, first: stands.then_some(op), last: op, deadline }
     }
 
     fn seen_by(self, read: &'h Op) -> Self {
@@ -88,7 +120,7 @@ impl<'h> Reign<'h> {
     }
 
     fn begun_by(&self) -> Time {
-        self.first.map_or(Time::MAX, |first| first.end)
+        self.first.map_or(Time::MAX, |first| first.end.min(self.deadline))
     }
 
     fn lasted_until(&self) -> Time {
@@ -97,7 +129,11 @@ impl<'h> Reign<'h> {
 
     fn describe(&self) -> String {
         let first = self.first.unwrap_or(self.write);
-        format!("{{{}; in place by {first}; still there for {}}}", self.write, self.last)
+        let fence = match self.deadline {
+            Time::MAX => String::new(),
+            since => format!(", fenced at {since:.4?}"),
+        };
+        format!("{{{}{fence}; in place by {first}; still there for {}}}", self.write, self.last)
     }
 }
 

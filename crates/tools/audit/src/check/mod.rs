@@ -31,6 +31,7 @@ pub enum Promise {
     Isolation,
     StaleSiteIsFenced,
     NoWrongAnswer,
+    FencedMeansFenced,
     FailedWriteStaysBehind,
     EveryRequestAnswered,
     IdenticalCopies,
@@ -49,6 +50,7 @@ impl fmt::Display for Promise {
             Promise::Isolation => "P7 isolation",
             Promise::StaleSiteIsFenced => "P8 a stale site serves nothing",
             Promise::NoWrongAnswer => "P9 no wrong answer",
+            Promise::FencedMeansFenced => "P10 fenced means fenced",
             Promise::FailedWriteStaysBehind => "a failed write never lands on a later one",
             Promise::EveryRequestAnswered => "every request is answered within 10 s",
             Promise::IdenticalCopies => "the copies end up identical",
@@ -170,6 +172,12 @@ impl<'h> GroupRecord<'h> {
     fn samples_within(&self, span: &Range<Time>) -> impl Iterator<Item = &'h Sample> {
         let inside = |s: &&Sample| span.start <= s.during.start && s.during.end <= span.end;
         self.samples.iter().copied().filter(inside)
+    }
+
+    /// Since when the guest that sent `op` has been fenced, or else [`Time::MAX`].
+    fn fenced_since(&self, op: &Op) -> Time {
+        let fences = self.history.fences.iter().filter(|fence| Some(fence.guest) == op.guest);
+        fences.map(|fence| fence.since).min().unwrap_or(Time::MAX)
     }
 
     /// Whether a promotion made by `time` was allowed to undo `op`.

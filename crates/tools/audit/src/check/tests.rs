@@ -37,7 +37,16 @@ impl Story {
     fn op(mut self, site: Site, action: Action, span: Range<u64>) -> Self {
         let Range { start, end } = secs(span);
         let (volume, outcome) = (VolumeId(0), Outcome::Done);
-        self.0.ops.push(Op { site, volume, sectors: 0..1, action, start, end, outcome });
+        self.0.ops.push(Op {
+            site,
+            guest: None,
+            volume,
+            sectors: 0..1,
+            action,
+            start,
+            end,
+            outcome,
+        });
         self
     }
 
@@ -51,6 +60,14 @@ impl Story {
 
     fn ending(mut self, outcome: Outcome) -> Self {
         self.0.ops.last_mut().unwrap().outcome = outcome;
+        self
+    }
+
+    /// The last request is that of a guest which is fenced at `since`.
+    fn fenced_at(mut self, since: u64) -> Self {
+        let guest = GuestId(self.0.fences.len());
+        self.0.ops.last_mut().unwrap().guest = Some(guest);
+        self.0.fences.push(Fence { guest, since: Time::from_secs(since) });
         self
     }
 
@@ -116,6 +133,36 @@ fn a_stale_read() {
     written().read(B, data(1), 4..7).passes();
     written().read(B, data(1), 6..7).breaks(&[FreshReads]);
     written().read(B, Zeros, 6..7).breaks(&[FreshReads]);
+}
+
+#[test]
+fn a_write_that_was_held_up_and_lands_after_its_fence() {
+    for old in [data(1), Zeros] {
+        for outcome in [Outcome::Done, EIO, Outcome::Disconnected(Time::ZERO)] {
+            let held = |since| {
+                let story = story().outage(A, 2..9).write(B, data(3), 0..1);
+                story.write(A, old, 2..9).ending(outcome).fenced_at(since).write(B, data(2), 5..6)
+            };
+            held(7).read(B, old, 10..11).passes();
+            held(4).read(B, data(2), 10..11).passes();
+            held(4).read(B, old, 10..11).breaks(&[FencedMeansFenced]);
+        }
+    }
+}
+
+#[test]
+fn a_fenced_write_that_appears_late_on_a_sector_that_nobody_else_writes() {
+    let held = || story().write(A, data(1), 1..9).fenced_at(3);
+    held().read(B, Zeros, 2..4).read(B, data(1), 10..11).passes();
+    held().read(B, Zeros, 4..5).read(B, data(1), 10..11).breaks(&[FencedMeansFenced]);
+}
+
+#[test]
+fn a_write_that_is_sent_after_its_fence() {
+    let late = || story().write(B, data(2), 0..1).write(A, data(1), 4..5).fenced_at(3);
+    late().ending(EIO).read(B, data(2), 6..7).passes();
+    late().breaks(&[FencedMeansFenced]);
+    late().ending(EIO).read(B, data(1), 6..7).breaks(&[FencedMeansFenced]);
 }
 
 #[test]

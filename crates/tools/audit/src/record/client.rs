@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::nbd::{Command, Connection};
 use super::{Recorder, SECTOR};
-use crate::history::{Action, Op, Outcome, Site, Time, Value, Values, VolumeId};
+use crate::history::{Action, GuestId, Op, Outcome, Site, Time, Value, Values, VolumeId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Request {
@@ -20,6 +20,7 @@ pub enum Request {
 pub struct Client<'r> {
     recorder: &'r Recorder,
     site: Site,
+    guest: Option<GuestId>,
     volume: VolumeId,
     connection: Option<(Connection, Time)>,
     requests_sent: u64,
@@ -42,7 +43,16 @@ struct Pending {
 
 impl<'r> Client<'r> {
     pub fn new(recorder: &'r Recorder, site: Site, volume: VolumeId) -> Self {
-        Client { recorder, site, volume, connection: None, requests_sent: 0 }
+        Client { recorder, site, guest: None, volume, connection: None, requests_sent: 0 }
+    }
+
+    /// Records its requests as those of `guest`.
+    pub fn of_guest(self, guest: GuestId) -> Self {
+        Client { guest: Some(guest), ..self }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.connection.is_some()
     }
 
     pub fn connect(&mut self) -> io::Result<()> {
@@ -119,7 +129,7 @@ impl<'r> Client<'r> {
 
     fn record(&self, request: Pending, outcome: Outcome, data: &[u8]) -> Option<Values> {
         let Pending { written, sectors, start, .. } = request;
-        let Client { recorder, site, volume, .. } = *self;
+        let Client { recorder, site, guest, volume, .. } = *self;
         let end = recorder.now();
         let seen = (outcome == Outcome::Done).then(|| {
             let returned = sectors.clone().zip(data.chunks(SECTOR));
@@ -129,7 +139,7 @@ impl<'r> Client<'r> {
             Some(value) => Action::Write(value),
             None => Action::Read(seen.clone().unwrap_or_default()),
         };
-        recorder.add(Op { site, volume, sectors, action, start, end, outcome });
+        recorder.add(Op { site, guest, volume, sectors, action, start, end, outcome });
         seen
     }
 }

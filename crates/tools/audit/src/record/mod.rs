@@ -1,6 +1,7 @@
 //! Makes a [`History`]. Needs two NBD addresses and some volumes, and knows nothing of labs.
 
 mod client;
+mod guest;
 mod load;
 mod nbd;
 mod sector;
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Result, bail};
 
 pub use self::client::{Client, InFlight, Request};
+pub use self::guest::{Guest, Reconnects};
 pub use self::load::{BUSY_SECTORS, Load, Pattern};
 use self::sector::Place;
 pub use self::sector::SECTOR;

@@ -3,6 +3,7 @@
 mod catalog;
 mod crossed;
 mod disks;
+mod fences;
 mod network;
 mod processes;
 mod resync;
@@ -149,6 +150,9 @@ pub const ALL: &[Scenario] = &[
     scenario!(two_faults::witness_and_node_lost_node_returns).on(TWO_COPIES),
     scenario!(two_faults::both_sites_dip_one_returns).on(TWO_COPIES),
     scenario!(two_faults::both_sites_dip_one_returns_on_an_old_disk).on(TWO_COPIES),
+    scenario!(fences::fenced_writers),
+    Scenario::new("fenced_writers_two_copies", fences::fenced_writers).on(TWO_COPIES),
+    scenario!(fences::fences_outlive_promotion),
     scenario!(soak::soak),
     Scenario::new("soak_two_copies", soak::soak).on(TWO_COPIES),
     Scenario::new("soak_two_witnesses", soak::soak).on(TWO_WITNESSES),
