@@ -78,6 +78,11 @@ its proposer or from anybody who heard.
 
 The model also showed that a witness which takes a group back after a complete takeover need not ask that the nodes be trusted. They have heard from the members' term in their present runs, which is enough, so that condition is gone.
 
+## What a lab found
+**A standby needs every member's promise.** It used to do without one, as a restarted witness does. But the witness that it replaces may still be running, which is counterexample C again. On a lab we
+paused W, and paused a0 0.65 s later, so that the standby still had a connection to it. The standby went on with the other three. Then a1 was rolled back, W gave the group to a0 and a1, and they served old data.
+A witness now does without a member only if the others know of no second witness, or have heard this one decide and have promised no other since.
+
 ## Options that were not built
 - **Plain majorities of five voters.** It has no window, and is simpler. But it gives the wrong answer of C, unless case 4 is given up.
 - **Trusting the witness's disk after a restart.** It cures case 1 with one line, and forks the group in the second history of A.

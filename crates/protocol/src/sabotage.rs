@@ -79,6 +79,8 @@ pub enum Bug {
     LoneSurvivorOfFour,
     /// A member's term does without a member that has not left the witness's term.
     SkipTakeover,
+    /// A standby witness does without a member that is still in the other witness's term.
+    StandbySkipsMember,
     /// A witness carries on from a term that it does not remember, such as one of an earlier run.
     ContinueForgottenTerm,
     /// A member's term may remove any members, and so decide between the sites.
@@ -152,6 +154,7 @@ impl Bug {
         Bug::LinearChecksum,
         Bug::LoneSurvivorOfFour,
         Bug::SkipTakeover,
+        Bug::StandbySkipsMember,
         Bug::ContinueForgottenTerm,
         Bug::MembersDecideSplit,
         Bug::TrustLoneDisk,

@@ -74,6 +74,11 @@ impl Allegiance {
         (Some(ruling.term) > self.sworn && worthwhile).then_some(Pledge::Swear(ruling.term))
     }
 
+    /// Whether `term` belongs to a witness other than the last one that this copy swore to.
+    pub fn is_change_of_witness(&self, term: Term) -> bool {
+        !term.is_a_members() && self.witness_term.is_some_and(|last| last.proposer != term.proposer)
+    }
+
     pub fn learn(&self, config: &Config) -> Option<Pledge> {
         let known = self.in_force.as_ref().map(|known| known.id);
         let keeps_its_image = !config.has(self.node) && self.has_moved_past(config);

@@ -46,6 +46,9 @@ pub struct Report {
     pub boot: Boot,
     pub sworn: Option<Term>,
     pub takeover: Takeover,
+    /// Whether its node knows of only one witness, or else this run has heard a witness decide and has
+    /// sworn to no other since.
+    pub has_sole_witness: bool,
     pub in_force: Option<Config>,
     pub adopted: Option<Config>,
     pub fitness: Fitness,

@@ -43,6 +43,8 @@ pub(super) struct Petition {
     takeover: Takeover,
     /// Whether this run has had time to reach a witness, and has not.
     waited_for_witness: bool,
+    /// Whether this run has heard a witness decide, and has sworn to no other since.
+    witness_has_decided: bool,
     /// The member that we report to while no witness can be reached.
     member: Option<NodeId>,
     /// Members that have said on their present connections that they do not know the group.
@@ -65,6 +67,7 @@ impl Petition {
             reported: FewMap::default(),
             takeover: Takeover::None,
             waited_for_witness: false,
+            witness_has_decided: false,
             member: None,
             declined: Few::new(),
             progress: None,
@@ -95,6 +98,10 @@ impl Petition {
         self.takeover
     }
 
+    pub(super) fn has_sole_witness(&self, cx: &Cx) -> bool {
+        self.witness_has_decided || cx.host.witnesses.len() == 1
+    }
+
     pub(super) fn answered(&self) -> Poll {
         self.answered
     }
@@ -115,6 +122,7 @@ impl Petition {
     pub(super) fn pledge(&mut self, cx: &mut Cx, pledge: Pledge) {
         if let Pledge::Swear(term) = pledge {
             self.takeover = self.takeover.after_oath(term, cx.copy.allegiance.witness_term);
+            self.witness_has_decided &= !cx.copy.allegiance.is_change_of_witness(term);
             (self.ruling, self.undecided_since, self.answered) = (None, None, Poll(0));
             self.repeat_progress();
         }
@@ -156,6 +164,7 @@ impl Petition {
             if sworn.is_a_members() {
                 self.takeover = Takeover::Complete(cx.copy.allegiance.witness_term);
             } else {
+                self.witness_has_decided = true;
                 self.voucher = self.voucher.max(Some((config.id.era, voucher)));
             }
         }

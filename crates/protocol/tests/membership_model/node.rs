@@ -12,7 +12,7 @@ use twinsite_protocol::membership::{
     Allegiance, Fitness, Image, Pledge, Poll, Report, Ruling, Takeover,
 };
 
-use crate::scenario::Flaw;
+use crate::scenario::{Flaw, Scenario};
 use crate::shared::{Shared, memo};
 
 /// How many of its past disks a node keeps in a walk.
@@ -31,6 +31,7 @@ struct Disk {
 pub(crate) struct Node {
     seat: Seat,
     flaw: Option<Flaw>,
+    has_standby: bool,
     disk: Disk,
     /// What the disk may be rolled back to.
     backup: Option<Disk>,
@@ -51,6 +52,8 @@ struct Run {
     /// trusted. It is kept until it can be acted on, by which time the mate may have moved on.
     evidence: Option<(ConfigId, bool)>,
     takeover: Takeover,
+    /// As in `Petition`. It is set only if there is a standby, since it makes no other difference.
+    witness_has_decided: bool,
     /// Whether a witness's voucher has shown that its log is too short.
     doubtful: bool,
     departing: bool,
@@ -109,10 +112,11 @@ impl Run {
 }
 
 impl Node {
-    pub(crate) fn founder(seat: Seat, first: &Config, flaw: Option<Flaw>) -> Node {
+    pub(crate) fn founder(seat: Seat, first: &Config, scenario: &Scenario) -> Node {
+        let (flaw, has_standby) = (scenario.flaw, scenario.witnesses > 1);
         let allegiance = Allegiance::founder(seat.node, first.clone());
         let disk = Disk { allegiance, complete: true, staged_complete: false };
-        Node { seat, flaw, disk, backup: None, past: None, run: Run::new(Boot(0)) }
+        Node { seat, flaw, has_standby, disk, backup: None, past: None, run: Run::new(Boot(0)) }
     }
 
     pub(crate) fn id(&self) -> NodeId {
@@ -227,6 +231,7 @@ impl Node {
             boot: self.run.boot,
             sworn,
             takeover: self.run.takeover,
+            has_sole_witness: self.run.witness_has_decided || !self.has_standby,
             in_force,
             adopted,
             fitness: match image {
@@ -297,6 +302,7 @@ impl Node {
         match pledge {
             Pledge::Swear(term) => {
                 self.run.answered = Poll(0);
+                self.run.witness_has_decided &= !self.allegiance().is_change_of_witness(term);
                 self.run.takeover =
                     self.run.takeover.after_oath(term, self.allegiance().witness_term);
             }
@@ -320,7 +326,10 @@ impl Node {
                 self.run.confirmed = true;
                 match ruling.term.is_a_members() {
                     true => self.run.takeover = Takeover::Complete(self.allegiance().witness_term),
-                    false => self.run.has_voucher = true,
+                    false => {
+                        self.run.has_voucher = true;
+                        self.run.witness_has_decided = self.has_standby;
+                    }
                 }
             }
             ruling.in_force.iter().for_each(|config| self.learn(config, confirms));

@@ -50,7 +50,7 @@ impl World {
             vacating: Vec::new(),
             resync: Default::default(),
         });
-        let founder = |seat: &_| Shared::new(Node::founder(*seat, &first, scenario.flaw));
+        let founder = |seat: &_| Shared::new(Node::founder(*seat, &first, scenario));
         let (proposers, new) =
             (scenario.proposers(), |id: &_| Proposer::new(*id, FIRST_NONCE, Case::default()));
         assert!(seats.len() <= NODES_MAX && proposers.len() <= PROPOSERS_MAX);

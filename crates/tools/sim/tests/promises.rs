@@ -118,6 +118,7 @@ fn every_deliberate_bug_is_caught() {
             Bug::PredictableSalt | Bug::LinearChecksum => Family::BadFiles,
             Bug::LoneSurvivorOfFour
             | Bug::SkipTakeover
+            | Bug::StandbySkipsMember
             | Bug::ContinueForgottenTerm
             | Bug::MembersDecideSplit
             | Bug::TrustLoneDisk => Family::Counterexamples,

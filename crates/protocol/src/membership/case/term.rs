@@ -84,9 +84,13 @@ impl Case {
 
     /// A witness that lacks some oaths relies on the memories of those that it has. One that has
     /// a memory of its own may count a node that has restarted, as only one of the two can be old.
+    ///
+    /// A witness that replaces another needs every oath. The other may still be running, and could go
+    /// on with the member that never left it and with one old disk.
     fn has_quorum_for_witness(&self, in_force: &Config) -> bool {
         let is_reliable = |report: &Report| {
-            report.fitness == Fitness::Trusted || (self.familiar && !report.is_out())
+            (report.fitness == Fitness::Trusted || (self.familiar && !report.is_out()))
+                && (report.has_sole_witness || sabotage::active(Bug::StandbySkipsMember))
         };
         let has_returned = |node| self.oath(node).is_some_and(|report| self.has_returned(report));
         in_force.members.iter().all(|seat| self.oath(seat.node).is_some())

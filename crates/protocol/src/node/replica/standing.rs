@@ -232,6 +232,7 @@ impl Replica {
             boot: cx.host.boot,
             sworn: allegiance.sworn,
             takeover: self.petition.takeover(),
+            has_sole_witness: self.petition.has_sole_witness(cx),
             in_force: allegiance.in_force.clone(),
             adopted: allegiance.adopted.clone(),
             fitness,

@@ -1,6 +1,6 @@
 //! Faults that may stop a group, but must never make it give a wrong answer.
 
-use twinsite_protocol::ids::{Peer, Site};
+use twinsite_protocol::ids::{Peer, Site, WitnessId};
 
 use super::{Action, Disk, Outage, WITNESS, Writer};
 use crate::agenda::ms;
@@ -9,10 +9,11 @@ use crate::scenario::Scenario;
 
 /// The second histories of the counterexamples in `journal/two-faults.md`, and their neighbours.
 pub(crate) fn counterexample(dice: &mut Dice) -> Scenario {
-    let scripts: [fn(&mut Dice) -> Scenario; 4] = [
+    let scripts: [fn(&mut Dice) -> Scenario; 5] = [
         witness_forgets_a_survivor,
         witness_forgets_a_split,
         site_returns_with_an_old_disk,
+        witness_returns_after_a_standby,
         witness_returns_to_a_split,
     ];
     dice.one_of(&scripts)(dice)
@@ -72,6 +73,29 @@ fn site_returns_with_an_old_disk(dice: &mut Dice) -> Scenario {
         script.begin(Outage::WitnessCut(site.other()));
         outages.push(script.stop(Peer::Node(old)));
     }
+    script.act(Action::ReplaceSpareDisk(old, Disk::Old));
+    script.wait(10..=1000);
+    script.end_each(outages);
+    script.wait(4000..=6000);
+    script.finish()
+}
+
+/// Counterexample C with a standby. A node falls silent just before the others turn to the standby,
+/// which still has a connection to it. The first witness then returns to that node's site alone.
+fn witness_returns_after_a_standby(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::new(dice, 1, 2);
+    script.topology.witnesses = 2;
+    let site = script.any_site();
+    let mut nodes = script.nodes_of(0, site);
+    let old = nodes.swap_remove(script.dice.within(0..=1));
+    let mut outages = vec![script.begin(Outage::Isolated(WITNESS))];
+    script.wait(300..=850);
+    script.act(Action::Snapshot);
+    outages.push(script.begin(Outage::Isolated(Peer::Node(nodes[0]))));
+    script.wait(2500..=4000);
+    script.cut_power(site.other());
+    script.stop(Peer::Witness(WitnessId(1)));
+    outages.push(script.stop(Peer::Node(old)));
     script.act(Action::ReplaceSpareDisk(old, Disk::Old));
     script.wait(10..=1000);
     script.end_each(outages);

@@ -69,6 +69,7 @@ fn report(copy: &Allegiance, index: u64) -> Report {
         sealed: None,
         answered: Poll(0),
         suspects: Few::new(),
+        has_sole_witness: true,
         reaches_other_site: false,
         met: Few::new(),
         joiners: Vec::new(),
