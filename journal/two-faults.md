@@ -83,6 +83,9 @@ The model also showed that a witness which takes a group back after a complete t
 paused W, and paused a0 0.65 s later, so that the standby still had a connection to it. The standby went on with the other three. Then a1 was rolled back, W gave the group to a0 and a1, and they served old data.
 A witness now does without a member only if the others know of no second witness, or have heard this one decide and have promised no other since.
 
+**The witness takes a group back from any of its earlier terms.** It used to do so only from the very last. If it was cut off, came back to one node or one site for a moment, and a site was then lost, the group
+stayed down for good, where 0.2 had gone on. The argument never needed the last term: it needs nodes that were trusted in some term of this run that had its quorum, and that have promised no other witness since.
+
 ## Options that were not built
 - **Plain majorities of five voters.** It has no window, and is simpler. But it gives the wrong answer of C, unless case 4 is given up.
 - **Trusting the witness's disk after a restart.** It cures case 1 with one line, and forks the group in the second history of A.
@@ -97,8 +100,8 @@ One pair of faults that 0.2 survived is now an outage. The witness is cut off fr
 not taken over, because site a still reaches the witness, so b0 and b1 are no quorum either. The group waits until a0 or the path is back. The simulator showed this in 131 of 200 such seeds, about the share with one shard, and in none with 0.2's quorum. There are two
 ways out, and neither is built:
 
-- **Site a leaves the witness when site b says that it has lost it.** No quorum changes. But the witness can take the group back only from nodes that have not restarted, and only in its very next term. So a dip in power at site a,
-  or a blip and then a cut of the link, would become the outage.
+- **Site a leaves the witness when site b says that it has lost it.** No quorum changes. But the witness can take the group back only from nodes that have not restarted. So a dip in power at site a
+  would become the outage.
 - **Site a forwards site b's reports and rulings.** The witness then hears every member, and nothing else changes. It needs new messages, and a witness that believes one node about another.
 
 ## Wrong guesses

@@ -63,20 +63,15 @@ pub enum Takeover {
     Complete(Option<Term>),
     /// As [`Takeover::Complete`], except that its present oath is the first to a witness since.
     Ending(Option<Term>),
-    /// Its present oath is to a witness, and so was an earlier one, to the term given here. It swore to
-    /// no other witness's term between the two, and saw no member's term gather its quorum.
-    Incomplete(Term),
 }
 
 impl Takeover {
-    /// The state after the copy has sworn to `term`, having last sworn to a witness in `witness_term`.
-    pub fn after_oath(self, term: Term, witness_term: Option<Term>) -> Takeover {
+    /// The state after the copy has sworn to `term`.
+    pub fn after_oath(self, term: Term) -> Takeover {
         match (self, term.proposer) {
             (Takeover::Complete(_), ProposerId::Member(_)) => self,
             (Takeover::Complete(left), ProposerId::Witness(_)) => Takeover::Ending(left),
-            _ => witness_term
-                .filter(|left| left.proposer == term.proposer)
-                .map_or(Takeover::None, Takeover::Incomplete),
+            _ => Takeover::None,
         }
     }
 }

@@ -121,7 +121,7 @@ impl Petition {
 
     pub(super) fn pledge(&mut self, cx: &mut Cx, pledge: Pledge) {
         if let Pledge::Swear(term) = pledge {
-            self.takeover = self.takeover.after_oath(term, cx.copy.allegiance.witness_term);
+            self.takeover = self.takeover.after_oath(term);
             self.witness_has_decided &= !cx.copy.allegiance.is_change_of_witness(term);
             (self.ruling, self.undecided_since, self.answered) = (None, None, Poll(0));
             self.repeat_progress();

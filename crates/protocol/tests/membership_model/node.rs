@@ -303,8 +303,7 @@ impl Node {
             Pledge::Swear(term) => {
                 self.run.answered = Poll(0);
                 self.run.witness_has_decided &= !self.allegiance().is_change_of_witness(term);
-                self.run.takeover =
-                    self.run.takeover.after_oath(term, self.allegiance().witness_term);
+                self.run.takeover = self.run.takeover.after_oath(term);
             }
             _ => self.run.seals.clear(),
         }

@@ -25,7 +25,7 @@ mod promotion;
 mod term;
 
 pub use self::promotion::{Promotion, PromotionRefused};
-use super::{Fitness, Poll, Report, Ruling};
+use super::{Poll, Report, Ruling};
 use crate::config::{Config, ProposerId, Reach, Term};
 use crate::ids::{Boot, NodeId};
 use crate::sabotage::{self, Bug};
@@ -76,11 +76,10 @@ struct Testimony {
     live: bool,
     /// The runs of this node that have sworn to the present term.
     oaths: Few<Boot>,
-    /// The same for [`Case::previous_term`].
+    /// The same for the earlier terms of this run that had their quorum, the newest first.
     previous_oaths: Few<Boot>,
-    /// The last of our terms in which the run that made `report` was both sworn and trusted, and the
-    /// one before that.
-    trusted_in: [Option<Term>; 2],
+    /// Whether the run that made `report` has been trusted in one of our terms that had its quorum.
+    was_trusted: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -91,7 +90,7 @@ pub struct Case {
     term: Option<Term>,
     /// Whether the present term has ever had its quorum.
     has_decided: bool,
-    /// The term of this run that came just before, if that had its quorum.
+    /// The last of this run's earlier terms that had its quorum.
     previous_term: Option<Term>,
     phase: Phase,
     admissions_held: bool,
@@ -177,14 +176,8 @@ impl Case {
         if restarts_term && self.term.is_some_and(Term::is_a_members) {
             (self.term, self.phase) = (None, Phase::Swearing);
         }
-        let same_run = self.testimonies.get(node).filter(|_| !is_new_run);
-        let mut trusted_in = same_run.map(|it| it.trusted_in).unwrap_or_default();
-        if report.fitness == Fitness::Trusted
-            && report.sworn == self.term
-            && trusted_in[0] != self.term
-        {
-            trusted_in = [self.term, trusted_in[0]];
-        }
+        let was_trusted =
+            !is_new_run && self.testimonies.get(node).is_some_and(|it| it.was_trusted);
         let old = self.testimonies.get_mut(node);
         let (mut oaths, previous_oaths) = old
             .map(|old| (std::mem::take(&mut old.oaths), std::mem::take(&mut old.previous_oaths)))
@@ -194,7 +187,7 @@ impl Case {
             oaths.truncate(OATHS_KEPT);
         }
         self.testimonies
-            .insert(node, Testimony { report, live: true, oaths, previous_oaths, trusted_in });
+            .insert(node, Testimony { report, live: true, oaths, previous_oaths, was_trusted });
     }
 
     /// The connection to `node` has closed. Its oath stands.
@@ -221,6 +214,7 @@ impl Case {
             }
             Phase::Calm => None,
         };
+        self.note_trusted_runs();
         if self.phase == Phase::Calm {
             self.look_for_change(circumstances);
         }

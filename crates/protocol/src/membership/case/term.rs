@@ -4,7 +4,7 @@
 //! members have sworn to adopt nothing more from an older term that the rest could not have gone on by
 //! themselves, their reports show every grant that such a term could still have put in force.
 
-use super::{Case, Circumstances, Phase};
+use super::{Case, Circumstances, OATHS_KEPT, Phase, Testimony};
 use crate::config::{Config, ProposerId, Term};
 use crate::ids::NodeId;
 use crate::layout::Seat;
@@ -43,13 +43,18 @@ impl Case {
         // Only a witness's term is ever returned to.
         let had_decided =
             std::mem::take(&mut self.has_decided) || sabotage::active(Bug::ReturnFromUndecidedTerm);
-        self.previous_term = self.term.filter(|term| had_decided && !term.is_a_members());
+        let ended = self.term.filter(|term| had_decided && !term.is_a_members());
+        self.previous_term = ended.or(self.previous_term);
         self.term = Some(Term { counter: highest.counter.saturating_add(1), proposer, nonce });
         (self.phase, self.poll, self.epoch) = (Phase::Swearing, Poll(0), 0);
         self.deposed = false;
         for testimony in self.testimonies.values_mut() {
             let oaths = std::mem::take(&mut testimony.oaths);
-            testimony.previous_oaths = self.previous_term.map(|_| oaths).unwrap_or_default();
+            if ended.is_some() {
+                testimony.previous_oaths.retain(|boot| !oaths.contains(boot));
+                testimony.previous_oaths.insert_many(0, oaths);
+                testimony.previous_oaths.truncate(OATHS_KEPT);
+            }
         }
     }
 
@@ -99,25 +104,25 @@ impl Case {
             || in_force.could_go_on_with(|node| self.continues_previous_term(node))
     }
 
-    /// Whether the present run of `node` was trusted in the previous term, and has sworn to no other
-    /// witness since. Its oath alone is not enough, as an old disk may give that after the members have
-    /// decided. If such nodes could go on by themselves, then any quorum in between contained one of
-    /// them. The present term is then as good as the previous one, even after an unfinished takeover.
+    /// Notes which runs are trusted in a witness's term that has had its quorum.
+    pub(super) fn note_trusted_runs(&mut self) {
+        let term = self.term.filter(|term| self.has_decided && !term.is_a_members());
+        for Testimony { report, was_trusted, .. } in self.testimonies.values_mut() {
+            let is_trusted =
+                report.fitness == Fitness::Trusted || sabotage::active(Bug::ContinueUntrusted);
+            *was_trusted |= is_trusted && term.is_some() && report.sworn == term;
+        }
+    }
+
+    /// Whether the present run of `node` was trusted in a term of this run that had its quorum, and no
+    /// other witness has had its oath since. Its oath alone is not enough, as an old disk may give that
+    /// after the members have decided. If such nodes could go on by themselves, then any quorum in
+    /// between contained one of them, however often the members have taken over.
     fn continues_previous_term(&self, node: NodeId) -> bool {
-        let Some((report, testimony)) = self.oath(node).zip(self.testimonies.get(node)) else {
-            return false;
-        };
-        let left = match report.takeover {
-            Takeover::Incomplete(left) => Some(left),
-            Takeover::Ending(left) => left,
-            Takeover::None | Takeover::Complete(_) => None,
-        };
-        let was_trusted =
-            testimony.trusted_in.contains(&left) || sabotage::active(Bug::ContinueUntrusted);
-        (left == self.previous_term
-            && testimony.previous_oaths.contains(&report.boot)
-            && was_trusted)
-            || sabotage::active(Bug::ContinueForgottenTerm)
+        self.oath(node).zip(self.testimonies.get(node)).is_some_and(|(report, testimony)| {
+            (testimony.was_trusted && report.has_sole_witness)
+                || sabotage::active(Bug::ContinueForgottenTerm)
+        })
     }
 
     /// Whether a copy went from this run's last term to a member's, and straight back. If so, no other

@@ -15,13 +15,14 @@ use crate::world::Death;
 const STALL: Duration = ms(2000);
 
 pub(crate) fn draw(dice: &mut Dice) -> Scenario {
-    let scripts: [fn(&mut Dice) -> Scenario; 9] = [
+    let scripts: [fn(&mut Dice) -> Scenario; 10] = [
         witness_then_nodes,
         node_then_witness,
         witness_partly_cut_then_node,
         node_dies_as_witness_restarts,
         one_site_returns,
         witness_returns_to_one_site,
+        witness_flaps_then_site,
         three_of_four_in_turn,
         shards_cross_at_once,
         shards_cross_during_rebuild,
@@ -136,6 +137,28 @@ fn witness_returns_to_one_site(dice: &mut Dice) -> Scenario {
     script.cut_power(site);
     script.wait(0..=3000);
     script.end(outage);
+    script.demand_service_after(3000);
+    script.finish()
+}
+
+/// The witness is cut off, and some nodes reach it again for a while. A site is then lost.
+fn witness_flaps_then_site(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::with_two_copies(dice);
+    let cuts: Vec<_> =
+        script.topology.nodes().map(|node| Outage::PairCut(Peer::Node(node), WITNESS)).collect();
+    cuts.iter().for_each(|cut| _ = script.begin(*cut));
+    for _ in 0..script.dice.within(1..=3) {
+        script.wait(1300..=2000);
+        let healed: Vec<_> = cuts.iter().copied().filter(|_| script.dice.chance(0.4)).collect();
+        script.end_each(healed.clone());
+        script.wait(100..=2000);
+        healed.into_iter().for_each(|cut| _ = script.begin(cut));
+    }
+    script.wait(1300..=2000);
+    let site = script.any_site();
+    script.cut_power(site);
+    script.wait(0..=2000);
+    script.end_each(cuts);
     script.demand_service_after(3000);
     script.finish()
 }
