@@ -86,6 +86,9 @@ A witness now does without a member only if the others know of no second witness
 **The witness takes a group back from any of its earlier terms.** It used to do so only from the very last. If it was cut off, came back to one node or one site for a moment, and a site was then lost, the group
 stayed down for good, where 0.2 had gone on. The argument never needed the last term: it needs nodes that were trusted in some term of this run that had its quorum, and that have promised no other witness since.
 
+**The members could fail to agree on a proposer.** With W down and a0 cut from site b only, site a reported to a0 and site b to a1, so neither had a quorum. A member now reports to itself if all the others but one
+do. Its term then removes the node that is cut off, where a witness might have kept the preferred site whole. A group of several shards still waits in this case, because the other shards' nodes at site a go on reporting to a0.
+
 ## Options that were not built
 - **Plain majorities of five voters.** It has no window, and is simpler. But it gives the wrong answer of C, unless case 4 is given up.
 - **Trusting the witness's disk after a restart.** It cures case 1 with one line, and forks the group in the second history of A.

@@ -37,6 +37,10 @@ impl MemberProposer {
         self.copies.keys().for_each(|node| cx.send(node, Note::Decline));
     }
 
+    pub(super) fn hears(&self, node: NodeId) -> bool {
+        self.copies.get(node).is_some()
+    }
+
     pub(super) fn is_unused(&self) -> bool {
         self.copies.keys().next().is_none()
     }

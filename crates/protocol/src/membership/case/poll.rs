@@ -84,8 +84,16 @@ impl Case {
         let current = |report: &&Report| report.in_force_id() == Some(in_force.id);
         let answer = |node| self.present(node).filter(current).filter(|report| counts(report));
         let is_witness = !self.term?.is_a_members();
+        let is_allowed = |choice: &Choice| is_witness || in_force.member_may_keep(&choice.members);
+        // If one member complains of the whole other site, a witness may keep the preferred site. A
+        // member's term may not, so it removes the one that complains.
+        let without = |gone| choice::choose(in_force, |node| answer(node).filter(|_| node != gone));
+        let complainers =
+            self.members_present().filter(|(_, it)| !is_witness && !it.suspects.is_empty());
         choice::choose(in_force, answer)
-            .filter(|choice| is_witness || in_force.member_may_keep(&choice.members))
+            .into_iter()
+            .chain(complainers.filter_map(|(node, _)| without(node)))
+            .find(is_allowed)
             .filter(|choice| choice.members.len() > 1 || self.may_leave_one_member(in_force))
             .filter(|choice| self.keeps_an_adopter(in_force, &choice.members))
     }

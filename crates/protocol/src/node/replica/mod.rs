@@ -141,7 +141,7 @@ impl Replica {
     fn reconsider(&mut self, cx: &mut Cx) {
         self.petition.wait_for_witness(cx);
         self.connect_to_other_shards(cx);
-        self.report_to(cx, self.petition.best_member(cx));
+        self.report_to(cx, self.choose_member(cx));
         self.seek_trust(cx);
         self.sources.plan(cx, &self.mates, &self.petition, self.trust == Fitness::Trusted);
         self.leave_view_if_over(cx);

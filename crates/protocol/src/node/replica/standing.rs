@@ -57,7 +57,19 @@ impl Replica {
         seats.filter(move |seat| seat.site != ours).map(|seat| Peer::Node(seat.node))
     }
 
-    /// Chooses the member that this copy reports to, if any, and tells the one that it replaces.
+    /// The member to report to, if any. If all the other members but one report here, then they cannot
+    /// reach the first member even though this node can, and they need this copy for their quorum.
+    pub(super) fn choose_member(&self, cx: &Cx) -> Option<NodeId> {
+        let first = self.petition.best_member(cx)?;
+        let is_preferred =
+            self.proposer.as_ref().zip(cx.membership()).is_some_and(|(it, config)| {
+                let others = config.members.iter().filter(|seat| seat.node != cx.host.id);
+                others.filter(|seat| !it.hears(seat.node)).count() <= 1
+            });
+        Some(if is_preferred { cx.host.id } else { first })
+    }
+
+    /// Reports to `member` from now on, and tells the one that it replaces.
     pub(super) fn report_to(&mut self, cx: &mut Cx, member: Option<NodeId>) {
         match self.petition.turn_to(member) {
             Some(former) if former == cx.host.id => _ = self.lose_reporter(former),

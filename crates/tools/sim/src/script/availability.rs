@@ -15,8 +15,9 @@ use crate::world::Death;
 const STALL: Duration = ms(2000);
 
 pub(crate) fn draw(dice: &mut Dice) -> Scenario {
-    let scripts: [fn(&mut Dice) -> Scenario; 10] = [
+    let scripts: [fn(&mut Dice) -> Scenario; 11] = [
         witness_then_nodes,
+        witness_then_node_loses_the_link,
         node_then_witness,
         witness_partly_cut_then_node,
         node_dies_as_witness_restarts,
@@ -50,6 +51,21 @@ fn witness_then_nodes(dice: &mut Dice) -> Scenario {
         script.wait(5000..=6000);
         script.demand_all_members();
     }
+    script.demand_service(since, STALL);
+    script.finish()
+}
+
+/// The witness stays away, and one node then reaches only its own site.
+fn witness_then_node_loses_the_link(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::new(dice, 1, 2);
+    let (since, site) = (script.now, script.any_site());
+    script.lose_witness_and_await_takeover();
+    let nodes = script.nodes_of(0, site);
+    let node = Peer::Node(script.dice.one_of(&nodes));
+    for other in script.nodes_of(0, site.other()) {
+        script.begin(Outage::PairCut(node, Peer::Node(other)));
+    }
+    script.wait(3000..=4000);
     script.demand_service(since, STALL);
     script.finish()
 }
