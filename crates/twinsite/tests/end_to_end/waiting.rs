@@ -31,6 +31,7 @@ fn the_last_of_four_members_is_promoted_with_nothing_lost() {
     let (lab, data) = lab_with(2);
     // The last is held still, so that the others fail at once for it however slow this machine is.
     run_steps(&lab, &["pause b-node-1", "kill a", "kill b-node-0", "resume b-node-1"]);
+    lab.expect_status_says(&["Bring back a-node-0, a-node-1, b-node-0 for group g"]);
     follow_the_advice_to_promote_b(&lab, &data);
 }
 

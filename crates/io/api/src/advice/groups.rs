@@ -83,12 +83,16 @@ pub(super) fn troubles(group: &GroupView, around: Surroundings) -> impl Iterator
     all.into_iter().flatten().chain(group.held_sites.iter().copied().map(Trouble::Held))
 }
 
+/// Whether the group waits for a copy that is silent, or whose disk is.
+fn is_missed(group: &GroupView, copy: &CopyView) -> bool {
+    group.waiting_for.contains(&copy.node)
+        && matches!(copy.condition, Condition::Silent | Condition::Stalled)
+}
+
 fn outage(group: &GroupView, around: Surroundings) -> Trouble {
     let any = |holds: &dyn Fn(&CopyView) -> bool| group.copies.iter().any(holds);
     let awaits = |whom: &str| group.waiting_for.iter().any(|name| name == whom);
-    let is_missed = |copy: &CopyView| {
-        awaits(&copy.node) && matches!(copy.condition, Condition::Silent | Condition::Stalled)
-    };
+    let is_missed = |copy: &CopyView| is_missed(group, copy);
     let has_old_image = |site: &Site| {
         let mut there = group.copies.iter().filter(|copy| copy.site == *site);
         there.all(|copy| matches!(copy.condition, Condition::Behind | Condition::CutOff))
@@ -156,7 +160,12 @@ fn remedy(trouble: Trouble, groups: &[&GroupView]) -> String {
         let copies = groups.iter().flat_map(|group| &group.copies);
         some_of(copies.filter(|copy| copy.condition == condition).map(|copy| &*copy.node))
     };
-    let awaited = || some_of(groups.iter().flat_map(|it| &it.waiting_for).map(String::as_str));
+    // The operator is told to see that these are off, so a node that is well must not be among them.
+    let awaited = || {
+        let missed =
+            groups.iter().flat_map(|it| it.copies.iter().filter(|copy| is_missed(it, copy)));
+        some_of(missed.map(|copy| &*copy.node))
+    };
     match trouble {
         Trouble::Unseen => format!(
             "Restore the manager's path to {}. The witness still hears from there, so {them} may \
