@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{AtRisk, EventKind, GroupView, Loss, Promote, PromotionPlan, ResumeMode};
-use twinsite_protocol::ids::{GroupId, Site, WitnessId};
+use twinsite_protocol::ids::{GroupId, NodeId, Site, WitnessId};
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
 use super::{inspect, lost_volumes, reason, record};
@@ -187,6 +187,12 @@ async fn ask_witnesses(
     let witnesses = manager.until(manager.patience() / 2, heard).await;
     let mut refusal = PromotionRefused::NoImage;
     for witness in witnesses.ok_or_else(|| Error::NoWitness(name.clone()))? {
+        if let Some(node) = server_unheard_by(&manager.state(), witness, group) {
+            if refusal == PromotionRefused::NoImage {
+                refusal = PromotionRefused::CurrentCopyReachable(node);
+            }
+            continue;
+        }
         match ask_witness(manager, name, witness, group, promotion.clone()).await? {
             Err(PromotionRefused::NoImage) => {}
             Err(
@@ -201,6 +207,14 @@ async fn ask_witnesses(
         }
     }
     Ok(Err(refusal))
+}
+
+/// A shard may serve although its group does not. A witness that does not hear that copy could not
+/// stop it, so after a promotion by that witness both sites would take writes.
+fn server_unheard_by(state: &State, witness: WitnessId, group: GroupId) -> Option<NodeId> {
+    let witnesses = state.reports.witnesses_by_standing(group, state.now);
+    let status = witnesses.into_iter().find(|(id, _)| *id == witness).and_then(|(_, it)| it);
+    Evidence::of(state, state.wanted.get(group)?).server_unheard_by(status)
 }
 
 async fn ask_witness(

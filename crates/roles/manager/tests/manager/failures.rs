@@ -159,3 +159,14 @@ fn those_who_were_away_hear_of_deletions() {
     eventually(0, || lab.world().copies());
     eventually(None, || lab.world().export("v"));
 }
+
+#[test]
+fn a_witness_that_does_not_hear_a_serving_shard_is_not_asked_to_promote() {
+    let mut lab = Deployment::with_volume(GroupOptions { shards: 2, ..GroupOptions::default() });
+    lab.arbitrate(&[A], Rule::Preference);
+    lab.nodes.remove(&A0);
+    lab.await_roles();
+    assert_eq!(lab.group().state, Unavailable);
+    assert_refused(lab.client.promote(&name("g"), PROMOTE_B), "a current copy is reachable");
+    assert_eq!(lab.world().witness_orders, []);
+}

@@ -209,6 +209,12 @@ impl<'a> Evidence<'a> {
         self.serves().then_some(seat.node)
     }
 
+    /// A copy that serves its own shard, whatever the others do, and that a witness does not hear.
+    pub(crate) fn server_unheard_by(&self, witness: Option<&GroupStatus>) -> Option<NodeId> {
+        let servers = self.group.holders().filter(|seat| self.is_in_sync(**seat));
+        servers.map(|seat| seat.node).find(|node| witness.is_none_or(|it| !it.heard.contains(node)))
+    }
+
     /// Whether every shard has a copy in service at the site, even if its hosts are held. If the
     /// group serves although neither site has every shard, it serves at both.
     pub(crate) fn serves_at(&self, site: Site) -> bool {
