@@ -58,7 +58,7 @@ pub(crate) struct Volume {
     /// The revision that ordered its deletion.
     pub deleted_in: Option<u64>,
     /// The record may be older than the volume's last change, so `spec` is only a guess. Nodes and
-    /// gateways are told nothing of the volume until a copy in service reports it.
+    /// gateways are told nothing but its fences until a copy in service reports it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unconfirmed: bool,
     /// Those that it is attached to. Only gateways are told, so an attachment is no revision.
@@ -179,7 +179,9 @@ impl Group {
         let (deleting, kept): (Vec<_>, Vec<_>) =
             confirmed.partition(|volume| volume.deleted_in.is_some());
         let deleted = self.deleted_volumes.iter().map(|(id, _)| *id);
-        let fenced = kept.iter().filter(|volume| !volume.fence.is_default());
+        // Fences undo nothing, and a copy that is promoted needs them before it can confirm a volume.
+        let fenced = self.volumes.iter().filter(|it| it.deleted_in.is_none());
+        let fenced = fenced.filter(|volume| !volume.fence.is_default());
         Layout {
             group: self.id,
             key: self.key,

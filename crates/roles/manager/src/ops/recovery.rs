@@ -145,7 +145,9 @@ async fn await_fences(
         let seats = group.holders().filter(|seat| seat.site == site || is_borrowed(seat.node));
         let seats = seats.filter(|_| has_fences);
         let versions = seats.map(|seat| (seat.node, state.orders.version_for(seat.node)));
-        (!fences::is_unsaved(state, group)).then(|| Vec::from_iter(versions))
+        // No layout is sent from a restored record until a node has reported its own.
+        let is_unsent = has_fences && group.is_restored();
+        (!is_unsent && !fences::is_unsaved(state, group)).then(|| Vec::from_iter(versions))
     };
     let unheard = || Error::FencesUnheard { group: name.clone(), site };
     let orders = manager.until(manager.patience() / 2, orders).await.ok_or_else(unheard)?;

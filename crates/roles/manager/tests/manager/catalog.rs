@@ -21,12 +21,6 @@ fn restore(lab: &mut Deployment, backup: &[u8]) {
     lab.restart_manager(PATIENCE);
 }
 
-fn lose_catalog(lab: &mut Deployment, patience: std::time::Duration) {
-    lab.manager = None;
-    std::fs::remove_dir_all(&lab.settings.dir).unwrap();
-    lab.restart_manager(patience);
-}
-
 fn export(lab: &Deployment) -> Value {
     serde_json::from_slice(&lab.client.back_up_catalog().unwrap()).unwrap()
 }
@@ -146,7 +140,7 @@ fn nothing_is_changed_or_deleted_until_the_members_have_been_heard() {
     let backup = export(&lab);
     lab.create_volume("later", MIB).unwrap();
     lab.nodes.clear();
-    lose_catalog(&mut lab, SHORT);
+    lab.lose_catalog(SHORT);
     import(&lab, &backup).unwrap();
 
     assert_refused(lab.client.delete_group(&name("g")), "nothing was changed");
@@ -207,7 +201,7 @@ fn a_catalog_that_is_rolled_back_undoes_nothing() {
 #[test]
 fn a_restore_undoes_nothing() {
     check_that_nothing_is_undone(|lab, _, backup| {
-        lose_catalog(lab, PATIENCE);
+        lab.lose_catalog(PATIENCE);
         import(lab, backup).unwrap();
     });
 }
@@ -216,7 +210,7 @@ fn a_restore_undoes_nothing() {
 fn a_backup_is_checked_before_anything_is_restored() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     let backup = export(&lab);
-    lose_catalog(&mut lab, PATIENCE);
+    lab.lose_catalog(PATIENCE);
     type Edit = fn(&mut Value);
     let edits: [(Edit, &str); 8] = [
         (|group| group["volumes"][0]["spec"]["size"] = json!(1u64 << 62), "cannot have"),
@@ -249,7 +243,7 @@ fn a_valid_backup_that_is_wrong_orders_nothing() {
     let layout = |lab: &Deployment| lab.world().layouts[&A0].values().next().unwrap().clone();
     eventually(1, || layout(&lab).volumes.len());
     let (mut backup, before) = (export(&lab), layout(&lab));
-    lose_catalog(&mut lab, PATIENCE);
+    lab.lose_catalog(PATIENCE);
     let group = group_in(&mut backup);
     (group["revision"], group["prefer"]) = (json!(1u64 << 62), json!("b"));
     group["volumes"][0]["spec"]["size"] = json!(4 * MIB);

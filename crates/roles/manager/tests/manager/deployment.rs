@@ -165,6 +165,12 @@ impl Deployment {
         self.await_roles();
     }
 
+    pub(crate) fn lose_catalog(&mut self, patience: Duration) {
+        self.manager = None;
+        std::fs::remove_dir_all(&self.settings.dir).unwrap();
+        self.restart_manager(patience);
+    }
+
     pub(crate) fn catalog_file(&self) -> PathBuf {
         self.settings.dir.join("catalog.redb")
     }

@@ -5,6 +5,7 @@ use twinsite_manager::PATIENCE;
 use twinsite_protocol::fence::{Access, AttachmentEpoch, FencePolicy};
 use twinsite_protocol::ids::Site;
 use twinsite_protocol::status::Rule;
+use twinsite_protocol::witness::PromotionRefused;
 
 use crate::deployment::*;
 
@@ -58,6 +59,27 @@ fn an_old_catalog_takes_back_no_fence_and_attaches_with_a_live_epoch() {
     let policy = committed(&lab);
     assert!(policy.revoked.contains(revoked));
     assert!(!policy.revoked.contains(epoch_of(&lab, "h").unwrap()));
+}
+
+#[test]
+fn a_site_that_is_promoted_after_a_restore_has_the_backup_s_detachments() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let (volume, host) = (name("v"), name("h"));
+    lab.client.attach(&volume, &host).unwrap();
+    lab.nodes.remove(&B0);
+    lab.arbitrate(&[Site::A], Rule::Silence);
+    lab.await_roles();
+    lab.client.detach(&volume, &host).unwrap();
+    let backup = lab.client.back_up_catalog().unwrap();
+    lab.nodes.remove(&A0);
+    lab.lose_catalog(PATIENCE);
+    lab.start_node(B0);
+    lab.client.restore_catalog(backup).unwrap();
+
+    // The promotion is refused, so that what is checked is the layout that it would have found.
+    lab.world().refusal = Some(PromotionRefused::NoImage);
+    assert_refused(lab.client.promote(&name("g"), PROMOTE_B), "no image");
+    assert!(lab.world().layouts[&B0].values().all(|layout| !layout.fences.is_empty()));
 }
 
 #[test]
