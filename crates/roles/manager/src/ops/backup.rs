@@ -9,6 +9,7 @@ use std::collections::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
 use twinsite_api::admin::{Duty, Restored, ResyncControl};
+use twinsite_protocol::fence::FencePolicy;
 use twinsite_protocol::ids::{GroupId, ShardIndex};
 
 use super::record;
@@ -80,7 +81,10 @@ fn check(records: &[Record]) -> Result<(), String> {
                 if group.founded && !group_names.insert(&group.name) {
                     return Err(format!("it has two groups called {}", group.name));
                 }
-                for Volume { name, spec, .. } in &group.volumes {
+                for volume @ Volume { name, spec, .. } in &group.volumes {
+                    if !fence_counters(volume).all(can_rise) {
+                        return Err(format!("the fences of volume {name} are out of range"));
+                    }
                     if !volume_names.insert(name) || !volume_ids.insert(spec.id) {
                         return Err(format!("it has volume {name} in two groups"));
                     }
@@ -96,11 +100,27 @@ fn check(records: &[Record]) -> Result<(), String> {
             }) => {
                 return Err("its cap on resync is too low".to_owned());
             }
+            Record::Node(node) if !can_rise(node.removal_revision) => {
+                return Err(format!("the removal of node {} is out of range", node.name));
+            }
             Record::Node(node) => drop(node.name.parse::<Name>().map_err(|why| why.to_string())?),
             Record::ResyncControl(_) | Record::Tombstone(_) | Record::Event(..) => {}
         }
     }
     Ok(())
+}
+
+/// Other processes keep the highest value that they have seen of such a counter. One that could not
+/// rise any more would make every later command that depends on it do nothing.
+fn can_rise(counter: u64) -> bool {
+    i64::try_from(counter).is_ok()
+}
+
+fn fence_counters(volume: &Volume) -> impl Iterator<Item = u64> {
+    let FencePolicy { revoked, access, unfence_requests, takeover } = &volume.fence;
+    let takeover = takeover.iter().flat_map(|it| [it.number, it.access.0, it.sessionless_floor.0]);
+    let attachments = volume.hosts.values().map(|epoch| epoch.0);
+    [revoked.bound().0, access.0, *unfence_requests].into_iter().chain(takeover).chain(attachments)
 }
 
 fn refusal(reason: String) -> Error {
@@ -197,6 +217,8 @@ fn node(state: &State, saved: Node) -> Result<Node, Error> {
             )));
         }
     }
-    let stays_removed = saved.duty == Duty::Removed && !state.reports.is_a_member(saved.id);
+    let stays_removed = saved.duty == Duty::Removed
+        && !state.reports.is_a_member(saved.id)
+        && !state.reports.knows_of_return(saved.id, saved.removal_revision);
     Ok(Node { duty: if stays_removed { Duty::Removed } else { Duty::InService }, ..saved })
 }

@@ -63,6 +63,13 @@ impl Reports {
         in_reach.all(|(peer, (_, enforced))| enforced.includes(removals) || refused(*peer))
     }
 
+    /// Whether some other role says that `node` was added again after its removal in `revision`.
+    pub(crate) fn knows_of_return(&self, node: NodeId, revision: u64) -> bool {
+        let others = self.removals.iter().filter(|(peer, _)| **peer != Peer::Node(node));
+        let mut known = others.filter_map(|(_, (_, enforced))| enforced.get(node));
+        known.any(|removal| !removal.removed && removal.revision > revision)
+    }
+
     pub(crate) fn obeyed_by(&self, node: NodeId) -> u64 {
         self.obeyed.get(&node).copied().unwrap_or_default()
     }

@@ -1,9 +1,10 @@
 //! The catalog is lost, restored from a backup, or wanted by somebody else.
 
 use serde_json::{Value, json};
-use twinsite_api::admin::{Duty, GroupOptions, GroupState, ResumeMode, SetGroup};
+use twinsite_api::admin::{AddNode, Duty, GroupOptions, GroupState, ResumeMode, SetGroup};
 use twinsite_manager::{PATIENCE, Server};
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::fence::FencePolicy;
+use twinsite_protocol::ids::{NodeId, Site};
 use twinsite_protocol::status::Rule;
 
 use crate::deployment::*;
@@ -153,6 +154,21 @@ fn nothing_is_changed_or_deleted_until_the_members_have_been_heard() {
     assert_eq!(lab.world().copies(), 2);
 }
 
+#[test]
+fn a_restore_does_not_remove_a_node_that_has_been_added_again() {
+    let mut lab = Deployment::new(2);
+    let (node, id) = (name("a-node-1"), NodeId(2));
+    lab.nodes.remove(&id);
+    lab.client.remove_node(&node).unwrap();
+    let backup = export(&lab);
+    let request = AddNode { name: node, id, site: Site::A, rack: None, host: None };
+    lab.client.add_node(&request).unwrap();
+    lab.witness = None;
+    lab.lose_catalog(PATIENCE);
+    import(&lab, &backup).unwrap();
+    assert_eq!(lab.client.nodes().unwrap().nodes.len(), 4);
+}
+
 /// Changes all that can be changed after a backup, and has `go_back` return the catalog to it.
 fn check_that_nothing_is_undone(go_back: impl FnOnce(&mut Deployment, &[u8], &Value)) {
     let mut lab =
@@ -230,6 +246,17 @@ fn a_backup_is_checked_before_anything_is_restored() {
         edit(group_in(&mut edited));
         assert_refused(import(&lab, &edited), complaint);
     }
+    for counter in ["/revoked/below", "/access", "/unfence_requests"] {
+        let (mut edited, mut fence) = (backup.clone(), json!(FencePolicy::default()));
+        *fence.pointer_mut(counter).unwrap() = json!(u64::MAX);
+        group_in(&mut edited)["volumes"][0]["fence"] = fence;
+        assert_refused(import(&lab, &edited), "out of range");
+    }
+    let mut edited = backup.clone();
+    let node =
+        json!({"id": 9, "name": "n", "site": "a", "duty": "removed", "removal_revision": u64::MAX});
+    edited["records"] = json!([{ "node": node }]);
+    assert_refused(import(&lab, &edited), "out of range");
     let mut edited = backup.clone();
     let tombstone = json!({"id": group_in(&mut edited)["id"], "seats": [], "deleted_volumes": []});
     edited["records"] = json!([{ "tombstone": tombstone }]);
