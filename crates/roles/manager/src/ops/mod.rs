@@ -21,6 +21,7 @@ use twinsite_api::Name;
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::Evidence;
+use crate::rules::revisions;
 use crate::state::State;
 
 /// Waits out an arbitration, so that a command for a group that stays down changes nothing.
@@ -32,6 +33,15 @@ async fn await_service(manager: &Manager, name: &Name) -> Result<(), Error> {
     manager.until(manager.patience() / 2, serves).await.unwrap_or_else(|| {
         Err(Error::Unavailable { group: name.clone(), reason: reason(manager, name) })
     })
+}
+
+/// Gives a manager that has just started time to hear the members, without which it changes nothing.
+async fn await_members(manager: &Manager, name: &Name) {
+    let heard = |state: &State| {
+        let group = state.wanted.founded_group(name).and_then(|it| revisions::current(state, it));
+        (!matches!(group, Err(Error::MembersUnheard(_)))).then_some(())
+    };
+    manager.until(manager.patience() / 2, heard).await;
 }
 
 /// How a group is doing, in words.

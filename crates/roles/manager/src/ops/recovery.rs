@@ -7,7 +7,7 @@ use twinsite_api::admin::{AtRisk, EventKind, GroupView, Loss, Promote, Promotion
 use twinsite_protocol::ids::{GroupId, NodeId, Site, WitnessId};
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
-use super::{inspect, lost_volumes, reason, record};
+use super::{await_members, inspect, lost_volumes, reason, record};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::fences;
@@ -240,6 +240,7 @@ async fn ask_witness(
 /// Lets a site's hosts back in, after the losses so far but not after the next.
 pub(crate) async fn resume(manager: Manager, name: Name, site: Site) -> Result<GroupView, Error> {
     let _hurry = manager.hurry();
+    await_members(&manager, &name).await;
     let planned = name.clone();
     let acknowledge = move |state: &State| {
         let mut group = revisions::next(state, state.wanted.founded_group(&planned)?)?;

@@ -4,7 +4,7 @@ use twinsite_api::Name;
 use twinsite_api::admin::{ControlResync, GroupResync, GroupState, Ordered, Resyncs, SetGroup};
 use twinsite_protocol::ids::NodeId;
 
-use super::{reason, record};
+use super::{await_members, reason, record};
 use crate::catalog::{Edit, Record, SCRUB_SECONDS};
 use crate::error::Error;
 use crate::manager::Manager;
@@ -58,6 +58,7 @@ pub(crate) async fn set_group(
     if request.scrub_period_seconds.is_some_and(|seconds| !SCRUB_SECONDS.contains(&seconds)) {
         return Err(Error::BadScrubPeriod);
     }
+    await_members(&manager, &name).await;
     let planned = name.clone();
     let change = move |state: &State| {
         let mut group = revisions::next(state, state.wanted.founded_group(&planned)?)?;

@@ -136,7 +136,11 @@ async fn change(
     plan: impl Fn(&State) -> Result<Group, Error> + Send + 'static,
     event: String,
 ) -> Result<(), Error> {
-    let group = plan(&manager.state())?.name;
+    let group = match plan(&manager.state()) {
+        // A manager that has just started hears the members while it waits for service.
+        Ok(Group { name: group, .. }) | Err(Error::MembersUnheard(group)) => group,
+        Err(error) => return Err(error),
+    };
     let _hurry = manager.hurry();
     await_service(manager, &group).await?;
     let edit = move |state: &State| {

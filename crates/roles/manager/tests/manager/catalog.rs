@@ -1,5 +1,7 @@
 //! The catalog is lost, restored from a backup, or wanted by somebody else.
 
+use std::time::Instant;
+
 use serde_json::{Value, json};
 use twinsite_api::admin::{AddNode, Duty, GroupOptions, GroupState, ResumeMode, SetGroup};
 use twinsite_manager::{PATIENCE, Server};
@@ -167,6 +169,20 @@ fn a_restore_does_not_remove_a_node_that_has_been_added_again() {
     lab.lose_catalog(PATIENCE);
     import(&lab, &backup).unwrap();
     assert_eq!(lab.client.nodes().unwrap().nodes.len(), 4);
+}
+
+#[test]
+fn a_command_waits_for_a_new_manager_to_hear_the_members() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.nodes.clear();
+    lab.restart_manager(SHORT);
+    // This refusal comes only from the wait for the group to serve.
+    assert_refused(lab.create_volume("w", MIB), "group g is unavailable");
+    assert_refused(lab.client.grow_volume(&name("v"), 2 * MIB), "group g is unavailable");
+
+    let (began, change) = (Instant::now(), SetGroup { priority: Some(1), ..SetGroup::default() });
+    assert_refused(lab.client.set_group(&name("g"), change), "may be out of date");
+    assert!(began.elapsed() >= SHORT / 2);
 }
 
 /// Changes all that can be changed after a backup, and has `go_back` return the catalog to it.
