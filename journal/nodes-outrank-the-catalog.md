@@ -27,11 +27,14 @@ Nodes do not rely on any of this for what cannot be undone. They check every lay
 know of. The simulator sends both bad orders with every layout, and each rule has a planted bug.
 
 **What it costs.** A manager that starts while a group's current copies are all down cannot change that group's settings until one returns or the
-group is promoted. An empty group that does not serve cannot be deleted until it does.
+group is promoted. An empty group that does not serve cannot be deleted until it does, unless its nodes all say that they have no data of it.
+Such a group would otherwise stay unavailable for good. It is only forgotten, because a tombstone would erase a disk that was merely not mounted.
 
 **Wrong guesses.**
 - Taking the nodes' layout under a *new* revision looked natural. But the first node to report may have missed the last change, and the new revision
   would then override the others. Keeping the node's revision lets a later report correct an earlier one.
+- Leaving an unconfirmed volume out of the layout altogether looked safe. But its fences went with it, and on a lab a detached host's write landed
+  in the moment between a promotion and the confirmation. Fences only move forwards, so they are sent at once.
 - Giving a tombstone to a volume that no shard has looked tidy. But a volume listed under the wrong group would then be withdrawn from every gateway for good.
 - The first version forgot a deleted volume in the catalog, but left it in the orders for gateways, so an empty gateway listed it. A test with a
   rolled-back catalog showed that.

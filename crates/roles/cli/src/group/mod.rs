@@ -62,7 +62,7 @@ enum Command {
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, group = "change")]
         scrub_period: Option<Duration>,
     },
-    /// Delete a group that has no volumes.
+    /// Delete a group that has no volumes, or of which no node holds any data.
     Delete {
         name: Name,
         #[command(flatten)]

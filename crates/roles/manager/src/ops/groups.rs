@@ -5,7 +5,7 @@ use twinsite_api::admin::{CreateGroup, GroupView};
 
 use super::founding::{self, Newcomer};
 use super::{await_service, inspect, record};
-use crate::catalog::Group;
+use crate::catalog::{Edit, Group, Key};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::Evidence;
@@ -35,6 +35,10 @@ pub(crate) async fn create(manager: Manager, request: CreateGroup) -> Result<Gro
 
 /// Only copies in service can show that a group is empty, because the catalog may be old.
 pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
+    if forget_if_held_nowhere(&manager, &name).await? {
+        record(&manager, Some(&name), "taken out of the catalog, since no node held it".to_owned());
+        return Ok(());
+    }
     // A group that is known not to be empty is refused without waiting.
     require_no_listed_volume(manager.state().wanted.founded_group(&name)?)?;
     let _hurry = manager.hurry();
@@ -56,6 +60,19 @@ pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
     manager.edit(plan).await?;
     record(&manager, Some(&name), "deleted".to_owned());
     Ok(())
+}
+
+/// Such a group can never serve. It gets no tombstone, so nothing is erased if a disk turns up after
+/// all, and a backup can bring the record back.
+async fn forget_if_held_nowhere(manager: &Manager, name: &Name) -> Result<bool, Error> {
+    let name = name.clone();
+    let plan = move |state: &State| {
+        let group = state.wanted.founded_group(&name)?;
+        let edit = state.is_held_nowhere(group).then_some(Edit::Remove(Key::Group(group.id)));
+        let is_forgotten = edit.is_some();
+        Ok((Vec::from_iter(edit), is_forgotten))
+    };
+    manager.edit(plan).await
 }
 
 fn require_no_listed_volume(group: &Group) -> Result<(), Error> {

@@ -32,3 +32,10 @@ pub(crate) fn describe(group: &Name, node: &str, finding: Finding) -> String {
 pub(crate) fn cannot_save(node: &str, trouble: &str) -> String {
     format!("{node} cannot save the extents that it gives up, so its resync waits: {trouble}")
 }
+
+pub(crate) fn held_nowhere(group: &Name) -> String {
+    format!(
+        "no node holds any of its data; unless a disk with a copy can be brought back, \
+         `twinsite group delete {group}` takes it out of the catalog"
+    )
+}

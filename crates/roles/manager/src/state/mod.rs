@@ -125,7 +125,7 @@ impl State {
             // A node that is removed keeps its record, which outweighs the settings.
             Edit::Remove(Key::Node(_)) => {}
             Edit::Remove(Key::ResyncControl) => self.set_resync_control(ResyncControl::default()),
-            Edit::Remove(Key::Group(group)) => self.wanted.remove(group),
+            Edit::Remove(Key::Group(group)) => self.forget(group),
             Edit::Remove(Key::Memory(group)) => {
                 self.saved_memories.swap_remove(&group);
                 self.memories.swap_remove(&group);

@@ -64,6 +64,12 @@ impl Orders {
         self.withdraw(&group.deleted_volumes);
     }
 
+    /// Takes back the orders about a group from the nodes and gateways that have yet to fetch them.
+    pub(super) fn unpublish(&mut self, group: &Group) {
+        self.nodes.values_mut().for_each(|feed| drop(feed.remove(&Subject::Group(group.id))));
+        group.volumes.iter().for_each(|volume| self.unlist(volume.spec.id));
+    }
+
     pub(super) fn bury(&mut self, tombstone: &Tombstone, others: Vec<NodeId>) {
         let group = tombstone.id;
         let volumes = tombstone.volume_ids();

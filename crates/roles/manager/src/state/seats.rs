@@ -7,6 +7,7 @@ use twinsite_api::admin::{Duty, EventKind};
 use twinsite_api::sync::NodeOrder;
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{GroupId, NodeId, Site};
+use twinsite_protocol::status::{CopyState, CopyStatus};
 
 use super::State;
 use super::orders::Subject;
@@ -22,6 +23,37 @@ impl State {
     pub(crate) fn is_deleted(&self, group: GroupId) -> bool {
         let deleted = self.orders.deleted_volumes(group);
         deleted.is_some_and(|volumes| !self.reports.has_live_volume(group, volumes))
+    }
+
+    /// Whether every node that might have data of the group has said that it has none. That is so if
+    /// all its disks were lost, or if it comes from a backup and had been deleted since.
+    pub(crate) fn is_held_nowhere(&self, group: &Group) -> bool {
+        let is_present = |node| self.fleet.get(node).is_some_and(|it| it.duty != Duty::Removed);
+        let is_empty = |copy: &CopyStatus| copy.state == CopyState::Out && copy.volumes.is_empty();
+        let (mut copies, mut kept) =
+            (self.reports.all_copies(group.id), self.reports.given_up(group));
+        // A group may have moved to nodes that an old catalog does not list.
+        let mut members = self.config(group.id).into_iter().flat_map(|config| &config.members);
+        let is_known = |node| {
+            self.reports.hears(node, self.now)
+                || self.fleet.duty(node) == Duty::Removed
+                || group.holders().any(|seat| seat.node == node)
+        };
+        group.founded
+            && members.all(|seat| is_known(seat.node))
+            && group
+                .holders()
+                .all(|it| !is_present(it.node) || self.reports.hears(it.node, self.now))
+            && copies.all(|(node, copy)| !is_present(node) || is_empty(copy))
+            && kept.all(|(node, kept)| !is_present(node) || kept.parcels.is_empty())
+    }
+
+    /// Takes a group out of memory, and orders nobody to delete anything.
+    pub(super) fn forget(&mut self, id: GroupId) {
+        self.wanted.get(id).into_iter().for_each(|group| self.orders.unpublish(group));
+        self.wanted.remove(id);
+        self.meters.swap_remove(&id);
+        self.interludes.forget(id);
     }
 
     /// Only a node that is heard, so that it is known which copies it still holds.

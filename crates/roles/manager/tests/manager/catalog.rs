@@ -185,6 +185,41 @@ fn a_command_waits_for_a_new_manager_to_hear_the_members() {
     assert!(began.elapsed() >= SHORT / 2);
 }
 
+#[test]
+fn a_restored_group_that_no_node_holds_can_be_deleted_again() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let backup = export(&lab);
+    lab.client.delete_volume(&name("v")).unwrap();
+    lab.client.delete_group(&name("g")).unwrap();
+    eventually(0, || lab.world().copies());
+    lab.nodes.remove(&B0);
+    lab.lose_catalog(PATIENCE);
+    import(&lab, &backup).unwrap();
+    assert_refused(lab.client.delete_group(&name("g")), "still has 1 volume");
+
+    lab.start_node(B0);
+    lab.await_roles();
+    lab.client.delete_group(&name("g")).unwrap();
+    assert!(!export(&lab).to_string().contains("tombstone"));
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    lab.create_volume("v", MIB).unwrap();
+}
+
+#[test]
+fn a_group_whose_disks_are_all_empty_can_be_deleted() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    let is_said = || lab.group().warnings.iter().any(|it| it.contains("no node holds"));
+    lab.world().blank.extend([A0, B0]);
+    eventually(GroupState::Unavailable, || lab.group().state);
+    assert!(!is_said());
+    assert_refused(lab.client.delete_group(&name("g")), "still has 1 volume");
+
+    lab.world().only_group().volumes.clear();
+    eventually(true, is_said);
+    lab.client.delete_group(&name("g")).unwrap();
+    assert_eq!(lab.client.status().unwrap().groups, []);
+}
+
 /// Changes all that can be changed after a backup, and has `go_back` return the catalog to it.
 fn check_that_nothing_is_undone(go_back: impl FnOnce(&mut Deployment, &[u8], &Value)) {
     let mut lab =

@@ -42,7 +42,11 @@ pub(crate) struct Evidence<'a> {
 }
 
 pub(crate) fn view(state: &State, group: &Group) -> GroupView {
-    Evidence::of(state, group).view()
+    let mut view = Evidence::of(state, group).view();
+    if view.state == GroupState::Unavailable && state.is_held_nowhere(group) {
+        view.warnings.push(warnings::held_nowhere(&group.name));
+    }
+    view
 }
 
 /// The exposure that is going on, even if no write has been counted in it.
