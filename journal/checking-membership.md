@@ -22,8 +22,9 @@ Only the chosen ones were built, so the comparisons are reasoned.
 ## What is not checked
 - The node round `Allegiance` is a stand-in for `node::replica`, kept in step by hand. Data is one bit
   for each copy. Leases are taken to work. Timers and suspicion are arbitrary.
-- A witness's voucher is taken to be exact if it knows the newest configuration. In truth it lags.
-- Liveness, several shards, promotion, damaged journals, moved copies and held admissions.
+- A witness's voucher is taken to be exact if it knows the newest configuration, or else to be met by every log.
+- Four nodes are searched [only in part](#two-copies-a-site), and two shards only by random walks.
+- Liveness beyond a few written histories, the leases of P7, promotion, damaged journals, moved copies and held admissions.
 
 ## Results
 `terms` is the highest term, and `polls` and `grants` are per term. The rest count events: `amnesias`
@@ -58,6 +59,43 @@ busy machine, on the code as of "Let copies move, shards be added and nodes hand
 Some were stopped unfinished after two to eight minutes, and show nothing: `aab` in sync with a
 rollback or with a standby, `abb` with one out, two polls and a rollback, `aab` with a standby and an
 admission, and `ab` with a standby and a rollback that spares the only member.
+
+## Two copies a site
+`two_copies.rs` adds four nodes a shard, members that act as the proposer, takeovers and trust through a sibling. A fork counts there only once it is used (**UsedFork**),
+since [one old disk can cause a harmless one](two-faults.md#what-the-model-found). The counterexamples take fifty steps or more, and a full search cannot reach that far. So there are three kinds of test.
+
+**Searches that run to the end.** Each node answers a ruling in the same step, one node complains of one other, and a term has one poll and one grant. These are restrictions, not sound reductions.
+
+| Start | Proposers | Highest term | Faults | States | Depth |
+|---|---|---|---|---|---|
+| Serving | The witness and one member | 2 | | 810,768 | 27 |
+| Taken over | The witness and one member | 3 | | 2,024,128 | 25 |
+| Serving | The witness | 1 | One given node is rolled back | 1,985,612 | 26 |
+
+The first, with a restart of the witness added, was stopped unfinished after two minutes. **No finished search has both a member's term and an old disk in it.**
+
+**Written histories.** Nine show that the group goes on where it should. Seventeen give a wrong answer with one planted bug and none without it: A to L of [the design](two-faults.md), and one each for
+`VoidUnheard`, `MembersDecideSplit`, `KeepTermAcrossRuns`, `ReturnFromAnyTerm` and `ReturnFromUndecidedTerm`. B drops the rule in the model's node, since the model does not run `trust.rs`.
+
+**Random walks**, with two members that may propose and up to 99 restarts, cuts and delays. A seed takes 200,000 steps, in about 3 s. The tests run three seeds each, and `MODEL_SEEDS=100..200` runs others.
+These were run on the final rules, and found nothing:
+
+| Disk fault | Seeds | States kept |
+|---|---|---|
+| Any node's old disk, exact watermark | 190 | 11.7 million |
+| The same, starting after a takeover | 130 | 8.0 million |
+| A node's old disk, but not a lone member's, lagging watermark | 35 | 2.1 million |
+| The same with two shards | 28 | 2.2 million |
+| Starting after a node has forgotten a member's grant, with one shard and with two | 22 each | 2.9 million |
+| A node's empty disk | 15 | 0.9 million |
+| The witness's old or empty disk | 30 | 1.8 million |
+| None, with a standby | 15 | 1.1 million |
+
+That is evidence and not proof. Counterexamples I, J and L each showed in only one seed of 100 to 300, so another as rare could remain. The walks find `SkipTakeover`, `MembersDecideSplit`,
+`ReturnFromAnyTerm`, `MemberSettlesWitnessGrant`, `VoidUnheard` and `KeepTermAcrossRuns` within five seeds, but did not find `ServeOnHearsay` in half a minute.
+
+Our first walks found none of the deep bugs in millions of steps. Two changes made them useful. A node keeps its past disks, so that a walk need not guess when to make a backup. And one move lets just
+those nodes that lack the newest configuration try to go on.
 
 ## It can fail
 | Rule dropped | Found | Steps |
