@@ -20,7 +20,7 @@ snapshots in the store, and is not built.
 A site may hold part of a group whenever that gives up no ordered image.
 
 1. **If neither site is whole, the group goes on with both.** Each shard is served by the site that has it, and hosts are forwarded. Exposure is counted for each shard.
-2. **Such a group serves only while the link works.** A shard then needs a lease from one of the group's nodes at the other site, and the witness's lease will not do. At a
+2. **Such a group serves only while the link works.** A shard then needs a lease from one of the group's nodes at the other site, as well as the lease that any survivor needs. At a
    split neither site serves, so P5 holds. The witness chooses such a configuration only if the copies say that they reach the other site. Otherwise two slow answers during a real split
    would cost the group both its sites.
 3. **Once a shard's image at the absent site is known to be gone, the other shards return at once.** A node that comes back with an empty disk takes hours to
@@ -41,6 +41,10 @@ reached site b, and the witness took that for a split. Copies now keep those con
   that copy would have served the volumes as zeros.
 - **The configuration records for good when each shard started again.** A disk that turns up later compares that with its own era, and saves its whole image before it resyncs.
   A mark on the absent copy was the other option, but it is dropped when the copy's seat moves, which is just when an old disk is likely to return.
+
+## What a lab found
+At first the lease from across the link replaced the survivor's usual one, from the witness or from the shard's stale copy. But a promotion ends only those two. We cut a shard's only current copy off from both, and promoted
+the other site, which is against the runbook but was harmless in 0.2. The copy kept its lease from the other shard's node, so both sites took writes to the same volume. A shard now needs both kinds of lease.
 
 ## What remains
 Suppose that the second disk fails while the first node is still down, and more than a second after it. Its shard's copy at the other site has then left with its site. The operator

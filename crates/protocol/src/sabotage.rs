@@ -111,6 +111,8 @@ pub enum Bug {
     ReturnFromUndecidedTerm,
     /// A group that needs both sites serves at each with only the witness's lease.
     ServeCrossedInSplit,
+    /// A group that needs both sites serves with only another shard's lease, which no promotion ends.
+    ServeCrossedAfterPromotion,
     /// A shard is admitted ahead of the rest of its site, which spoils that site's ordered image.
     AdmitPartOfSite,
 }
@@ -159,6 +161,7 @@ impl Bug {
         Bug::MembersDecideSplit,
         Bug::TrustLoneDisk,
         Bug::ServeCrossedInSplit,
+        Bug::ServeCrossedAfterPromotion,
         Bug::AdmitPartOfSite,
     ];
 }

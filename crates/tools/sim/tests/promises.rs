@@ -122,7 +122,9 @@ fn every_deliberate_bug_is_caught() {
             | Bug::ContinueForgottenTerm
             | Bug::MembersDecideSplit
             | Bug::TrustLoneDisk => Family::Counterexamples,
-            Bug::ServeCrossedInSplit | Bug::AdmitPartOfSite => Family::CrossedShards,
+            Bug::ServeCrossedInSplit | Bug::ServeCrossedAfterPromotion | Bug::AdmitPartOfSite => {
+                Family::CrossedShards
+            }
             _ => Family::Mixed,
         });
         let summary = sweep(0..SEEDS_MAX, Options { bug: Some(*bug), ..sound }, cores(), 1);

@@ -40,8 +40,9 @@ impl Replica {
     }
 
     /// A shard whose members all lie in one site also needs a lease from the witness or the other
-    /// site. If that site lacks some other shard, only the other site's lease will do, since each
-    /// site would otherwise serve its own part of the group through a split.
+    /// site's copy of the shard, so that a promotion stops it. If its site lacks some other shard, it
+    /// needs one from any node across the link as well, since each site would otherwise serve its own
+    /// part of the group through a split.
     fn is_seen_from_outside(
         &self,
         config: &Config,
@@ -50,7 +51,10 @@ impl Replica {
     ) -> bool {
         let Some(&ExposedShard { site, .. }) = config.exposure_of(shard) else { return true };
         if config.is_crossed() && !sabotage::active(Bug::ServeCrossedInSplit) {
-            return self.other_site(site).any(behind);
+            let is_linked = self.other_site(site).any(&behind);
+            if !is_linked || sabotage::active(Bug::ServeCrossedAfterPromotion) {
+                return is_linked;
+            }
         }
         let witness = self.petition.ruling_on(config).and_then(|it| it.term.proposer.witness());
         let mut outsiders = self.mates.iter().filter(|mate| mate.seat.site != site);
@@ -135,10 +139,13 @@ impl Replica {
         let absent = self.mates.members(config);
         let absent = absent.filter(|m| !matches!(m.stance(config), Some(Stance::Member { .. })));
         let absent: Vec<_> = absent.map(|mate| mate.seat.node).collect();
+        let is_linked = self.other_site(copy.seat.site).any(|peer| host.sessions.is_up(peer));
         CopyState::Waiting(match self.trust {
             _ if host.sessions.is_withdrawn() => Wait::Disk,
             Fitness::Doubtful => Wait::Promotion,
-            Fitness::Trusted if absent.is_empty() && config.is_crossed() => Wait::OtherSite,
+            Fitness::Trusted if absent.is_empty() && config.is_crossed() && !is_linked => {
+                Wait::OtherSite
+            }
             _ if absent.is_empty() || !self.petition.is_confirmed() => Wait::Witness,
             _ => Wait::Members(absent),
         })

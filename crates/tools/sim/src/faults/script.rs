@@ -39,6 +39,11 @@ impl Nemesis {
                 let limit = ResyncLimit { paused, bytes_per_second: None };
                 world.tell(Peer::Node(node), Input::Node(NodeInput::ResyncLimit(limit)));
             }
+            Action::PromoteRegardless(site) => {
+                for group in evidence.groups() {
+                    self.promotions.order(world, evidence, group, site);
+                }
+            }
             Action::Promote(site) => {
                 for group in evidence.groups() {
                     if lacks_a_shard(world, evidence, group) {

@@ -46,6 +46,8 @@ pub(crate) enum Action {
     PauseResync(NodeId, bool),
     /// The operator promotes a site, if some shard has no sound member that is running.
     Promote(Site),
+    /// The same, by an operator who takes a node that is only cut off for one that is down.
+    PromoteRegardless(Site),
 }
 
 /// A fault that lasts until it is ended.

@@ -146,6 +146,9 @@ pub(crate) fn witness_outages(dice: &mut Dice) -> Scenario {
 /// Each site loses a different shard, at once or apart. More is lost after that, and the operator
 /// promotes what is left.
 pub(crate) fn crossed_shards(dice: &mut Dice) -> Scenario {
+    if dice.chance(0.1) {
+        return promotion_over_a_running_shard(dice);
+    }
     let copies = dice.one_of(&[1, 1, 1, 2]);
     let mut script = Writer::new(dice, 2, copies);
     let site = script.any_site();
@@ -170,6 +173,25 @@ pub(crate) fn crossed_shards(dice: &mut Dice) -> Scenario {
         }
         script.wait_any_time();
     }
+    script.finish()
+}
+
+/// The only current copy of a shard reaches nothing but the other shard and its gateway. The
+/// operator promotes the other site, which must stop that copy.
+fn promotion_over_a_running_shard(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::new(dice, 2, 1);
+    let site = script.any_site();
+    let [running, stale, lost] = [(0, site), (0, site.other()), (1, site)]
+        .map(|(shard, site)| Peer::Node(script.nodes_of(shard, site)[0]));
+    let outage = script.stop(stale);
+    script.stop(lost);
+    script.wait(2500..=3000);
+    script.begin(Outage::PairCut(running, stale));
+    script.begin(Outage::PairCut(running, WITNESS));
+    script.end(outage);
+    script.wait(2000..=3000);
+    script.act(Action::PromoteRegardless(site.other()));
+    script.wait(3000..=4000);
     script.finish()
 }
 
