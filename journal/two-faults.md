@@ -89,11 +89,17 @@ stayed down for good, where 0.2 had gone on. The argument never needed the last 
 **The members could fail to agree on a proposer.** With W down and a0 cut from site b only, site a reported to a0 and site b to a1, so neither had a quorum. A member now reports to itself if all the others but one
 do. Its term then removes the node that is cut off, where a witness might have kept the preferred site whole. A group of several shards still waits in this case, because the other shards' nodes at site a go on reporting to a0.
 
+**A standby widens the window of C.** The members reach it, so they do not take over, and they turn to it only after a second. A node that fails in that second stops the group even if the witness's process simply
+ended, as it did in 0.2. If the others have promised the standby by then, only that node's return helps.
+
+**The takeover costs little.** With 3,000 groups on a busy machine, the longest write took 0.14 s as the witness was killed and 0.08 s as it returned, against 0.03 and 0.06 s in 0.2. Each was one run.
+
 ## Options that were not built
 - **Plain majorities of five voters.** It has no window, and is simpler. But it gives the wrong answer of C, unless case 4 is given up.
 - **Trusting the witness's disk after a restart.** It cures case 1 with one line, and forks the group in the second history of A.
 - **A standby witness process in each data site.** It needs no change to the protocol, but such a witness could decide a split in favour of its own site, and operators would have two more processes to run.
 - **Never voiding a member's grant on one node's word.** F to J and L could not happen. But a proposer that died one adoption short of its grant would stop the group for good, with no disk at fault.
+- **Removing a node as soon as its connection closes, to narrow the window of C.** A reset does not prove that the process has ended, so its lease of 0.8 s must still run out. That would save 0.2 s of the 1.1 s.
 - **Recording the takeover in the configuration.** The proof is shorter, but every group would stall for a view change whenever the witness came or went.
 
 ## What it costs
