@@ -36,6 +36,11 @@ This costs two synchronous writes of 4 KiB for each checkpoint and one for each 
 Each run draws its salt at random, and the salt seeds the checksums of its batches. Only the first batch of a replay may begin before the
 record that is expected. We did not chain each batch to the one before: within one salt each position is written once, so a chain adds nothing.
 
+A review then tried pairs of files on a lab. None gave stale data, but two did harm. With both copies of another node's checkpoint, a node took that node's
+seats for its own and never rejoined. Such copies now count as rotten. With an old journal and one copy that was as old, recovery wrote that copy over the
+current one, whose blocks were the only ones left in the store. It now takes a later copy of the same run, and reports damage. If the node has restarted
+between the two, the later copy cannot be told from one of an earlier life, and the folder still counts as an old disk.
+
 **What remains.** A journal that is rolled back to a moment after the last checkpoint began leaves the folder as it really was at that moment.
 Nothing in the folder can show that, short of writing every batch to a second file. It is the same as an old disk, which the witness and the other
 copies detect.

@@ -108,8 +108,12 @@ impl Saved {
     }
 
     /// Loads the best copy, with its map.
-    pub(crate) fn load(disk: &mut impl Disk, superblock: &Superblock) -> Result<Saved, OpenError> {
-        let mut saved = Saved::choose(disk, superblock)?;
+    pub(crate) fn load(
+        disk: &mut impl Disk,
+        superblock: &Superblock,
+        node: NodeId,
+    ) -> Result<Saved, OpenError> {
+        let mut saved = Saved::choose(disk, superblock, node)?;
         if let Some(chain) = &mut saved.chain {
             let steps = chain.load(disk)?.ok_or(OpenError::RottenCheckpoints)?;
             let whole = saved.snapshot.with_map(&steps).filter(Snapshot::is_sound);
@@ -118,24 +122,35 @@ impl Saved {
         Ok(saved)
     }
 
-    /// Prefers a copy that the superblock names, and then the later. A sequence number alone is not
-    /// enough, because a copy from before the folder was restored or formatted may have a higher one.
+    /// Prefers a copy that the superblock names or precedes, and then the later. A sequence number
+    /// alone is not enough, because a copy from before the folder was restored or formatted may have
+    /// a higher one.
+    /// A copy that another node wrote is as useless as a rotten one, since it holds that node's seats.
     ///
     /// The other copy is replaced before it can be invalidated, even if it is bad: it may only have
     /// been unreadable for a while.
-    fn choose(disk: &mut impl Disk, superblock: &Superblock) -> Result<Saved, OpenError> {
+    fn choose(
+        disk: &mut impl Disk,
+        superblock: &Superblock,
+        node: NodeId,
+    ) -> Result<Saved, OpenError> {
         let copies = [read_copy(disk, 0)?, read_copy(disk, 1)?];
         if copies.iter().all(|copy| intact(copy).is_none()) {
             return Err(OpenError::RottenCheckpoints);
         }
         let differ = copies[0] != copies[1];
         let distinct = (0..=u8::from(differ)).zip(&copies);
-        let mut decoded = distinct.filter_map(|(copy, bytes)| Some((copy, Saved::decode(bytes)?)));
+        let decoded = distinct.filter_map(|(copy, bytes)| Some((copy, Saved::decode(bytes)?)));
+        let mut decoded = decoded.peekable();
+        decoded.peek().ok_or(OpenError::NoCheckpoint)?;
+        let mut own = decoded.filter(|(_, it)| it.mark.node == node);
+        let rank =
+            |mark: &Mark| (superblock.names(mark) || superblock.precedes(mark), mark.sequence);
         let best = match sabotage::active(Bug::TrustFirstCheckpoint) {
-            true => decoded.next(),
-            false => decoded.max_by_key(|(_, it)| (superblock.names(&it.mark), it.mark.sequence)),
+            true => own.next(),
+            false => own.max_by_key(|(_, it)| rank(&it.mark)),
         };
-        let (copy, saved) = best.ok_or(OpenError::NoCheckpoint)?;
+        let (copy, saved) = best.ok_or(OpenError::RottenCheckpoints)?;
         if differ {
             write_copy(disk, 1 - copy, &copies[usize::from(copy)])?;
         }

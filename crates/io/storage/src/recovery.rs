@@ -68,7 +68,7 @@ pub enum OpenError {
     UnknownFormat { found: String },
     #[error("it belongs to {found}, not to {expected}")]
     WrongOwner { found: String, expected: Owner },
-    #[error("both copies of its checkpoint fail their checksums")]
+    #[error("both copies of its checkpoint fail their checksums or belong to another node")]
     RottenCheckpoints,
     #[error("its checkpoint passes its checksum but makes no sense")]
     NoCheckpoint,
@@ -113,7 +113,7 @@ pub fn recover_as<L: Fold>(
     disk.sync(FileId::Spill)?;
 
     let superblock = Superblock::read(disk)?;
-    let Saved { mark, snapshot, state, chain } = Saved::load(disk, &superblock)?;
+    let Saved { mark, snapshot, state, chain } = Saved::load(disk, &superblock, node)?;
     let mut ledger: L = postcard::from_bytes(&state)
         .map_err(|reason| OpenError::Undecodable { lsn: mark.lsn, reason })?;
     let short_files = snapshot.short_files(disk)?;

@@ -47,6 +47,13 @@ impl Superblock {
         [Slot::Begun, Slot::Completed].iter().any(|it| self.0[*it as usize] == Some(mark.stamp()))
     }
 
+    /// Whether this checkpoint began later in the same run than the last that the journal knows of.
+    /// The journal is then old.
+    pub(crate) fn precedes(&self, mark: &Mark) -> bool {
+        let (begun, later) = (self.0[Slot::Begun as usize], mark.stamp());
+        begun.is_some_and(|begun| begun.salt == later.salt && begun.count < later.count)
+    }
+
     /// How many bytes a run is known to have made durable in the spill file.
     pub(super) fn spilled(&self, run: &Run) -> u64 {
         let stamp = self.0[Slot::Spilled as usize].filter(|stamp| stamp.salt == run.salt);

@@ -81,6 +81,25 @@ fn a_journal_from_before_the_last_checkpoint_or_restart_is_damage() {
     }
 }
 
+/// The later copy is the only one whose blocks are still in the store, so it must not be replaced.
+#[test]
+fn an_old_journal_does_not_bring_back_the_old_copy_of_the_checkpoint_that_it_names() {
+    let write = |byte| Op::Write { volume: 0, sectors: 0..64, value: Sector::Data(byte) };
+    for file in CHECKPOINTS {
+        let mut rig = Rig::new(Geometry::TINY);
+        let mut disks = Vec::new();
+        for byte in 1..=3 {
+            rig.run([write(byte)]);
+            rig.checkpoint();
+            disks.push(rig.disk.clone());
+        }
+        roll_back(&mut rig, &[FileId::Ring, file], &disks[0]);
+        let mut rig = restart(rig);
+        assert_eq!(rig.ops, [write(1), write(2), write(3), Op::Damaged]);
+        assert_eq!(rig.image(), Model::of(&rig.ops).image);
+    }
+}
+
 #[test]
 fn a_spill_file_that_has_lost_the_last_batch_is_damage() {
     for fault in FileFault::ALL {
@@ -145,6 +164,27 @@ fn a_lost_marker_is_restored_only_by_the_node_that_wrote_the_checkpoint() {
     let other = recover_as::<History>(&mut rig.disk, Geometry::TINY, NodeId(2), 0);
     assert!(matches!(other, Err(OpenError::Foreign { .. })));
     assert_eq!(restart(rig).ops, [filler(1)]);
+}
+
+#[test]
+fn a_checkpoint_of_another_node_is_never_loaded() {
+    let mut other = SimDisk::new();
+    for seed in 0..3 {
+        recover_as::<History>(&mut other, Geometry::TINY, NodeId(2), seed).unwrap();
+    }
+    let with_files_of_other = |files: &[FileId]| {
+        let mut rig = Rig::new(Geometry::TINY);
+        rig.run([filler(1)]);
+        rig.checkpoint();
+        roll_back(&mut rig, files, &other);
+        Rig::recover(&mut rig.disk, Geometry::TINY).map(|rig| rig.ops)
+    };
+    let [first, second] = CHECKPOINTS;
+    assert_eq!(with_files_of_other(&[first]).unwrap(), [filler(1)]);
+    assert_eq!(with_files_of_other(&[first, FileId::Ring]).unwrap(), [filler(1), Op::Damaged]);
+    for files in [&[first, second][..], &[first, second, FileId::Ring]] {
+        assert!(matches!(with_files_of_other(files), Err(OpenError::RottenCheckpoints)));
+    }
 }
 
 #[test]
