@@ -111,6 +111,10 @@ site's disk, and then switched the other site off for good. It now leaves that s
 wrongly](milestones.md). On `40a1227`, which mends that, 80,000 fresh seeds passed. So did 40,000 with the weather changed to restore old disks
 all the time, but those passed before the fix too, and so show nothing about it.
 
+**Full disks.** At first, any seed in which a disk had ever been full excused every `NoSpace`, and every clean exit of that node's site. Now `NoSpace` needs
+a write, and a member of its shard that was full at most two leases before it. A clean exit needs a member that was full at most two leases before the
+change was granted. The time of the grant is used because a cut can keep a grant from coming into force for any length of time.
+
 **On `a12e70c`,** 2 of 850,000 fresh seeds failed. The traces show that both were faults of the simulator.
 - *Seed 7711156734, "an older image was promoted unannounced".* The witness's disk hung while it saved one promotion. The operator, who saw no
   result, asked again, was told of an older image, and accepted it. The disk then recovered, the first promotion was announced, and the checker

@@ -193,7 +193,7 @@ impl Simulation {
             Notice::Started(peer) => {
                 if let Peer::Node(node) = peer {
                     evidence.departures.on_start(node);
-                    evidence.full.entry(node).and_modify(|since| *since = None);
+                    evidence.full.end(node, world.now);
                 }
                 self.manager.on_start(world, evidence, peer);
             }
@@ -209,6 +209,7 @@ impl Simulation {
             Notice::Recovered { node, before, last, damaged } => {
                 p9_recovery::on_recovery(node, &before, last, damaged)?
             }
+            Notice::Granted(group, grant) => evidence.full.on_grant(group, &grant, world.now),
             Notice::Did(peer, mark) => self.mark(peer, mark),
             Notice::Copies(node, copies) => self.take_copies(node, copies)?,
             Notice::Admitted(node, group) => {

@@ -58,7 +58,7 @@ impl Manager {
     pub(crate) fn step(&mut self, world: &mut World, evidence: &mut Evidence) {
         match self.agenda.pop() {
             Some(Task::Brief(node)) => {
-                evidence.full.entry(node).and_modify(|since| *since = None);
+                evidence.full.end(node, world.now);
                 for input in [
                     NodeInput::ResyncLimit(ResyncLimit::default()),
                     NodeInput::FreeSpace(u64::MAX),
@@ -262,7 +262,7 @@ impl Manager {
             1 => NodeInput::ResyncLimit(limit(false, Some(world.dice.within(4096..=1 << 20)))),
             2 => NodeInput::FreeSpace(world.dice.within(0..=8 * BLOCK)),
             _ => {
-                evidence.full.entry(node).or_default().get_or_insert(world.now);
+                evidence.full.begin(node, world.now);
                 NodeInput::Full(true)
             }
         };

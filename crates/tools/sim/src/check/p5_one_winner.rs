@@ -92,14 +92,14 @@ pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) ->
     Ok(())
 }
 
-/// A site that drops out is held, unless one of its nodes has just been told to stop or has been full, and either its hosts can
-/// go on or the other site's could not.
+/// A site that drops out is held, unless one of its nodes has just been told to stop or was full when
+/// the change was granted, and either its hosts can go on or the other site's could not.
 pub(crate) fn on_succession(evidence: &Evidence, group: GroupId, new: &Config) -> Verdict {
     let (old, layout) = (evidence.membership(group).newest(), evidence.layout(group));
     for site in Site::BOTH {
         let defeated = new.last_defeat[site.index()] == new.losses[site.index()];
         let leaves =
-            |node| evidence.departures.has(node, group) || evidence.full.contains_key(&node);
+            |node| evidence.departures.has(node, group) || evidence.full.explains(node, group, new);
         let departed = |seat: &Seat| seat.site == site && leaves(seat.node);
         let harmless = layout.when_stale == WhenStale::Forward
             || (layout.resume != Resume::Auto && old.last_defeat[site.other().index()] > 0);

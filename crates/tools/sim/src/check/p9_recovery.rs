@@ -108,7 +108,7 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
     let promoted = !evidence.membership(request.address.group).era_began().is_zero();
     let possible = match failure {
         Failure::Unavailable => true,
-        Failure::NoSpace => !evidence.full.is_empty(),
+        Failure::NoSpace => request.is_write() && met_a_full_member(evidence, request),
         Failure::TooManySessions => false,
         Failure::Fenced(fenced) => return super::p10_fences::on_refusal(evidence, request, fenced),
         Failure::Lost => !evidence.rot.is_empty(),
@@ -119,11 +119,20 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
     Ok(())
 }
 
+/// Whether a member of the request's shard was full while it was open, or so shortly before that
+/// the lead may not have heard otherwise.
+fn met_a_full_member(evidence: &Evidence, request: &Request) -> bool {
+    let configs =
+        evidence.membership(request.address.group).since(request.issued.saturating_sub(2 * LEASE));
+    let mut members = configs.flat_map(|config| config.members_of(request.address.shard));
+    members.any(|seat| evidence.full.seemed_full_since(seat.node, request.issued))
+}
+
 /// A member that is full is sent no more data, once the leases that it gave before have run out.
 pub(crate) fn on_data_written(evidence: &Evidence, request: &Request) -> Verdict {
     let membership = evidence.membership(request.address.group);
     let was_full = |seat: &Seat| {
-        let since = evidence.full.get(&seat.node).copied().flatten();
+        let since = evidence.full.since(seat.node);
         since.is_some_and(|since| since + 2 * LEASE < request.issued)
             && membership.since(request.issued).all(|config| config.has(seat.node))
     };

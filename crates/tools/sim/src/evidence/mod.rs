@@ -2,6 +2,7 @@
 
 mod connections;
 mod departures;
+mod fullness;
 mod history;
 mod image;
 mod inquest;
@@ -9,7 +10,7 @@ mod membership;
 mod register;
 pub(crate) mod sector;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use twinsite_protocol::config::Era;
 use twinsite_protocol::ids::{GroupId, NodeId, WitnessId};
@@ -18,6 +19,7 @@ use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus};
 
 pub(crate) use self::connections::{Cause, Connection, Connections, Fence};
 use self::departures::Departures;
+use self::fullness::Fullness;
 pub(crate) use self::history::{History, Request, Verb, Volume};
 pub(crate) use self::image::Image;
 pub(crate) use self::inquest::Inquest;
@@ -46,8 +48,7 @@ pub(crate) struct Evidence {
     /// in force by then at any witness. The consent is for the first promotion after that era.
     pub(crate) older_accepted: BTreeSet<(GroupId, Era)>,
     pub(crate) departures: Departures,
-    /// The nodes that have been told that their disk is full, and since when if it still is.
-    pub(crate) full: BTreeMap<NodeId, Option<Time>>,
+    pub(crate) full: Fullness,
     /// Each time that bits rotted, and where.
     pub(crate) rot: Vec<(Time, NodeId)>,
     /// When more disks were harmed than any system could survive.
@@ -68,7 +69,7 @@ impl Evidence {
             old_heirs: BTreeSet::new(),
             older_accepted: BTreeSet::new(),
             departures: Departures::default(),
-            full: BTreeMap::new(),
+            full: Fullness::default(),
             rot: Vec::new(),
             calamity: None,
             first_fault: None,

@@ -16,6 +16,7 @@ mod wire;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use twinsite_protocol::config::Config;
 use twinsite_protocol::gateway::{Failure, Outcome, Tag};
 use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer, WitnessId};
 use twinsite_protocol::message::Lane;
@@ -72,6 +73,8 @@ pub(crate) enum Notice {
     },
     /// A process sent a message or wrote a record.
     Did(Peer, Mark),
+    /// A witness or a member sent a ruling with this grant in it.
+    Granted(GroupId, Config),
     Copies(NodeId, Vec<CopyStatus>),
     /// A node's store has made a staged layer part of its image.
     Admitted(NodeId, GroupId),

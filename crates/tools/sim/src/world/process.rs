@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use twinsite_protocol::gateway::{Gateway, GatewayOutput};
 use twinsite_protocol::ids::{NodeId, Peer};
-use twinsite_protocol::message::Lane;
+use twinsite_protocol::message::{Lane, Message, Note};
 use twinsite_protocol::status::CopyStatus;
 use twinsite_protocol::time::{TICK, WallTime};
 use twinsite_protocol::witness::WitnessInput;
@@ -236,6 +236,11 @@ impl World {
                 if message.lane() == Lane::Data {
                     trace!(self, "send", "{}>{} {message:?}", Name(from), Name(to));
                     self.notices.push_back(Notice::Did(from, Mark::of("message", &message)));
+                }
+                if let Message::Note(group, Note::Ruling(ruling)) = &message
+                    && let Some(grant) = &ruling.grant
+                {
+                    self.notices.push_back(Notice::Granted(*group, grant.clone()));
                 }
                 self.send(Route { from, to }, message);
             }

@@ -1,0 +1,62 @@
+//! When each node's disk was full, and which changes were granted while it was.
+
+use std::collections::BTreeSet;
+
+use twinsite_protocol::config::{Config, Era};
+use twinsite_protocol::ids::{GroupId, NodeId};
+use twinsite_protocol::time::LEASE;
+
+use crate::agenda::{NEVER, Time};
+
+/// A later term grants the same change under a new id, but with the same era, losses and defeats.
+type Departure = (GroupId, Era, [u32; 2], [u32; 2]);
+
+#[derive(Default)]
+pub(crate) struct Fullness {
+    /// The start and the end of each period. One that has not ended yet ends [`NEVER`].
+    periods: Vec<(NodeId, Time, Time)>,
+    granted: BTreeSet<(NodeId, Departure)>,
+}
+
+impl Fullness {
+    pub(crate) fn begin(&mut self, node: NodeId, now: Time) {
+        if self.since(node).is_none() {
+            self.periods.push((node, now, NEVER));
+        }
+    }
+
+    pub(crate) fn end(&mut self, node: NodeId, now: Time) {
+        for (.., end) in self.periods.iter_mut().filter(|(of, ..)| *of == node) {
+            *end = now.min(*end);
+        }
+    }
+
+    /// Since when the node has been full, if it is now.
+    pub(crate) fn since(&self, node: NodeId) -> Option<Time> {
+        self.periods.iter().find(|(of, _, end)| *of == node && *end == NEVER).map(|it| it.1)
+    }
+
+    /// Whether the node has been full since `time`, or so shortly before that others may not have
+    /// heard otherwise by then.
+    pub(crate) fn seemed_full_since(&self, node: NodeId, time: Time) -> bool {
+        let time = time.saturating_sub(2 * LEASE);
+        self.periods.iter().any(|(of, _, end)| *of == node && time <= *end)
+    }
+
+    pub(crate) fn on_grant(&mut self, group: GroupId, grant: &Config, now: Time) {
+        for seat in &grant.absent {
+            if self.seemed_full_since(seat.node, now) {
+                self.granted.insert((seat.node, departure(group, grant)));
+            }
+        }
+    }
+
+    /// Whether the losses and defeats that `config` records were granted while the node seemed full.
+    pub(crate) fn explains(&self, node: NodeId, group: GroupId, config: &Config) -> bool {
+        self.granted.contains(&(node, departure(group, config)))
+    }
+}
+
+fn departure(group: GroupId, config: &Config) -> Departure {
+    (group, config.id.era, config.losses, config.last_defeat)
+}
