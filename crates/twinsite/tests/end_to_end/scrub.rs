@@ -58,7 +58,12 @@ fn the_scrub_follows_its_period_and_keeps_its_place_when_its_node_is_lost() {
     eventually("site b has the scrub's place", || scrub("scrubbed_bytes") >= reached);
     lab.control("start a-node-0").succeeds();
     lab.wait_in_sync();
-    assert!(scrub("scrubbed_bytes") >= reached);
+    let kept = scrub("scrubbed_bytes");
+    assert!(kept >= reached);
+    lab.admin("group set g --scrub-period 2m").succeeds();
+    eventually("the scrub goes on", || scrub("scrubbed_bytes") != kept);
+    assert!(scrub("scrubbed_bytes") > kept);
+    lab.admin("group set g --scrub-period 5years").succeeds();
 
     harm_site_b(&lab, |folder| fs::remove_file(folder.join("data.0")).unwrap());
     lab.admin("group set g --scrub-period 2s").succeeds();

@@ -50,6 +50,8 @@ fn a_full_node_that_cannot_leave_has_writes_refused_until_a_volume_is_deleted() 
     let (mut junk, mut end) = (lab.connect("a", "junk"), 80 * MIB);
     eventually("writes are refused", || {
         end += MIB;
+        // A write beyond the end of the volume would get the same error.
+        assert!(end < 256 * MIB, "b-node-0 has taken more than its disk holds");
         junk.write(end, &noise(end, MIB)) == Err(Failure::Refused(ENOSPC))
     });
     lab.admin("volume delete junk").succeeds();
