@@ -299,6 +299,8 @@ pub enum ResyncNote {
         staging: StagingId,
         staged: Option<Milestone>,
         basis: Option<Basis>,
+        /// The volumes that the source's log has, or has deleted.
+        volumes: BTreeSet<VolumeId>,
     },
     Survey {
         volume: VolumeId,

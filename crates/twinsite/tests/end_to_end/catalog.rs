@@ -1,6 +1,7 @@
 //! The catalog is down, old or empty, and managers come and go.
 
 use std::fs;
+use std::path::Path;
 
 use serde_json::{Value, json};
 
@@ -213,6 +214,27 @@ fn a_group_that_has_moved_and_lost_its_survivor_is_shown_and_promoted_after_a_re
     lab.admin("group promote g --site b --accept-data-loss").succeeds();
     lab.expect_contents("b", "v", &data);
     lab.admin("volume grow v --size 2MiB").succeeds();
+}
+
+#[test]
+fn an_ex_survivor_keeps_a_volume_that_the_site_promoted_after_a_restore_never_had() {
+    let lab = Lab::with_volume("1MiB");
+    lab.split(&[("g", "a")]);
+    lab.admin("volume create w --group g --size 1MiB").succeeds();
+    let data = lab.fill("a", "w", 0, MIB);
+    lab.admin("catalog backup saved").succeeds();
+    lab.control("kill a-node-0").succeeds();
+
+    while_stopped(&lab, IN_MANAGER, |dir| fs::remove_dir_all(dir).unwrap());
+    lab.admin("catalog restore saved").succeeds();
+    lab.admin("group promote g --site b --accept-data-loss").succeeds();
+    lab.control("heal").succeeds();
+    lab.control("start a-node-0").succeeds();
+    wait_until_settled(&lab);
+    eventually("the volume is kept", || lab.group("g")["given_up_bytes"] == MIB);
+    let kept = lab.report("group given-up g");
+    let list = Path::new(kept["volumes"][0]["path"].as_str().unwrap());
+    assert!(fs::read(list.with_extension("raw")).unwrap() == data);
 }
 
 #[test]

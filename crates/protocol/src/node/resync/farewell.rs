@@ -4,7 +4,7 @@
 //! it says that a chunk is staged, the blocks that the chunk will replace are handed to the driver
 //! to keep. Its image does not change until admission, so handing them over twice is harmless.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use super::beyond;
 use crate::config::Era;
@@ -83,12 +83,20 @@ impl Farewell {
         }
         // The tail may hold acknowledged writes, and only what is in the store is handed over.
         cx.record(Step::Commit(cx.copy.log.end().index));
-        let lots = cx.copy.log.volumes().iter().map(|(volume, size)| Lot {
+        let mut farewell = Farewell::default();
+        farewell.add_volumes_other_than(cx, &BTreeSet::new());
+        farewell
+    }
+
+    /// Keeps these volumes whole. Admission drops a volume that the source has never had, and no
+    /// chunk names it. The catalog may have forgotten it, so nothing need create it there.
+    pub(super) fn add_volumes_other_than(&mut self, cx: &Cx, known: &BTreeSet<VolumeId>) {
+        let others = cx.copy.log.volumes().iter().filter(|(volume, _)| !known.contains(volume));
+        self.lots.extend(others.map(|(volume, size)| Lot {
             last: ChunkId(0),
             volume: *volume,
             extents: vec![Extent { offset: 0, len: *size }],
-        });
-        Farewell { lots: lots.collect(), ..Farewell::default() }
+        }));
     }
 
     pub(super) fn is_over(&self) -> bool {

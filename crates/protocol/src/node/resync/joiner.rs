@@ -72,6 +72,7 @@ impl Joiner {
             farewell.advance(cx, *attempt);
         }
         let kept = |answer: &ResyncNote| match (answer, &farewell) {
+            (ResyncNote::Begun { .. }, Some(farewell)) => farewell.is_over(),
             (ResyncNote::Staged { id, .. }, Some(farewell)) => farewell.has_kept(*id),
             _ => true,
         };
@@ -87,7 +88,7 @@ impl Joiner {
         attempt: Attempt,
         note: ResyncNote,
     ) {
-        if let ResyncNote::Begin { config, staging, staged, basis } = note {
+        if let ResyncNote::Begin { config, staging, staged, basis, ref volumes } = note {
             // Knowing the source's configuration, we know whether our last seal was admitted.
             let known = cx.copy.allegiance.in_force.as_ref().is_some_and(|it| it.id == config);
             if known && has_lost_volumes(cx) && self.handed_over != Some(cx.copy.era) {
@@ -97,6 +98,9 @@ impl Joiner {
             } else if known && cx.membership().is_none() {
                 self.parting = None;
                 self.intake = Intake::begin(cx, from, attempt, staging, staged, basis);
+                if let Some(farewell) = self.farewell(attempt) {
+                    farewell.add_volumes_other_than(cx, volumes);
+                }
                 if self.intake.is_none() {
                     send(cx, from, attempt, ResyncNote::Unrelated);
                 }

@@ -219,7 +219,9 @@ impl Source {
     fn greet(&self, cx: &mut Cx) {
         let &Missed { staging, staged, basis, .. } = self.missed(cx);
         if let (Some(config), Some(staging)) = (cx.membership(), staging) {
-            self.send(cx, ResyncNote::Begin { config: config.id, staging, staged, basis });
+            let (config, log) = (config.id, &cx.copy.log);
+            let volumes = log.volumes().keys().chain(log.deleted()).copied().collect();
+            self.send(cx, ResyncNote::Begin { config, staging, staged, basis, volumes });
         }
     }
 

@@ -90,7 +90,8 @@ fn a_second_parting_does_not_take_what_was_read_for_the_first() {
 
         let mut joiner = Joiner::default();
         assert!(!joiner.part(cx));
-        let begin = ResyncNote::Begin { config, staging, staged, basis: Some(Basis::Store) };
+        let (basis, volumes) = (Some(Basis::Store), [VOLUME].into());
+        let begin = ResyncNote::Begin { config, staging, staged, basis, volumes };
         joiner.handle_note(cx, OTHER, Attempt(1), begin);
         assert!(!joiner.part(cx));
         for (_, (_, purpose)) in std::mem::take(&mut cx.host.queries) {
