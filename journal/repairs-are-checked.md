@@ -24,3 +24,12 @@ A write now takes only its own sectors out of a job.
 ## Its pace
 The protocol knows the volumes' sizes but not how much data they hold, so a step is followed by the share of the period that it covered, holes
 included. No time is saved on disk. A new view waits a random part of one step's pause, which gives the right rate on average however often views end.
+
+## A pass after damage
+A review deleted a node's data file. Recovery reported it, the node's log was found complete, and the group was shown as in sync with every block of that
+copy lost. The scrub would have taken two weeks to repair them, and the loss of the other node then made them unreadable. The old scrub had a fixed
+pace, and so repaired a small volume within seconds.
+
+We could have refused such a copy until a resync by comparison. But a copy may have kept nearly everything, and it is worth more as a member than outside
+for the hours that a comparison can take. So the copy has an entry logged that restarts the pass at full speed. It remembers in its ledger that it is owed a
+pass until it has seen one end, and asks again if it was out for a part of it. `status` does not yet show that such a pass is running.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::extent::{Extent, Piece};
 use crate::fence::{FencePolicy, Fences, FencingToken, SessionChange, SessionId, SessionNumber};
 use crate::gateway::Failure;
-use crate::ids::{Boot, GatewayId, VolumeId, newtype};
+use crate::ids::{Boot, GatewayId, NodeId, VolumeId, newtype};
 use crate::sabotage::{self, Bug};
 use crate::scrub::ScrubState;
 
@@ -66,6 +66,8 @@ pub enum Entry {
         policy: Box<FencePolicy>,
     },
     Session(Box<SessionUpdate>),
+    /// Restarts the scrub at full speed, because this member's recovery reported damage.
+    Rescrub(NodeId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,6 +109,7 @@ impl Entry {
             Entry::Compare { .. }
             | Entry::Fence { .. }
             | Entry::Session(_)
+            | Entry::Rescrub(_)
             | Entry::Scrubbed(_) => false,
         }
     }
@@ -124,6 +127,8 @@ pub(crate) enum Settled {
     Deleted(VolumeId),
     /// The gateway that sent it is to be given this error.
     Refused(Failure),
+    /// The scrub has been restarted for this member.
+    Rescrub(NodeId),
 }
 
 /// The writes of one gateway that have been applied and might yet be sent again.
@@ -322,6 +327,10 @@ impl Log {
                 self.volumes.remove(&volume).map(|_| Settled::Deleted(volume))
             }
             Entry::Compare { .. } => None,
+            Entry::Rescrub(node) => {
+                self.scrub.restart_after_damage();
+                Some(Settled::Rescrub(node))
+            }
             Entry::Scrubbed(state) => {
                 self.scrub = state;
                 None

@@ -250,6 +250,8 @@ pub enum ViewNote {
     Fence(VolumeId, Box<FencePolicy>),
     /// A member's answer to the [`Entry::Compare`] at this index.
     Digests(Index, Digests),
+    /// Asks the sequencer to log an [`Entry::Rescrub`] for the sender.
+    Rescrub,
 }
 
 /// How far a member's log has got.

@@ -1,7 +1,8 @@
 //! How far the scrub of a shard has got, and what it has found.
 //!
 //! A **pass** compares the members' copies of every volume in the shard. A background pass is spread
-//! over the group's scrub period, and one that `group verify` requests runs at full speed. The state
+//! over the group's scrub period, and one that `group verify` requests runs at full speed. So does
+//! one that a member asks for because its recovery reported damage. The state
 //! is replicated in the shard's log, so it outlives restarts, resyncs and changes of sequencer. The
 //! steps themselves are taken in `node/view/verify.rs`.
 
@@ -28,6 +29,19 @@ pub struct ScrubState {
     /// What the last complete pass found, whether or not it was requested.
     pub(crate) last_pass: Option<VerifyStatus>,
     last_requested: Option<VerifyStatus>,
+    /// Whether the current pass was started for a damaged member.
+    pub(crate) after_damage: bool,
+}
+
+/// Whether a copy is owed a pass. A copy whose recovery reported damage is trusted again once its
+/// log is complete, but that says nothing about the blocks in its store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Rescrub {
+    #[default]
+    NotNeeded,
+    Wanted,
+    /// The pass has begun, and the copy has been a member ever since.
+    Running,
 }
 
 impl ScrubState {
@@ -38,6 +52,18 @@ impl ScrubState {
 
     pub(crate) fn is_requested(&self) -> bool {
         self.findings.request != 0
+    }
+
+    /// Whether the current pass runs at full speed.
+    pub(crate) fn is_urgent(&self) -> bool {
+        self.is_requested() || self.after_damage
+    }
+
+    /// Takes the current pass back to its start, for a damaged member.
+    pub(crate) fn restart_after_damage(&mut self) {
+        self.cursor = Default::default();
+        self.findings = VerifyStatus { request: self.findings.request, ..VerifyStatus::default() };
+        self.after_damage = true;
     }
 
     /// Starts a requested pass in place of the current one, unless `request` has been seen before.
@@ -62,6 +88,7 @@ impl ScrubState {
     pub(crate) fn finish_pass(&mut self) {
         let findings = VerifyStatus { done: true, ..std::mem::take(&mut self.findings) };
         self.cursor = Default::default();
+        self.after_damage = false;
         self.passes += 1;
         self.last_pass = Some(findings);
         if findings.request != 0 {

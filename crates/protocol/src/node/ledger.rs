@@ -18,6 +18,7 @@ use crate::layout::{Layout, ResyncLimit, Seat};
 use crate::log::{Entry, Index, Log, Settled, Tail, View, Write};
 use crate::membership::{Allegiance, Image, Pledge};
 use crate::message::Basis;
+use crate::scrub::Rescrub;
 use crate::status::Exposure;
 use crate::store::{Change, Unencoded};
 use crate::tables::Map;
@@ -90,7 +91,8 @@ impl Ledger {
         match record {
             Record::Damaged => {
                 for copy in self.copies.values_mut() {
-                    Arc::make_mut(copy).damage = LogDamage::SinceAdoption;
+                    let copy = Arc::make_mut(copy);
+                    (copy.damage, copy.rescrub) = (LogDamage::SinceAdoption, Rescrub::Wanted);
                 }
             }
             Record::Flush => {}
@@ -188,6 +190,7 @@ pub(super) struct Copy {
     /// The era whose history the log belongs to.
     pub(super) era: Era,
     pub(super) damage: LogDamage,
+    pub(super) rescrub: Rescrub,
     pub(super) at_risk: AtRisk,
     /// Whether it was a member until a promotion left it out.
     pub(super) deposed: bool,
@@ -246,6 +249,7 @@ impl Copy {
             log: Log::default(),
             era: Era::default(),
             damage: LogDamage::None,
+            rescrub: Rescrub::NotNeeded,
             at_risk: AtRisk::default(),
             deposed: false,
             missed: BTreeMap::new(),
@@ -294,8 +298,12 @@ impl Copy {
                 }
                 Settled::Deleted(volume) => changes.push(Change::DropVolume { volume }),
                 Settled::Refused(why) => self.refused.push((self.log.committed().index, why)),
-                Settled::Created(_) => {}
+                Settled::Rescrub(node) if node == self.seat.node => self.rescrub = Rescrub::Running,
+                Settled::Created(_) | Settled::Rescrub(_) => {}
             }
+        }
+        if self.rescrub == Rescrub::Running && !self.log.scrub().after_damage {
+            self.rescrub = Rescrub::NotNeeded;
         }
     }
 

@@ -73,3 +73,16 @@ fn the_scrub_follows_its_period_and_keeps_its_place_when_its_node_is_lost() {
     lab.wait_alone_at("g", "b");
     lab.expect_contents("b", "v", &data);
 }
+
+#[test]
+fn a_node_that_has_lost_its_data_file_is_repaired_without_being_asked() {
+    let lab = Lab::with_volume("64MiB");
+    let data = lab.fill("a", "v", 0, 8 * MIB);
+    let passes = || lab.group("g")["scrub"]["passes"].as_u64().unwrap();
+    let before = passes();
+    harm_site_b(&lab, |folder| fs::remove_file(folder.join("data.0")).unwrap());
+    eventually("a pass has ended", || passes() > before);
+    lab.control("kill a-node-0").succeeds();
+    lab.wait_alone_at("g", "b");
+    lab.expect_contents("b", "v", &data);
+}

@@ -151,7 +151,7 @@ impl Engine {
         if damaged {
             tracing::error!(
                 kept = last.0 - 1,
-                "a file is damaged, missing or old, so data may be lost; run `group verify` on this node's groups"
+                "a file is damaged, missing or old, so data may be lost; this node's copies will be scrubbed at full speed"
             );
         }
 

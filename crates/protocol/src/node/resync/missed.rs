@@ -126,7 +126,7 @@ impl Missed {
                 self.losses.remove_volume(*volume);
                 self.uncompared.as_mut().map(|it| it.remove(volume));
             }
-            Settled::Refused(_) => {}
+            Settled::Refused(_) | Settled::Rescrub(_) => {}
         }
     }
 

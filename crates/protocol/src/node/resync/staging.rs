@@ -15,6 +15,7 @@ use crate::log::{Index, Log};
 use crate::message::{ChunkId, Milestone, StagingId};
 use crate::node::ledger::{AtRisk, Copy};
 use crate::sabotage::{self, Bug};
+use crate::scrub::Rescrub;
 use crate::store::Change;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -152,6 +153,10 @@ impl Copy {
         changes.extend(gone.map(|volume| Change::DropVolume { volume }));
         (self.era, self.log, self.at_risk, self.missed) = (era, log, at_risk, missed);
         self.damage.start_afresh();
+        // The pass went on without this copy.
+        if self.rescrub == Rescrub::Running {
+            self.rescrub = Rescrub::Wanted;
+        }
     }
 
     pub(in crate::node) fn handover(&self, joiner: NodeId) -> Handover {

@@ -29,6 +29,7 @@ use crate::ids::{Lsn, NodeId, Peer, VolumeId};
 use crate::log::{Entry, Index, Tail, View, Write};
 use crate::message::{Note, Reached, ViewNote};
 use crate::sabotage::{self, Bug};
+use crate::scrub::Rescrub;
 use crate::store::{Answer, Digests};
 use crate::time::Instant;
 
@@ -100,7 +101,7 @@ impl OpenView {
             service: Service::default(),
             mender: Mender::default(),
             unsent_digests: None,
-            verifier: Verifier::new(cx.copy.log.scrub()),
+            verifier: Verifier::resume(&cx.copy.log),
         })
     }
 
@@ -214,6 +215,7 @@ impl OpenView {
             ViewNote::Fence(volume, policy) if sequencing => {
                 self.append(cx, Entry::Fence { volume, policy }, None);
             }
+            ViewNote::Rescrub if sequencing => self.rescrub(cx, from),
             ViewNote::Digests(index, digests) => self.hear_digests(from, index, digests),
             _ => return Err(OutOfStep),
         }
@@ -272,6 +274,7 @@ impl OpenView {
 
     /// As the sequencer, puts the volume changes that the manager wants into the log. Any member
     /// also has the deletions logged that it made while it was out, and the fences that it knows of.
+    /// One whose recovery reported damage asks for a pass of the scrub.
     pub(super) fn follow_layout(&mut self, cx: &mut Cx) {
         if std::mem::replace(&mut self.follows_layout, true) {
             return;
@@ -280,6 +283,12 @@ impl OpenView {
             match self.sequencer == cx.host.id {
                 true => _ = self.append(cx, Entry::Delete { volume }, None),
                 false => self.send(cx, self.sequencer, ViewNote::Deleted(volume)),
+            }
+        }
+        if cx.copy.rescrub == Rescrub::Wanted {
+            match self.sequencer == cx.host.id {
+                true => self.rescrub(cx, cx.host.id),
+                false => self.send(cx, self.sequencer, ViewNote::Rescrub),
             }
         }
         if self.sequencer == cx.host.id {

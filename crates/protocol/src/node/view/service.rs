@@ -13,6 +13,7 @@ use crate::message::{PART_MAX, Reply, Request};
 use crate::node::host::{Caller, Cx};
 use crate::node::replica::Purpose;
 use crate::sabotage::{self, Bug};
+use crate::scrub::Rescrub;
 use crate::store::{Answer, Query};
 use crate::time::{Instant, TICK};
 
@@ -195,8 +196,9 @@ impl OpenView {
         // Leases are renewed for all groups at once, so nobody wakes this one to say so.
         let wanted =
             !service.new_writes.iter().all(Lines::is_empty) || !service.new_reads.is_empty();
-        let has_changes_to_log =
-            self.sequencer == cx.host.id || !cx.copy.log.deleted_early().is_empty();
+        let has_changes_to_log = self.sequencer == cx.host.id
+            || !cx.copy.log.deleted_early().is_empty()
+            || cx.copy.rescrub == Rescrub::Wanted;
         if !may_serve && self.established && (wanted || !self.follows_layout && has_changes_to_log)
         {
             cx.wake_at(cx.now + TICK);

@@ -13,7 +13,7 @@ use std::time::Duration;
 use super::OpenView;
 use crate::extent::BLOCK;
 use crate::ids::{NodeId, VolumeId};
-use crate::log::{Entry, Index};
+use crate::log::{Entry, Index, Log};
 use crate::message::ViewNote;
 use crate::node::host::Cx;
 use crate::scrub::ScrubState;
@@ -60,7 +60,16 @@ pub(super) struct Verifier {
 }
 
 impl Verifier {
-    pub(super) fn new(state: &ScrubState) -> Verifier {
+    /// Starts from the committed state. A restart in the log's tail must not be overwritten.
+    pub(super) fn resume(log: &Log) -> Verifier {
+        let mut verifier = Verifier::new(log.scrub());
+        if log.unsettled().any(|(_, entry)| matches!(entry, Entry::Rescrub(_))) {
+            verifier.state.restart_after_damage();
+        }
+        verifier
+    }
+
+    fn new(state: &ScrubState) -> Verifier {
         let state = Box::new(*state);
         Verifier { state, comparison: None, damaged: BTreeSet::new(), schedule: None }
     }
@@ -125,12 +134,21 @@ impl OpenView {
         if state.accept_request(cx.copy.layout.verify) {
             damaged.clear();
         }
-        if state.is_requested() || !damaged.is_empty() {
+        if state.is_urgent() || !damaged.is_empty() {
             match may_serve {
                 true => self.begin_step(cx),
                 false => cx.wake_at(cx.now + LEASE),
             }
         }
+    }
+
+    /// As the sequencer, restarts the pass at full speed for a damaged member.
+    pub(super) fn rescrub(&mut self, cx: &mut Cx, member: NodeId) {
+        let Verifier { state, comparison, damaged, .. } = &mut self.verifier;
+        state.restart_after_damage();
+        *comparison = None;
+        damaged.clear();
+        self.append(cx, Entry::Rescrub(member), None);
     }
 
     /// As the sequencer, plans the background pass anew if the period or the shard's size is new.
@@ -199,7 +217,7 @@ impl OpenView {
     fn save_progress(&mut self, cx: &mut Cx, bytes: u64) {
         let Verifier { state, schedule, .. } = &mut self.verifier;
         let schedule = schedule.map(|schedule| {
-            let start = if state.is_requested() { cx.now } else { schedule.due };
+            let start = if state.is_urgent() { cx.now } else { schedule.due };
             Schedule { due: start + schedule.pause_for(bytes), ..schedule }
         });
         if state.next_step(cx.copy.log.volumes()).is_none() {
