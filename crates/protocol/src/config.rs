@@ -12,45 +12,15 @@ use crate::log::Index;
 use crate::tables::Few;
 use crate::time::WallTime;
 
-/// Who proposes configurations in a [`Term`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum ProposerId {
-    Witness(WitnessId),
-    /// One of the group's own members, while no witness can be reached.
-    Member(NodeId),
-}
-
-impl Default for ProposerId {
-    fn default() -> ProposerId {
-        ProposerId::Witness(WitnessId::default())
-    }
-}
-
-impl ProposerId {
-    pub fn witness(self) -> Option<WitnessId> {
-        match self {
-            ProposerId::Witness(witness) => Some(witness),
-            ProposerId::Member(_) => None,
-        }
-    }
-}
-
-/// One proposer's time in charge of a group, like a ballot in Paxos. The nonce tells apart two runs of
-/// a proposer that remember nothing of each other.
+/// One witness's spell as a group's arbiter. The nonce tells apart two runs of a witness that
+/// remember nothing of each other.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Term {
     pub counter: u32,
-    pub proposer: ProposerId,
+    pub witness: WitnessId,
     pub nonce: u32,
-}
-
-impl Term {
-    /// Whether its proposer is a member and not a witness.
-    pub fn is_a_members(self) -> bool {
-        self.proposer.witness().is_none()
-    }
 }
 
 /// Names a configuration, and orders it among the group's others.
@@ -252,7 +222,7 @@ impl Config {
         self.members.iter().chain(&self.absent).copied()
     }
 
-    pub fn members_of(&self, shard: ShardIndex) -> impl Iterator<Item = Seat> + '_ {
+    pub fn members_of(&self, shard: ShardIndex) -> impl Iterator<Item = Seat> + Clone + '_ {
         self.members.iter().copied().filter(move |seat| seat.shard == shard)
     }
 
@@ -298,6 +268,13 @@ impl Config {
         self.members
             .iter()
             .all(|member| seats.iter().any(|s| s.shard == member.shard && counts(*s)))
+    }
+
+    /// This configuration as a view that omits `node` sees it.
+    pub(crate) fn without(&self, node: NodeId) -> Config {
+        let mut reduced = self.clone();
+        reduced.members.retain(|seat| seat.node != node);
+        reduced
     }
 
     /// The successor with these members. It still has to be given an id.

@@ -18,7 +18,6 @@ pub mod machine;
 pub mod membership;
 pub mod message;
 pub mod node;
-mod phase_timer;
 pub mod sabotage;
 pub mod scrub;
 pub mod session;

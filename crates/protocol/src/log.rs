@@ -68,6 +68,16 @@ pub enum Entry {
     Session(Box<SessionUpdate>),
     /// Restarts the scrub at full speed, because this member's recovery reported damage.
     Rescrub(NodeId),
+    /// Changes how many members a view needs.
+    Quorum(Quorum),
+}
+
+/// How many of a shard's members a view needs. See `node/replica/omission.rs`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Quorum {
+    #[default]
+    All,
+    AllButOne,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,6 +120,7 @@ impl Entry {
             | Entry::Fence { .. }
             | Entry::Session(_)
             | Entry::Rescrub(_)
+            | Entry::Quorum(_)
             | Entry::Scrubbed(_) => false,
         }
     }
@@ -191,6 +202,7 @@ pub struct Log {
     applied: BTreeMap<GatewayId, Applied>,
     scrub: Box<ScrubState>,
     fences: BTreeMap<VolumeId, Fences>,
+    quorum: Quorum,
 }
 
 impl Log {
@@ -200,6 +212,15 @@ impl Log {
 
     pub(crate) fn committed(&self) -> Position {
         self.tail.base
+    }
+
+    /// The committed quorum, and then those that the tail sets, in order.
+    pub(crate) fn quorums(&self) -> impl Iterator<Item = Quorum> {
+        let pending = self.tail.entries.iter().filter_map(|(_, entry)| match entry {
+            Entry::Quorum(quorum) => Some(*quorum),
+            _ => None,
+        });
+        std::iter::once(self.quorum).chain(pending)
     }
 
     pub(crate) fn tail(&self) -> &Tail {
@@ -330,6 +351,10 @@ impl Log {
             Entry::Rescrub(node) => {
                 self.scrub.restart_after_damage();
                 Some(Settled::Rescrub(node))
+            }
+            Entry::Quorum(quorum) => {
+                self.quorum = quorum;
+                None
             }
             Entry::Scrubbed(state) => {
                 self.scrub = state;

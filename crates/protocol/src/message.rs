@@ -19,6 +19,7 @@ use crate::node::Handover;
 use crate::session::Beat;
 use crate::status::Exposure;
 use crate::store::Digests;
+use crate::tables::Few;
 use crate::time::Instant;
 
 /// The most data that one request or one resync chunk carries.
@@ -74,12 +75,6 @@ pub enum Note {
     },
     Progress(Progress),
     Ruling(Box<Ruling>),
-
-    // Between a copy and the member that it reports to, beside `Report` and `Ruling`.
-    /// The copy now reports elsewhere.
-    Withdraw,
-    /// The node holds no copy of the group, so it cannot act as its proposer.
-    Decline,
 
     // Between the copies of a shard.
     /// `asks` for the receiver's in return.
@@ -170,6 +165,8 @@ pub struct Standing {
     pub stance: Stance,
     /// Whether its disk has no room for more data.
     pub full: bool,
+    /// Whether a witness that can decide is within its reach.
+    pub has_witness: bool,
 }
 
 /// Good for entering one view. A newer ticket says that its holder has left that view.
@@ -195,7 +192,23 @@ pub enum Stance {
         readiness: Readiness,
         credit: Credit,
         log_end: Position,
+        quorum: QuorumState,
+        /// The only member that it cannot work with, if the quorum allows it to go on without one.
+        suspect: Option<NodeId>,
+        /// The member that the view for which it offers its ticket must omit.
+        omits: Option<NodeId>,
+        /// The number that this view must have, if the member may be omitted from others.
+        next_view: Option<u32>,
     },
+}
+
+/// What a member's log says about how many members a view needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum QuorumState {
+    All,
+    /// A change is not known to be committed. The member may be omitted, but may omit no other.
+    Changing,
+    AllButOne,
 }
 
 /// How far a member's log can be believed.
@@ -222,6 +235,8 @@ pub enum Readiness {
 pub struct Opening {
     pub view: View,
     pub tickets: Vec<(NodeId, Ticket)>,
+    /// The members that may lack some of this log's committed entries, or will miss this view's.
+    pub omitted: Few<NodeId>,
     pub tail: Tail,
 }
 
@@ -320,6 +335,8 @@ pub enum ResyncNote {
     Deleted(BTreeSet<VolumeId>),
     /// The staged layer is complete, and this goes with it.
     Seal(Seal, Box<Handover>),
+    /// The joiner is a member that was omitted, and may take this sealed layer as its image at once.
+    Readmit(Seal),
 
     // From the joiner, each once it is durable. `room` is its free space.
     Begun {

@@ -77,38 +77,22 @@ pub enum Bug {
     LinearChecksum,
     /// One of four members goes on alone, although a new term may do without any one of them.
     LoneSurvivorOfFour,
-    /// A member's term does without a member that has not left the witness's term.
-    SkipTakeover,
     /// A standby witness does without a member that is still in the other witness's term.
     StandbySkipsMember,
-    /// A witness carries on from a term that it does not remember, such as one of an earlier run.
-    ContinueForgottenTerm,
-    /// A member's term may remove any members, and so decide between the sites.
-    MembersDecideSplit,
     /// A restarted member with no sibling believes its own disk while the other site is silent.
     TrustLoneDisk,
-    /// A member's term voids or inherits a witness's grant.
-    MemberSettlesWitnessGrant,
-    /// A copy serves under a member's grant that a later term may have voided.
-    ServeOnHearsay,
-    /// A copy takes its image for stale on hearing of a member's grant that a later term has voided.
-    StaleOnHearsay,
-    /// A witness inherits a grant that was built before it heard of a member's grant.
-    InheritOtherBranch,
-    /// One member goes on alone from a member's grant that no other knows to be in force.
-    LoneSurvivorOfMembersGrant,
-    /// A run carries its oath over to the witness's next term, although it was not trusted in the last.
-    ContinueUntrusted,
-    /// A term voids a member's grant on one node's word, and then keeps none of those that adopted it.
-    DropEveryAdopter,
-    /// A member's grant is voided although some of its members are unheard.
-    VoidUnheard,
-    /// A member's term goes on when a node that has restarted reports to it.
-    KeepTermAcrossRuns,
-    /// A witness takes a group back from one site, whichever term that site's nodes had left.
-    ReturnFromAnyTerm,
-    /// The same, but only if they had left this witness's last term, which never had a quorum.
-    ReturnFromUndecidedTerm,
+    /// Three members go on without the fourth, although its log does not say that they may.
+    OmitWithoutConsent,
+    /// Three members go on without waiting out the leases that they gave to the fourth.
+    OmitWithoutLeaseWait,
+    /// A view that may omit a member is numbered from the logs alone, with no promises.
+    ReuseViewNumber,
+    /// The witness leaves a shard to a member that may have been omitted.
+    KeepOmitted,
+    /// A restarted member is vouched for by one peer that may have been omitted.
+    TrustOmitted,
+    /// With no witness, one peer is enough to confirm a restarted member's configuration.
+    ConfirmByOnePeer,
     /// A group that needs both sites serves at each with only the witness's lease.
     ServeCrossedInSplit,
     /// A group that needs both sites serves with only another shard's lease, which no promotion ends.
@@ -155,10 +139,7 @@ impl Bug {
         Bug::IgnoreSuperblock,
         Bug::LinearChecksum,
         Bug::LoneSurvivorOfFour,
-        Bug::SkipTakeover,
         Bug::StandbySkipsMember,
-        Bug::ContinueForgottenTerm,
-        Bug::MembersDecideSplit,
         Bug::TrustLoneDisk,
         Bug::ServeCrossedInSplit,
         Bug::ServeCrossedAfterPromotion,

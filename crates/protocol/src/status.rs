@@ -47,6 +47,8 @@ pub struct CopyStatus {
     pub volumes: Vec<(VolumeId, u64)>,
     /// The committed fence state, for the volumes that have any.
     pub fences: Vec<(VolumeId, FenceStatus)>,
+    /// The members that this copy has gone on without, while no witness could remove them.
+    pub omitted: Vec<NodeId>,
     /// This shard's share, while its members lie in one site.
     pub at_risk: Exposure,
     /// The absent copies for which this one is the source.
@@ -229,7 +231,7 @@ pub enum Rule {
     Reissue,
     /// Every member had adopted it under an earlier term.
     Inherited,
-    /// No witness could be reached, so a member decided. Members do not report their reasons.
+    /// Some member could reach no witness, so the others went on without one that had failed.
     NoWitness,
     /// The operator's word.
     Promotion,

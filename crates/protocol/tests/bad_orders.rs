@@ -15,12 +15,7 @@ const NOW: Instant = Instant(0);
 const VOLUME: VolumeSpec = VolumeSpec { id: VolumeId(7), shard: ShardIndex(0), size: 4096 };
 
 fn node() -> Node {
-    let options = NodeOptions {
-        id: NodeId(0),
-        witnesses: vec![WitnessId(0)],
-        seed: 1,
-        wall: Default::default(),
-    };
+    let options = NodeOptions { id: NodeId(0), witnesses: vec![WitnessId(0)], seed: 1 };
     Node::new(options, Ledger::default(), Lsn(0), NOW)
 }
 

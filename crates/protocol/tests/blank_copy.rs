@@ -27,8 +27,7 @@ struct Pair {
 impl Pair {
     fn with_blank_copy() -> Pair {
         let now = Instant(0);
-        let options =
-            NodeOptions { id: NODE, witnesses: vec![WITNESS], seed: 1, wall: Default::default() };
+        let options = NodeOptions { id: NODE, witnesses: vec![WITNESS], seed: 1 };
         let mut node = Node::new(options, Ledger::default(), Lsn(0), now);
         let mut witness = Witness::new(WITNESS, 2, Vec::new(), now);
         node.handle(now, Event::Connected(Peer::Witness(WITNESS)));

@@ -62,8 +62,7 @@ fn survivor(steps: Vec<Step>) -> Ledger {
 /// What the survivor and an empty witness show, when the witness's disk hangs after one save.
 fn shown_after_restart(ledger: Ledger) -> [Exposure; 2] {
     let mut now = Instant(0);
-    let options =
-        NodeOptions { id: SURVIVOR, witnesses: vec![WITNESS], seed: 1, wall: Default::default() };
+    let options = NodeOptions { id: SURVIVOR, witnesses: vec![WITNESS], seed: 1 };
     let mut node = Node::new(options, ledger, Lsn(0), now);
     let mut witness = Witness::new(WITNESS, 2, Vec::new(), now);
     node.handle(now, Event::Connected(Peer::Witness(WITNESS)));

@@ -42,7 +42,7 @@ fn run_for_status(now: &mut Instant, witness: &mut Witness, disks: [Ledger; 2]) 
     let mut disks = disks.into_iter();
     let mut nodes = NODES.map(|id| {
         let seed = now.0 + u64::from(id.0);
-        let options = NodeOptions { id, witnesses: vec![WITNESS], seed, wall: Default::default() };
+        let options = NodeOptions { id, witnesses: vec![WITNESS], seed };
         let mut node = Node::new(options, disks.next().unwrap(), Lsn(0), *now);
         for peer in [Peer::Witness(WITNESS), Peer::Node(NodeId(1 - id.0))] {
             node.handle(*now, Event::Connected(peer));

@@ -5,15 +5,12 @@ use serde::{Deserialize, Serialize};
 use super::Ruling;
 use crate::config::{Config, Seal, Term};
 use crate::ids::NodeId;
-use crate::sabotage::{self, Bug};
 
 /// What a copy durably knows and has promised.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Allegiance {
     pub node: NodeId,
     pub sworn: Option<Term>,
-    /// The last witness's term that it swore to. It differs from `sworn` in a member's term.
-    pub witness_term: Option<Term>,
     /// The newest configuration known to have come into force.
     pub in_force: Option<Config>,
     /// A newer one, which may or may not have.
@@ -39,6 +36,8 @@ pub enum Pledge {
     InForce(Config),
     /// The log has turned out to be too old for a new view to bring it up to date.
     Resign,
+    /// A member that had resigned, or had an empty disk, takes its sealed layer as its image.
+    Readmit,
 }
 
 impl Allegiance {
@@ -48,15 +47,7 @@ impl Allegiance {
 
     pub fn blank(node: NodeId) -> Allegiance {
         let image = Image::Blank;
-        Allegiance {
-            node,
-            sworn: None,
-            witness_term: None,
-            in_force: None,
-            adopted: None,
-            image,
-            seal: None,
-        }
+        Allegiance { node, sworn: None, in_force: None, adopted: None, image, seal: None }
     }
 
     /// The configuration in force, if this copy is a member of it.
@@ -64,53 +55,17 @@ impl Allegiance {
         self.in_force.as_ref().filter(|_| self.image == Image::Current)
     }
 
-    /// Swearing to a witness that cannot hear every member would only disarm the one we have. The
-    /// caller passes a member's ruling on only while it can reach no witness.
+    /// Swearing to a witness that cannot hear every member would only disarm the one we have.
     pub fn swear(&self, ruling: &Ruling) -> Option<Pledge> {
         let worthwhile = ruling.hears_all
-            || ruling.term.is_a_members()
-            || self.witness_term.is_none_or(|last| last.proposer == ruling.term.proposer)
+            || self.sworn.is_none_or(|sworn| sworn.witness == ruling.term.witness)
             || ruling.grant.as_ref().is_some_and(|grant| self.is_promotion(grant));
         (Some(ruling.term) > self.sworn && worthwhile).then_some(Pledge::Swear(ruling.term))
     }
 
-    /// Whether `term` belongs to a witness other than the last one that this copy swore to.
-    pub fn is_change_of_witness(&self, term: Term) -> bool {
-        !term.is_a_members() && self.witness_term.is_some_and(|last| last.proposer != term.proposer)
-    }
-
     pub fn learn(&self, config: &Config) -> Option<Pledge> {
         let known = self.in_force.as_ref().map(|known| known.id);
-        let keeps_its_image = !config.has(self.node) && self.has_moved_past(config);
-        (Some(config.id) > known && !keeps_its_image).then(|| Pledge::InForce(config.clone()))
-    }
-
-    /// Whether it has adopted the grant of a later term that took `config`, a member's grant, for void.
-    /// That grant may come into force and rely on this image, so `config` must not make it stale.
-    fn has_moved_past(&self, config: &Config) -> bool {
-        let is_later = |grant: &Config| grant.id.era == config.id.era && grant.id > config.id;
-        self.image == Image::Current
-            && config.id.term.is_a_members()
-            && self.adopted.as_ref().is_some_and(is_later)
-            && !sabotage::active(Bug::StaleOnHearsay)
-    }
-
-    /// Whether `ruling` shows that what this copy has in force, or will once it has learned from the
-    /// ruling, is the newest configuration.
-    pub fn is_confirmed_by(&self, ruling: &Ruling) -> bool {
-        let [ours, theirs] =
-            [&self.in_force, &ruling.in_force].map(|it| it.as_ref().map(|it| it.id));
-        ruling.decides && theirs.is_some() && theirs >= ours
-    }
-
-    /// Whether this copy, on learning that `config` is in force, must be confirmed again before it
-    /// serves. It has told a later term only that it adopted a member's grant, and that term may have
-    /// voided the grant on the word of one old disk.
-    pub fn needs_confirmation_of(&self, config: &Config) -> bool {
-        config.has(self.node)
-            && config.id.term.is_a_members()
-            && self.sworn > Some(config.id.term)
-            && !sabotage::active(Bug::ServeOnHearsay)
+        (Some(config.id) > known).then(|| Pledge::InForce(config.clone()))
     }
 
     /// The grant that this copy should adopt. The caller first waits out its leases and, if it is
@@ -147,15 +102,11 @@ impl Allegiance {
 
     pub fn apply(&mut self, pledge: &Pledge) {
         match pledge {
-            Pledge::Swear(term) => {
-                self.sworn = Some(*term);
-                if !term.is_a_members() {
-                    self.witness_term = Some(*term);
-                }
-            }
+            Pledge::Swear(term) => self.sworn = Some(*term),
             Pledge::Adopt(config) => self.adopted = Some(config.clone()),
             Pledge::InForce(config) => self.come_under(config),
             Pledge::Resign => self.image = Image::Stale,
+            Pledge::Readmit => (self.image, self.seal) = (Image::Current, None),
         }
     }
 
@@ -164,7 +115,7 @@ impl Allegiance {
         let admitted = self.is_admitted_by(config);
         // A configuration that names us cannot be in force unless we adopted it. If we do not
         // remember doing so, the disk has been rolled back.
-        let adopted = self.adopted.as_ref() == Some(config) || self.has_moved_past(config);
+        let adopted = self.adopted.as_ref() == Some(config);
         let complete = self.image == Image::Current
             || admitted
             || self.is_promotion(config)

@@ -9,9 +9,6 @@
 //! quorum, so those oaths reveal anything that an older term could have put in force. The witness's
 //! own disk is only a lower bound: a restart, an old disk, an empty disk and a standby are one case.
 //!
-//! While no witness can be reached, a group with two copies in a site has one of its members take the
-//! witness's part, with stricter quorums.
-//!
 //! [`Allegiance`] is a copy's side and [`Case`] is the witness's. Neither knows of time, logs or
 //! connections, so that `tests/membership_model` can explore them exhaustively.
 
@@ -26,7 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use self::allegiance::{Allegiance, Image, Pledge};
 pub use self::case::{Case, Circumstances, Patience, Promotion, PromotionRefused, Vouchers};
 pub use self::convoy::{Backlog, Convoy};
-pub use self::quorum::Takeover;
+pub use self::quorum::Omissions;
 pub use self::rearrange::Wish;
 use crate::config::{Config, ConfigId, Reach, Seal, Term};
 use crate::ids::{Boot, NodeId, newtype};
@@ -45,13 +42,13 @@ pub struct Report {
     pub seat: Seat,
     pub boot: Boot,
     pub sworn: Option<Term>,
-    pub takeover: Takeover,
     /// Whether its node knows of only one witness, or else this run has heard a witness decide and has
     /// sworn to no other since.
     pub has_sole_witness: bool,
     pub in_force: Option<Config>,
     pub adopted: Option<Config>,
     pub fitness: Fitness,
+    pub omissions: Omissions,
     /// Whether it is known to have lost journal records that had been durable.
     pub damaged: bool,
     /// The end of its log. A trusted member's never rests, so it gives what was committed when it
@@ -88,7 +85,7 @@ pub enum Fitness {
     Unvouched,
     /// A member whose disk may be old, and that only an operator can vouch for.
     Doubtful,
-    /// A member that holds every acknowledged write.
+    /// A member that holds every acknowledged write, unless it has been [omitted](Omissions).
     Trusted,
 }
 

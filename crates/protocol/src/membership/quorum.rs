@@ -1,77 +1,68 @@
-//! How many members a change of configuration needs, and how many a new term must hear.
+//! How many members a change of configuration must keep, and how many a new term must hear.
 //!
-//! The two sets must intersect, as in Flexible Paxos, and they must do so even if one disk has been
-//! rolled back. `journal/two-faults.md` derives the rules, and shows that they cannot be relaxed.
-//!
-//! | Proposer | A change keeps                            | A new term hears                         |
-//! |----------|-------------------------------------------|------------------------------------------|
-//! | Witness  | A member of each shard, and two in all if | So many that the rest could not have     |
-//! |          | each site has two                         | formed a configuration by themselves     |
-//! | Member   | All but one, and each shard in both sites | All, or all but one after a [`Takeover`] |
+//! The two sets must intersect, as in Flexible Paxos. A change keeps a member of every shard, and two
+//! members in all if each site has two. A new term hears so many members that the rest could not have
+//! formed a configuration by themselves. `journal/two-faults.md` shows that neither can be relaxed.
 
 use serde::{Deserialize, Serialize};
 
-use crate::config::{Config, ProposerId, Term};
-use crate::ids::{NodeId, Site};
+use super::{Fitness, Report};
+use crate::config::Config;
+use crate::ids::{NodeId, ShardIndex, Site};
 use crate::layout::Seat;
 use crate::sabotage::{self, Bug};
 use crate::tables::Few;
 
+/// What a member knows about writes that were committed without every member of its shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Omissions {
+    /// Whether its log lets the other members commit without it, so that it may lack acknowledged
+    /// writes. At most one member does at a time.
+    pub may_be_omitted: bool,
+    /// The members that it knows to have been omitted, and not to have caught up.
+    pub omitted: Few<NodeId>,
+}
+
+impl Omissions {
+    /// Whether a member of `shard` that knows this may accept `next` as the successor of `base`. Two
+    /// members that both accept have not omitted each other, so both have every acknowledged write.
+    pub fn allow(&self, base: &Config, next: &Config, shard: ShardIndex) -> bool {
+        let kept = || base.members_of(shard).filter(|seat| next.has(seat.node));
+        sabotage::active(Bug::KeepOmitted)
+            || (kept().all(|seat| !self.omitted.contains(&seat.node))
+                && (!self.may_be_omitted || kept().count() >= 2))
+    }
+}
+
 impl Config {
+    /// Whether each site has two members of `shard`, so that any three of them span both sites.
+    pub fn has_two_a_site(&self, shard: ShardIndex) -> bool {
+        let count = |site| self.members_of(shard).filter(|seat| seat.site == site).count();
+        Site::BOTH.into_iter().all(|site| count(site) >= 2)
+    }
+
     /// Whether the members that are `kept` could form the next configuration by themselves.
     pub(crate) fn could_go_on_with(&self, kept: impl Fn(NodeId) -> bool) -> bool {
         let kept: Few<Seat, 4> = self.members.iter().copied().filter(|it| kept(it.node)).collect();
-        kept.len() >= self.fewest_kept() && self.is_covered_by(&kept, |_| true)
+        let may_be_alone = kept.first().is_some_and(|seat| !self.has_two_a_site(seat.shard));
+        (kept.len() >= 2 || may_be_alone) && self.is_covered_by(&kept, |_| true)
     }
 
-    /// Where each site has two members, no member may go on alone. A new term can then do without
-    /// any one of them.
-    fn fewest_kept(&self) -> usize {
-        let count = |site| self.members.iter().filter(|seat| seat.site == site).count();
-        if Site::BOTH.into_iter().all(|site| count(site) >= 2) { 2 } else { 1 }
-    }
-
-    /// Whether a member acts as the proposer while no witness can be reached. Two copies are not
-    /// enough for that, since neither could outvote the other.
-    pub fn has_spare_member(&self) -> bool {
-        self.exposed.is_empty()
-            && self.members.iter().any(|seat| self.members_of(seat.shard).count() > 2)
-    }
-
-    /// Whether a member that acts as the proposer may reduce the members to `kept`. It never decides
-    /// between the sites, and leaves no write at one site only.
-    pub(crate) fn member_may_keep(&self, kept: &[Seat]) -> bool {
-        let is_removed = |node| kept.iter().all(|seat| seat.node != node);
-        sabotage::active(Bug::MembersDecideSplit)
-            || (self.members.iter().filter(|seat| is_removed(seat.node)).count() <= 1
-                && !self.could_go_on_with(is_removed)
-                && Site::BOTH
-                    .into_iter()
-                    .all(|site| self.is_covered_by(kept, |it| it.site == site)))
-    }
-}
-
-/// What one run of a node knows about its members having taken over from the witness.
-///
-/// It is never written to disk, so a disk that has been rolled back cannot bring an old value back.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Takeover {
-    #[default]
-    None,
-    /// A member's term has gathered its quorum, so every member has durably left the witness's term,
-    /// which is given here. This copy has sworn to no witness since.
-    Complete(Option<Term>),
-    /// As [`Takeover::Complete`], except that its present oath is the first to a witness since.
-    Ending(Option<Term>),
-}
-
-impl Takeover {
-    /// The state after the copy has sworn to `term`.
-    pub fn after_oath(self, term: Term) -> Takeover {
-        match (self, term.proposer) {
-            (Takeover::Complete(_), ProposerId::Member(_)) => self,
-            (Takeover::Complete(left), ProposerId::Witness(_)) => Takeover::Ending(left),
-            _ => Takeover::None,
-        }
+    /// Whether the reports show that `kept` hold every acknowledged write. Each shard needs one trusted
+    /// member that cannot have been omitted, or else two trusted members.
+    pub(super) fn is_current_in<'a>(
+        &self,
+        kept: &[Seat],
+        report: impl Fn(NodeId) -> Option<&'a Report>,
+    ) -> bool {
+        self.members.iter().all(|member| {
+            let reports = kept.iter().filter(|it| it.shard == member.shard);
+            let reports = reports.filter_map(|seat| report(seat.node));
+            let trusted: Few<_, 4> = reports.filter(|it| it.fitness == Fitness::Trusted).collect();
+            trusted.len() >= 2
+                || trusted.iter().any(|report| {
+                    !report.omissions.may_be_omitted || sabotage::active(Bug::KeepOmitted)
+                })
+        })
     }
 }

@@ -4,7 +4,6 @@ use super::{GivenUp, Record};
 use crate::ids::{GroupId, Lsn, NodeId, VolumeId, WitnessId, newtype};
 use crate::layout::{InvalidLayout, Layout, ResyncLimit};
 use crate::store::{Answer, QueryId, StoreOp};
-use crate::time::WallTime;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -12,8 +11,6 @@ pub struct NodeOptions {
     pub witnesses: Vec<WitnessId>,
     /// Fresh at every start. All of the node's randomness comes from it.
     pub seed: u64,
-    /// The time of day at the start. It is only for reports.
-    pub wall: WallTime,
 }
 
 newtype! {

@@ -21,7 +21,7 @@ use crate::message::Basis;
 use crate::scrub::Rescrub;
 use crate::status::Exposure;
 use crate::store::{Change, Unencoded};
-use crate::tables::Map;
+use crate::tables::{Few, Map};
 
 /// One record of the journal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +52,10 @@ pub enum Step {
     /// Good sectors from another member, in place of ones that failed their checksum.
     Mend(VolumeId, Vec<Piece>),
     Missed(NodeId, MissedStep),
+    /// These members, and no others, have been omitted from a view and may not have caught up.
+    Omit(Few<NodeId>),
+    /// It will offer no ticket for a view with this number again, nor for a lower one.
+    PromiseView(u32),
     Staging(StagingStep),
     /// The log has turned out to be short of the witness's voucher, so it has lost entries.
     FellShort,
@@ -196,6 +200,10 @@ pub(super) struct Copy {
     pub(super) deposed: bool,
     /// What each absent copy has missed. Boxed, since a tree makes room for eleven at once.
     pub(super) missed: BTreeMap<NodeId, Box<Missed>>,
+    /// The members that are known to have been omitted from a view. Each has a dirty map too.
+    pub(super) omitted: Few<NodeId>,
+    /// The last [`Step::PromiseView`].
+    pub(super) promised_view: u32,
     pub(super) staging: Option<Staging>,
     /// The entries that the latest commit refused, for the lead that has to answer them.
     #[serde(skip)]
@@ -253,6 +261,8 @@ impl Copy {
             at_risk: AtRisk::default(),
             deposed: false,
             missed: BTreeMap::new(),
+            omitted: Few::new(),
+            promised_view: 0,
             staging: None,
             refused: Vec::new(),
         })
@@ -269,6 +279,12 @@ impl Copy {
                     self.damage.adopt();
                     self.allegiance.apply(pledge);
                 }
+                pledge @ Pledge::Readmit => {
+                    self.damage.adopt();
+                    self.admit_staged(changes);
+                    self.allegiance.apply(pledge);
+                    self.omitted.clear();
+                }
                 pledge => self.allegiance.apply(pledge),
             },
             Step::Probe => {}
@@ -282,7 +298,22 @@ impl Copy {
             Step::Missed(node, step) => {
                 self.missed.entry(*node).or_default().apply(step, &self.log)
             }
+            Step::PromiseView(number) => self.promised_view = *number,
+            Step::Omit(members) => {
+                let before = std::mem::replace(&mut self.omitted, members.clone());
+                self.missed.retain(|node, _| members.contains(node) || !before.contains(node));
+                members.iter().for_each(|node| self.track_writes_missed_by(*node));
+            }
             Step::Staging(step) => self.stage(step, changes),
+        }
+    }
+
+    /// Starts a dirty map for a copy that has everything committed so far, unless it has one already.
+    /// If the copy turns out to have less, the resync compares the images instead.
+    fn track_writes_missed_by(&mut self, node: NodeId) {
+        if self.layout.wants(node) {
+            let basis = Basis::Log(self.era, self.log.committed());
+            self.missed.entry(node).or_insert_with(|| Box::new(Missed::since(basis)));
         }
     }
 
@@ -319,6 +350,8 @@ impl Copy {
         let current = self.allegiance.image == Image::Current;
         self.deposed = !current
             && (self.deposed || before.as_ref().is_some_and(|it| it.id.era != config.id.era));
+        // It adopts no configuration that keeps a member which it knows to have been omitted.
+        self.omitted.clear();
         if !current {
             return self.missed.clear();
         }
@@ -334,12 +367,9 @@ impl Copy {
             self.at_risk = AtRisk { after, total: Exposure::default() };
         }
         self.missed.retain(|node, _| before.is_some() && !config.has(*node));
-        // Whatever is committed here is durable at those who have just been removed.
-        let basis = Basis::Log(self.era, self.log.committed());
-        let former = before.iter().flat_map(|before| before.members_of(self.seat.shard));
-        for removed in former.filter(|seat| !config.has(seat.node) && self.layout.wants(seat.node))
-        {
-            self.missed.insert(removed.node, Box::new(Missed::since(basis)));
+        let former = before.iter().flat_map(|before| before.members_of(shard));
+        for removed in former.filter(|seat| !config.has(seat.node)) {
+            self.track_writes_missed_by(removed.node);
         }
     }
 }

@@ -72,6 +72,12 @@ impl Mate {
         self.spent.is_none_or(|spent| ticket.supersedes(spent)).then_some(ticket)
     }
 
+    /// When it can no longer be serving in our last view. One that has sent a new ticket has left
+    /// that view, and so has handed its leases back.
+    pub(super) fn fenced_at(&self) -> Instant {
+        if self.fresh_ticket().is_some() { Instant::default() } else { self.leased_until }
+    }
+
     pub(super) fn reached_in(&self, view: View) -> Option<Reached> {
         self.reached.filter(|(theirs, _)| *theirs == view).map(|(_, reached)| reached)
     }
@@ -167,10 +173,6 @@ impl Mates {
         self.all.iter().filter(|mate| config.has(mate.seat.node))
     }
 
-    pub(super) fn fit_members<'a>(&'a self, config: &'a Config) -> impl Iterator<Item = &'a Mate> {
-        self.members(config).filter(|mate| mate.stance(config) != Some(Stance::Out))
-    }
-
     /// Notes the leases outstanding as a view ends. Later ones do not cover that view.
     pub(super) fn close_leases(&mut self, cx: &Cx) {
         for mate in &mut self.all {
@@ -181,9 +183,7 @@ impl Mates {
     /// When the members that `grant` removes from `config` can no longer serve.
     pub(super) fn fenced_at(&self, config: &Config, grant: &Config) -> Instant {
         let removed = self.members(config).filter(|mate| !grant.has(mate.seat.node));
-        // One that has sent a new ticket has left the view, and so handed its leases back.
-        let holders = removed.filter(|mate| mate.fresh_ticket().is_none());
-        holders.map(|mate| mate.leased_until).max().unwrap_or_default()
+        removed.map(Mate::fenced_at).max().unwrap_or_default()
     }
 
     pub(super) fn met(&self, config: &Config) -> Few<(NodeId, Boot)> {

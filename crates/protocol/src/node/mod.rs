@@ -11,7 +11,6 @@ mod host;
 mod interface;
 mod ledger;
 mod mates;
-mod member_proposer;
 mod other_shards;
 mod petition;
 mod replica;
@@ -176,9 +175,6 @@ impl Node {
             }
             (Peer::Gateway(_), Note::Request(id, _)) if !known => {
                 self.host.sessions.send(peer, group, Note::Reply(id, Reply::Retry));
-            }
-            (Peer::Node(_), Note::Report(..)) if !known => {
-                self.host.sessions.send(peer, group, Note::Decline);
             }
             (Peer::Node(_), Note::Probe) => self.host.sessions.send(peer, group, Note::Receipt),
             (Peer::Node(node), Note::Receipt) => self.host.resync.handle_receipt(now, node),

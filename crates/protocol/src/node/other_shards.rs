@@ -1,6 +1,6 @@
 //! Connections to the copies of a group's other shards.
 //!
-//! Shards have nothing to say to one another while the witness speaks for the group, so these
+//! Shards have nothing to say to one another while one site has them all, so these
 //! connections are opened only when they are needed.
 
 use super::host::Cx;

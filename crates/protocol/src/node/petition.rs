@@ -1,16 +1,16 @@
-//! A replica's dealings with the witnesses, and with the member that stands in for them.
+//! A replica's dealings with the witnesses.
 
 use std::time::Duration;
 
 use super::host::Cx;
 use super::ledger::Step;
-use crate::config::{Config, Era, ProposerId, Reach, Term};
-use crate::ids::{Lsn, NodeId, Peer, WitnessId};
+use crate::config::{Config, Era, Reach, Term};
+use crate::ids::{Lsn, Peer, WitnessId};
 use crate::log::Index;
-use crate::membership::{Pledge, Poll, Report, Ruling, Takeover};
+use crate::membership::{Pledge, Poll, Report, Ruling};
 use crate::message::{Note, Progress};
 use crate::status::Exposure;
-use crate::tables::{Few, FewMap};
+use crate::tables::FewMap;
 use crate::time::Instant;
 
 /// How long our witness may be silent before we also turn to the others.
@@ -26,8 +26,11 @@ const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
 pub(super) struct Petition {
     /// The latest ruling of the term that we are sworn to, on the present connection.
     ruling: Option<Ruling>,
-    /// Whether a proposer that can decide has told this run what is in force.
+    /// Whether this run knows that its configuration is the newest, from a witness that can decide or
+    /// from all the other members.
     confirmed: bool,
+    /// Whether this run has heard a witness decide, and has sworn to no other since.
+    witness_has_decided: bool,
     /// The furthest that a witness that can decide has said the log reached. It outlasts the connection.
     voucher: Option<(Era, Option<Index>)>,
     /// Since when our own witness has been unable to decide.
@@ -39,16 +42,7 @@ pub(super) struct Petition {
     committed: Reach,
     /// A report speaks only of what is durable, so none goes out before this is.
     pledged: Lsn,
-    reported: FewMap<ProposerId, Report, 1>,
-    takeover: Takeover,
-    /// Whether this run has had time to reach a witness, and has not.
-    waited_for_witness: bool,
-    /// Whether this run has heard a witness decide, and has sworn to no other since.
-    witness_has_decided: bool,
-    /// The member that we report to while no witness can be reached.
-    member: Option<NodeId>,
-    /// Members that have said on their present connections that they do not know the group.
-    declined: Few<NodeId>,
+    reported: FewMap<WitnessId, Report, 1>,
     progress: Option<Progress>,
     next_progress: Instant,
 }
@@ -58,6 +52,7 @@ impl Petition {
         Petition {
             ruling: None,
             confirmed: false,
+            witness_has_decided: false,
             voucher: None,
             undecided_since: None,
             highest_term: None,
@@ -65,11 +60,6 @@ impl Petition {
             committed: Reach::default(),
             pledged: Lsn(0),
             reported: FewMap::default(),
-            takeover: Takeover::None,
-            waited_for_witness: false,
-            witness_has_decided: false,
-            member: None,
-            declined: Few::new(),
             progress: None,
             next_progress: Instant(0),
         }
@@ -79,7 +69,7 @@ impl Petition {
         self.ruling.as_ref()
     }
 
-    /// The ruling, if it comes from a proposer that can decide and has `config` in force.
+    /// The ruling, if it comes from a witness that can decide and has `config` in force.
     pub(super) fn ruling_on(&self, config: &Config) -> Option<&Ruling> {
         let agrees = |ruling: &Ruling| ruling.in_force.as_ref().is_some_and(|c| c.id == config.id);
         self.ruling().filter(|ruling| ruling.decides && agrees(ruling))
@@ -89,17 +79,23 @@ impl Petition {
         self.confirmed
     }
 
+    pub(super) fn confirm(&mut self) {
+        self.confirmed = true;
+    }
+
+    /// Whether a witness that can decide is within reach.
+    pub(super) fn has_witness(&self) -> bool {
+        self.ruling().is_some_and(|ruling| ruling.decides)
+    }
+
+    /// Whether no other witness can still be deciding with this copy's peers.
+    pub(super) fn has_sole_witness(&self, cx: &Cx) -> bool {
+        self.witness_has_decided || cx.host.witnesses.len() == 1
+    }
+
     /// What the witnesses know of how far the log got in `era`, once one of them has spoken.
     pub(super) fn voucher(&self, era: Era) -> Option<Option<Index>> {
         self.voucher.filter(|(theirs, _)| *theirs == era).map(|(_, reached)| reached)
-    }
-
-    pub(super) fn takeover(&self) -> Takeover {
-        self.takeover
-    }
-
-    pub(super) fn has_sole_witness(&self, cx: &Cx) -> bool {
-        self.witness_has_decided || cx.host.witnesses.len() == 1
     }
 
     pub(super) fn answered(&self) -> Poll {
@@ -121,16 +117,10 @@ impl Petition {
 
     pub(super) fn pledge(&mut self, cx: &mut Cx, pledge: Pledge) {
         if let Pledge::Swear(term) = pledge {
-            self.takeover = self.takeover.after_oath(term);
-            self.witness_has_decided &= !cx.copy.allegiance.is_change_of_witness(term);
+            self.witness_has_decided &=
+                cx.copy.allegiance.sworn.is_some_and(|last| last.witness == term.witness);
             (self.ruling, self.undecided_since, self.answered) = (None, None, Poll(0));
             self.repeat_progress();
-        }
-        if let Pledge::InForce(config) = &pledge
-            && cx.copy.allegiance.needs_confirmation_of(config)
-            && self.ruling_on(config).is_none()
-        {
-            self.confirmed = false;
         }
         self.pledged = cx.record_and_wait(Step::Pledge(Box::new(pledge)));
     }
@@ -139,34 +129,23 @@ impl Petition {
     pub(super) fn hear(
         &mut self,
         cx: &mut Cx,
-        from: ProposerId,
+        from: WitnessId,
         mut ruling: Ruling,
     ) -> Option<Config> {
-        let is_asked =
-            from.witness().is_some() || Some(from) == self.member.map(ProposerId::Member);
-        if !is_asked || ruling.term.proposer != from {
-            return None;
-        }
         if let Some(config) = &mut ruling.in_force {
             config.share_with(cx.copy.allegiance.in_force.as_ref());
             config.share_with(cx.copy.allegiance.adopted.as_ref());
         }
-        self.highest_term = self.highest_term.max(from.witness().map(|_| ruling.term));
+        self.highest_term = self.highest_term.max(Some(ruling.term));
         if let Some(oath) = cx.copy.allegiance.swear(&ruling) {
             self.pledge(cx, oath);
         }
-        let sworn = cx.copy.allegiance.sworn.filter(|sworn| sworn.proposer == from)?;
+        let sworn = cx.copy.allegiance.sworn.filter(|sworn| sworn.witness == from)?;
         self.ruling = Some(ruling).filter(|ruling| ruling.term == sworn);
-        let confirms = self.ruling().is_some_and(|it| cx.copy.allegiance.is_confirmed_by(it));
-        let Ruling { poll, in_force, voucher, .. } = self.ruling.clone()?;
-        if let Some(config) = in_force.as_ref().filter(|_| confirms) {
-            self.confirmed = true;
-            if sworn.is_a_members() {
-                self.takeover = Takeover::Complete(cx.copy.allegiance.witness_term);
-            } else {
-                self.witness_has_decided = true;
-                self.voucher = self.voucher.max(Some((config.id.era, voucher)));
-            }
+        let Ruling { decides, poll, in_force, voucher, .. } = self.ruling.clone()?;
+        if let Some(config) = in_force.as_ref().filter(|_| decides) {
+            (self.confirmed, self.witness_has_decided) = (true, true);
+            self.voucher = self.voucher.max(Some((config.id.era, voucher)));
         }
         if poll > self.answered {
             self.answered = poll;
@@ -176,96 +155,39 @@ impl Petition {
         in_force
     }
 
-    /// Forgets what was said to and by a proposer, whose connection has ended or is no longer used.
-    pub(super) fn lose(&mut self, proposer: ProposerId) {
-        self.reported.remove(proposer);
-        self.ruling.take_if(|ruling| ruling.term.proposer == proposer);
-        self.declined.retain(|node| ProposerId::Member(*node) != proposer);
+    pub(super) fn lose(&mut self, witness: WitnessId) {
+        self.reported.remove(witness);
+        self.ruling.take_if(|ruling| ruling.term.witness == witness);
     }
 
-    pub(super) fn handle_decline(&mut self, node: NodeId) {
-        if self.member == Some(node) && !self.declined.contains(&node) {
-            self.declined.push(node);
-        }
-    }
-
-    /// Gives a node that has just started time to reach a witness. It must not wait for ever, because
-    /// members that lost it and the witness together cannot take over until it reports to them.
-    pub(super) fn wait_for_witness(&mut self, cx: &mut Cx) {
-        let is_waiting =
-            !self.confirmed && !self.waited_for_witness && !cx.host.reaches_a_witness();
-        if is_waiting && cx.membership().is_some_and(Config::has_spare_member) {
-            self.waited_for_witness = cx.has_passed(cx.host.sessions.awake_since() + SILENCE);
-        }
-    }
-
-    /// Whether a member should act as the proposer. A node that has only just started first waits
-    /// for a witness, unless it has a sign that the members have taken over.
-    pub(super) fn needs_member(&self, cx: &Cx) -> bool {
-        let allegiance = &cx.copy.allegiance;
-        !cx.host.reaches_a_witness()
-            && (self.confirmed
-                || self.waited_for_witness
-                || allegiance.sworn.is_some_and(Term::is_a_members))
-            && allegiance.in_force.as_ref().is_some_and(Config::has_spare_member)
-    }
-
-    /// The member to report to: the first within reach, so that all who reach it agree.
-    pub(super) fn best_member(&self, cx: &Cx) -> Option<NodeId> {
-        let config = cx.copy.allegiance.in_force.as_ref().filter(|_| self.needs_member(cx))?;
-        let is_in_reach = |node| node == cx.host.id || cx.host.sessions.is_up(Peer::Node(node));
-        let mut members = config.members.iter().map(|seat| seat.node);
-        members.find(|node| is_in_reach(*node) && !self.declined.contains(node))
-    }
-
-    /// Reports to `member` from now on. Returns the member that this replaces, which must be told.
-    pub(super) fn turn_to(&mut self, member: Option<NodeId>) -> Option<NodeId> {
-        let former =
-            std::mem::replace(&mut self.member, member).filter(|it| Some(*it) != member)?;
-        self.reported.remove(ProposerId::Member(former));
-        self.ruling.take_if(|ruling| ruling.term.proposer == ProposerId::Member(former));
-        Some(former)
-    }
-
-    /// Sends `report` wherever it is news. Returns true if that includes this node's own proposer,
-    /// to which the caller must hand it.
-    pub(super) fn report(&mut self, cx: &mut Cx, report: &Report) -> bool {
-        let own = cx.copy.allegiance.witness_term.and_then(|term| term.proposer.witness());
-        let own = own.or(cx.host.witnesses.first().copied());
+    /// Sends `report` wherever it is news.
+    pub(super) fn report(&mut self, cx: &mut Cx, report: &Report) {
+        let own = report.sworn.map(|sworn| sworn.witness).or(cx.host.witnesses.first().copied());
         let turning = cx.host.witnesses.len() > 1 && self.has_lost_faith(cx, own)
             || own.is_some_and(|own| !cx.host.witnesses.contains(&own));
         let successor = self.successor(cx);
-        let is_wanted = |witness: &WitnessId| {
-            (turning || [own, successor].contains(&Some(*witness)))
-                && cx.host.sessions.is_up(Peer::Witness(*witness))
-        };
-        let witnesses = cx.host.witnesses.iter().copied().filter(is_wanted);
-        let mut proposers: Few<_> = witnesses.map(ProposerId::Witness).collect();
-        proposers.extend(self.member.map(ProposerId::Member));
-        proposers.retain(|proposer| self.reported.get(*proposer) != Some(report));
-        for proposer in &proposers {
-            self.reported.insert(*proposer, report.clone());
-            let peer = match *proposer {
-                ProposerId::Witness(witness) => Peer::Witness(witness),
-                ProposerId::Member(node) if node == cx.host.id => continue,
-                ProposerId::Member(node) => Peer::Node(node),
-            };
-            let note = Note::Report(cx.copy.layout.key, Box::new(report.clone()));
-            cx.host.sessions.send(peer, cx.group, note);
+        for witness in &cx.host.witnesses {
+            let peer = Peer::Witness(*witness);
+            let wanted = turning || [own, successor].contains(&Some(*witness));
+            let addressed = wanted && cx.host.sessions.is_up(peer);
+            if addressed && self.reported.get(*witness) != Some(report) {
+                let note = Note::Report(cx.copy.layout.key, Box::new(report.clone()));
+                cx.host.sessions.send(peer, cx.group, note);
+                self.reported.insert(*witness, report.clone());
+            }
         }
-        proposers.contains(&ProposerId::Member(cx.host.id))
     }
 
     /// The witness that the members may have gone to before they were lost. A copy that is out
     /// reports there as well, since a promotion needs one witness to hear all of a site's images.
     fn successor(&self, cx: &Cx) -> Option<WitnessId> {
         let ruling = self.ruling().filter(|it| !it.hears_all && cx.membership().is_none())?;
-        self.highest_term.filter(|term| *term > ruling.term)?.proposer.witness()
+        self.highest_term.filter(|term| *term > ruling.term).map(|term| term.witness)
     }
 
     fn has_lost_faith(&mut self, cx: &mut Cx, own: Option<WitnessId>) -> bool {
         let Some(own) = own.map(Peer::Witness) else { return false };
-        if self.ruling().is_some_and(|ruling| ruling.decides) {
+        if self.has_witness() {
             self.undecided_since = None;
             return false;
         }

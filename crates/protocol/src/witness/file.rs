@@ -1,12 +1,22 @@
 //! What a witness holds for one group: the case, its docket, its timer, and what each copy was told.
 
+use std::time::Duration;
+
 use super::{Docket, SaveId};
+use crate::config::Term;
 use crate::ids::{GroupId, NodeId, Peer};
-use crate::membership::{Case, Ruling};
+use crate::membership::{Case, Patience, Poll, Ruling};
 use crate::message::{Note, Progress};
-use crate::phase_timer::PhaseTimer;
 use crate::session::Sessions;
 use crate::tables::FewMap;
+use crate::time::Instant;
+
+/// How long the preferred site has to answer a poll once the other has complained of it.
+const HEAD_START: Duration = Duration::from_millis(700);
+
+/// How long a poll or a grant may wait for a member that is connected. A hung disk falls silent
+/// sooner, so a slow one is never taken for it.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct File {
@@ -16,7 +26,8 @@ pub(super) struct File {
     pub(super) save: SaveId,
     /// Until that is durable no ruling goes out, and status shows this older docket.
     pub(super) shown: Option<Option<Docket>>,
-    pub(super) timer: PhaseTimer,
+    /// The poll or grant that is being timed, and when it began.
+    timed: Option<((Term, Poll, u32), Instant)>,
     /// The last ruling sent on each open connection.
     pub(super) told: FewMap<NodeId, Ruling>,
 }
@@ -36,6 +47,27 @@ impl File {
             return true;
         }
         docket.note(node, progress)
+    }
+
+    fn waiting_since(&self, awake_since: Instant) -> Option<Instant> {
+        let timed = self.timed.filter(|(awaited, _)| Some(*awaited) == self.case.awaited());
+        timed.map(|(_, since)| since.max(awake_since))
+    }
+
+    pub(super) fn patience(&self, now: Instant, awake_since: Instant) -> Patience {
+        match self.waiting_since(awake_since).map(|since| now.since(since)) {
+            Some(waited) if waited >= PATIENCE => Patience::Spent,
+            Some(waited) if waited >= HEAD_START => Patience::Thin,
+            _ => Patience::Fresh,
+        }
+    }
+
+    /// Times whatever the case waits for, and returns when its patience next changes.
+    pub(super) fn time(&mut self, now: Instant, awake_since: Instant) -> Option<Instant> {
+        let since = self.waiting_since(awake_since).unwrap_or(now);
+        self.timed = self.case.awaited().map(|awaited| (awaited, since));
+        self.timed?;
+        [since + HEAD_START, since + PATIENCE].into_iter().find(|alarm| *alarm > now)
     }
 
     /// The ruling that is due cannot be saved, so the members had better try a standby.

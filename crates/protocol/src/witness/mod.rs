@@ -12,7 +12,7 @@ pub use self::docket::Docket;
 use self::file::File;
 use self::saves::Saves;
 use crate::alarms::Alarms;
-use crate::config::{Era, ProposerId};
+use crate::config::Era;
 use crate::dice::Dice;
 use crate::ids::{GroupId, NodeId, Peer, WitnessId, newtype};
 use crate::machine::GROUPS_PER_POLL;
@@ -224,16 +224,15 @@ impl Witness {
         act: impl FnOnce(&mut Case, &Circumstances) -> T,
     ) -> Option<T> {
         let connected = &|node| self.sessions.is_up(Peer::Node(node));
-        let (proposer, nonce, wall) = (ProposerId::Witness(self.id), self.dice.narrow(), self.wall);
+        let (witness, nonce, wall) = (self.id, self.dice.narrow(), self.wall);
         let File { case, docket, .. } = &mut **self.files.get_mut(&group)?;
         let vouchers = &|node| docket.as_ref()?.reach(node);
-        Some(act(case, &Circumstances { proposer, nonce, wall, connected, vouchers, patience }))
+        Some(act(case, &Circumstances { witness, nonce, wall, connected, vouchers, patience }))
     }
 
     fn advance(&mut self, now: Instant, group: GroupId) -> Option<()> {
         self.files.get_mut(&group)?.case.hold_admissions(self.disk_is_slow);
-        let File { case, timer, .. } = &**self.files.get(&group)?;
-        let patience = timer.patience(case, now, self.sessions.awake_since());
+        let patience = self.files.get(&group)?.patience(now, self.sessions.awake_since());
         if sabotage::active(Bug::JoinerClaims) {
             self.consider(group, patience, |case, circumstances| {
                 let survivor = case.in_force()?.sole_site().filter(|_| case.awaited().is_none())?;
@@ -247,7 +246,7 @@ impl Witness {
         }
         let rule = self.consider(group, patience, Case::deliberate)?;
         let file = self.files.get_mut(&group)?;
-        match file.timer.follow(&file.case, now, self.sessions.awake_since()) {
+        match file.time(now, self.sessions.awake_since()) {
             Some(alarm) => self.alarms.set(group, alarm),
             None => self.alarms.cancel(group),
         }

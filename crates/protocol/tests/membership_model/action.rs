@@ -4,51 +4,42 @@
 //! present one. It may come at any moment or never, which loses and postpones messages for free.
 //! Only a message that arrives after its sender has moved on has to be held in the world.
 
-use twinsite_protocol::config::ProposerId;
-use twinsite_protocol::ids::{NodeId, ShardIndex, WitnessId};
-use twinsite_protocol::layout::Seat;
+use twinsite_protocol::ids::{NodeId, WitnessId};
 
 use crate::node::NodeDisk;
-use crate::proposer::Wait;
-use crate::scenario::{Bounds, Scenario};
+use crate::scenario::Scenario;
+use crate::witness::Wait;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Action {
     /// `suspects` has a bit for each node. Anybody may be suspected at any time.
     Report {
         from: NodeId,
-        to: ProposerId,
+        to: WitnessId,
         suspects: u8,
         pace: Pace,
     },
     /// The ruling that is in flight arrives, or else the present one does.
     Rule {
-        from: ProposerId,
+        from: WitnessId,
         to: NodeId,
         then: Sequel,
-    },
-    /// A [`Action::Rule`] and the report that answers it, as one step.
-    Exchange {
-        from: ProposerId,
-        to: NodeId,
-        then: Sequel,
-        suspects: u8,
     },
     DelayRuling {
-        from: ProposerId,
+        from: WitnessId,
         to: NodeId,
     },
     DeliverReport {
         from: NodeId,
-        to: ProposerId,
+        to: WitnessId,
     },
     /// A member tells any witness what is in force, without turning to it.
     Announce {
         from: NodeId,
-        to: ProposerId,
+        to: WitnessId,
     },
-    Deliberate(ProposerId, Wait),
-    Disconnect(ProposerId, NodeId),
+    Deliberate(WitnessId, Wait),
+    Disconnect(WitnessId, NodeId),
     RestartWitness {
         witness: WitnessId,
         disk: WitnessDisk,
@@ -66,19 +57,17 @@ pub(crate) enum Action {
     /// A restarted member finds that no other has a newer log.
     Trust(NodeId),
     Thaw(NodeId),
-    Write(ShardIndex),
+    Write,
     /// It asks the others to go on without it.
     Depart(NodeId),
     BackUp(NodeId),
-    /// A walk need not guess when to back a node up. It makes the backup of a past disk, of this age.
-    Recall(NodeId, u8),
     RestartNode(NodeId, NodeDisk),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Pace {
     Prompt,
-    /// The proposer hears something else before it deliberates.
+    /// The witness hears something else before it deliberates.
     Batched,
     Delayed,
 }
@@ -102,87 +91,54 @@ pub(crate) enum WitnessDisk {
     Empty,
 }
 
-/// A witness's old disk holds one of the first so many configurations.
-const OLD_DISKS_MAX: u8 = 9;
-
 pub(crate) fn all(scenario: &Scenario) -> Vec<Action> {
-    let seats = scenario.seats();
-    let mates = |of: Seat| -> Vec<_> {
-        let mates = seats.iter().filter(|seat| seat.shard == of.shard && **seat != of);
-        mates.map(|seat| seat.node).collect()
-    };
-    let shards = (0..scenario.shards).map(|shard| ShardIndex(shard.into()));
-    let mut actions: Vec<_> = shards.map(Action::Write).collect();
-    for proposer in scenario.proposers() {
-        let waits = [Wait::None, Wait::HeadStart, Wait::TooLong];
-        actions.extend(waits.map(|wait| Action::Deliberate(proposer, wait)));
-        actions.extend(proposer.witness().into_iter().flat_map(|it| restarts(it, scenario)));
-        actions
-            .extend(seats.iter().flat_map(|it| between(it.node, proposer, &mates(*it), scenario)));
+    let nodes: Vec<_> = scenario.seats().iter().map(|seat| seat.node).collect();
+    let mut actions = vec![Action::Write];
+    for witness in (0..scenario.witnesses).map(WitnessId) {
+        actions.extend(of_witness(witness, scenario));
+        actions.extend(nodes.iter().flat_map(|node| between(*node, witness, &nodes)));
     }
-    actions.extend(seats.iter().flat_map(|seat| of_node(seat.node, &mates(*seat), scenario)));
+    actions.extend(nodes.iter().flat_map(|node| of_node(*node, &nodes)));
     actions
 }
 
-fn restarts(witness: WitnessId, scenario: &Scenario) -> Vec<Action> {
-    let Bounds { terms, grants, budget, .. } = scenario.bounds;
-    let old = (0..=terms.saturating_mul(grants).min(OLD_DISKS_MAX))
+fn of_witness(witness: WitnessId, scenario: &Scenario) -> Vec<Action> {
+    let waits = [Wait::None, Wait::HeadStart, Wait::TooLong];
+    let mut actions = waits.map(|wait| Action::Deliberate(witness, wait)).to_vec();
+    let indices = 0..=scenario.bounds.terms * scenario.bounds.grants;
+    let old = indices
         .flat_map(|index| [false, true].map(|familiar| WitnessDisk::Old { index, familiar }));
-    let lost = old.chain([WitnessDisk::Empty]).filter(|_| budget.amnesias > 0);
-    let restart = |disk| {
-        [false, true].map(|higher_nonce| Action::RestartWitness { witness, disk, higher_nonce })
-    };
-    lost.chain([WitnessDisk::Intact]).flat_map(restart).collect()
-}
-
-/// The sets that `node` may suspect.
-fn suspicions(node: NodeId, mates: &[NodeId], scenario: &Scenario) -> Vec<u8> {
-    let Some(listed) = scenario.suspicions else {
-        let all: u8 = mates.iter().map(|mate| 1 << mate.0).sum();
-        return (0..=all).filter(|suspects| suspects & !all == 0).collect();
-    };
-    let own: Vec<_> = listed.iter().filter(|it| it.0 == node.0).map(|it| it.1).collect();
-    if own.is_empty() { vec![0] } else { own }
-}
-
-fn between(
-    node: NodeId,
-    proposer: ProposerId,
-    mates: &[NodeId],
-    scenario: &Scenario,
-) -> Vec<Action> {
-    let budget = scenario.bounds.budget;
-    let seals = mates.iter().filter(|_| budget.seals > 0).map(|mate| Sequel::Seal(*mate));
-    let sequels = [Sequel::Nothing, Sequel::Adopt].into_iter().chain(seals);
-    let mut actions = vec![Action::Disconnect(proposer, node)];
-    actions.extend(proposer.witness().map(|_| Action::Announce { from: node, to: proposer }));
-    actions.extend(sequels.clone().map(|then| Action::Rule { from: proposer, to: node, then }));
-    if budget.delays > 0 {
-        actions.push(Action::DelayRuling { from: proposer, to: node });
-        actions.push(Action::DeliverReport { from: node, to: proposer });
-    }
-    for suspects in suspicions(node, mates, scenario) {
-        let report = |pace| Action::Report { from: node, to: proposer, suspects, pace };
-        actions.push(report(Pace::Prompt));
-        if budget.delays > 0 {
-            actions.extend([Pace::Batched, Pace::Delayed].map(report));
-        }
-        if budget.unanswered.is_some() {
-            let exchange = |then| Action::Exchange { from: proposer, to: node, then, suspects };
-            actions.extend(sequels.clone().map(exchange));
-        }
+    for disk in old.chain([WitnessDisk::Intact, WitnessDisk::Empty]) {
+        let restart = |higher_nonce| Action::RestartWitness { witness, disk, higher_nonce };
+        actions.extend([false, true].map(restart));
     }
     actions
 }
 
-fn of_node(node: NodeId, mates: &[NodeId], scenario: &Scenario) -> Vec<Action> {
-    let mut actions = vec![Action::Trust(node), Action::Thaw(node), Action::Depart(node)];
-    actions.extend(mates.iter().map(|mate| Action::Standing { from: *mate, to: node }));
-    actions.extend([false, true].map(|resigns| Action::OpenView { with: node, resigns }));
-    if scenario.failing >> node.0 & 1 == 1 {
-        let disks = [NodeDisk::Intact, NodeDisk::Old, NodeDisk::Empty];
-        actions.push(Action::BackUp(node));
-        actions.extend(disks.map(|disk| Action::RestartNode(node, disk)));
+fn between(node: NodeId, witness: WitnessId, nodes: &[NodeId]) -> Vec<Action> {
+    let mut actions = vec![
+        Action::DelayRuling { from: witness, to: node },
+        Action::DeliverReport { from: node, to: witness },
+        Action::Announce { from: node, to: witness },
+        Action::Disconnect(witness, node),
+    ];
+    for suspects in (0..1 << nodes.len()).filter(|suspects| suspects >> node.0 & 1 == 0) {
+        let report = |pace| Action::Report { from: node, to: witness, suspects, pace };
+        actions.extend([Pace::Prompt, Pace::Batched, Pace::Delayed].map(report));
     }
+    let seals = nodes.iter().filter(|mate| **mate != node).map(|mate| Sequel::Seal(*mate));
+    let sequels = [Sequel::Nothing, Sequel::Adopt].into_iter().chain(seals);
+    actions.extend(sequels.map(|then| Action::Rule { from: witness, to: node, then }));
+    actions
+}
+
+fn of_node(node: NodeId, nodes: &[NodeId]) -> Vec<Action> {
+    let mut actions =
+        vec![Action::Trust(node), Action::Thaw(node), Action::Depart(node), Action::BackUp(node)];
+    let mates = nodes.iter().filter(|mate| **mate != node);
+    actions.extend(mates.map(|mate| Action::Standing { from: *mate, to: node }));
+    actions.extend([false, true].map(|resigns| Action::OpenView { with: node, resigns }));
+    let disks = [NodeDisk::Intact, NodeDisk::Old, NodeDisk::Empty];
+    actions.extend(disks.map(|disk| Action::RestartNode(node, disk)));
     actions
 }

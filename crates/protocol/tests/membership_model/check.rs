@@ -1,11 +1,12 @@
 //! What must hold in every state, and what should happen in some.
 
-use twinsite_protocol::config::{Config, ConfigId, ProposerId};
+use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::NodeId;
 use twinsite_protocol::membership::Image;
 use twinsite_protocol::status::Rule;
 
 use crate::action::Action;
+use crate::node::Node;
 use crate::scenario::Scenario;
 use crate::world::World;
 
@@ -13,8 +14,6 @@ use crate::world::World;
 pub(crate) enum Violation {
     /// The configurations in force do not form one chain.
     Fork,
-    /// A configuration could acknowledge a write, although one that is not its ancestor has done so.
-    UsedFork,
     /// Two configurations could acknowledge writes at once, or one that has been replaced could.
     TwoWinners,
     /// A member that may serve, or be chosen as a survivor, lacks an acknowledged write.
@@ -23,56 +22,34 @@ pub(crate) enum Violation {
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) struct History {
-    /// Each configuration that a proposer has put in force, in order.
+    /// Each configuration that a witness has put in force, in order.
     pub(crate) chain: Vec<Config>,
-    /// Each of them but the first, and the one that it was built on.
-    links: Vec<(ConfigId, ConfigId)>,
     /// Whether one was built on any but the last.
     pub(crate) forked: bool,
-    /// The configuration that acknowledged the last write.
-    pub(crate) last_written: ConfigId,
 }
 
 impl History {
-    pub(crate) fn new(first: Config) -> History {
-        History { last_written: first.id, chain: vec![first], links: Vec::new(), forked: false }
-    }
-
     pub(crate) fn newest(&self) -> &Config {
         self.chain.last().expect("the chain starts at the founding")
     }
 
     pub(crate) fn enact(&mut self, base: Option<&Config>, config: Option<&Config>) {
         let (base, config) = base.zip(config).expect("a configuration replaces another");
-        if !self.links.contains(&(config.id, base.id)) {
+        if !self.chain.windows(2).any(|link| link[0] == *base && link[1] == *config) {
             self.forked |= base != self.newest() || config.id <= base.id;
             self.chain.push(config.clone());
-            self.links.push((config.id, base.id));
         }
-    }
-
-    fn is_replaced(&self, id: ConfigId) -> bool {
-        self.links.iter().any(|(_, base)| *base == id)
-    }
-
-    fn descends_from_last_write(&self, id: ConfigId) -> bool {
-        let mut bases = self.links.iter().filter(|(config, base)| *config == id && *base < id);
-        id == self.last_written || bases.any(|(_, base)| self.descends_from_last_write(*base))
     }
 }
 
 pub(crate) fn violation(world: &World, scenario: &Scenario) -> Option<Violation> {
-    let history = &world.history;
-    let serving: Vec<_> = world.serving().map(|(config, _)| config.id).collect();
-    let is_latest = |id| !history.is_replaced(id) && history.descends_from_last_write(id);
-    let mut lacking = world.nodes().filter(|node| node.is_trusted() && !node.is_complete());
-    if history.forked && !scenario.overlooks_forks {
+    let newest = world.history.newest();
+    let lacking = |node: &Node| node.is_trusted() && !node.is_complete();
+    if world.history.forked && !scenario.overlooks_forks {
         Some(Violation::Fork)
-    } else if serving.iter().any(|id| *id != serving[0] || history.is_replaced(*id)) {
+    } else if world.serving().any(|config| config.id != newest.id) {
         Some(Violation::TwoWinners)
-    } else if serving.iter().any(|id| !history.descends_from_last_write(*id)) {
-        Some(Violation::UsedFork)
-    } else if lacking.any(|node| node.stance().is_some_and(|config| is_latest(config.id))) {
+    } else if world.members(newest).any(|node| node.is_member_of(newest) && lacking(node)) {
         Some(Violation::LostWrite)
     } else {
         None
@@ -85,7 +62,7 @@ pub(crate) enum Landmark {
     Enacted(Rule),
     /// The standby has put a configuration in force.
     StandbyRules,
-    /// Two proposers have a grant out, and the grants share no member.
+    /// Both witnesses have a grant out, and the grants share no member.
     RivalGrants,
     /// A copy gives up a grant that never came into force, for a later one.
     GrantVoided,
@@ -98,10 +75,6 @@ pub(crate) enum Landmark {
     /// A member has found out that its disk is too old.
     RollbackFound,
     RollbackMended,
-    /// A write is acknowledged under a configuration that a member's term granted.
-    MembersGrantServes,
-    /// A witness has put a configuration in force on top of one that a member's term granted.
-    WitnessFollowsMember,
 }
 
 /// Those that `action` passed on its way from `before` to `after`.
@@ -120,19 +93,12 @@ pub(crate) fn landmarks(
         node.allegiance().image != Image::Current && node.allegiance().adopted.is_some()
     });
     let stale_member = after
-        .nodes()
-        .filter(|node| newest.has(node.id()))
+        .members(newest)
         .any(|node| node.is_out_of(newest) && node.allegiance().image == Image::Stale);
-    let wrote = matches!(action, Action::Write(_));
-    let by_member = |config: &Config| config.id.term.is_a_members();
+    let wrote = action == Action::Write;
     let joined = |config: &Config| config.admissions.iter().any(|(node, _)| config.has(*node));
     let others = [
-        (
-            Landmark::StandbyRules,
-            newest.id.term.proposer != ProposerId::default() && !by_member(newest),
-        ),
-        (Landmark::MembersGrantServes, wrote && by_member(newest)),
-        (Landmark::WitnessFollowsMember, by_member(before.history.newest()) && !by_member(newest)),
+        (Landmark::StandbyRules, newest.id.term.witness.0 == 1),
         (Landmark::RivalGrants, has_rival_grants(after)),
         (Landmark::GrantVoided, voided),
         (Landmark::ThawedTooSoon, matches!(action, Action::Thaw(_)) && admitting),
@@ -146,8 +112,10 @@ pub(crate) fn landmarks(
 }
 
 fn has_rival_grants(world: &World) -> bool {
-    let mut rulings = world.proposers().filter_map(|it| it.ruling(NodeId(0)));
-    let Some((first, second)) = rulings.next().zip(rulings.next()) else { return false };
+    let [Some(first), Some(second)] = world.witnesses.each_ref().map(|it| it.ruling(NodeId(0)))
+    else {
+        return false;
+    };
     let grants = first.grant.as_ref().zip(second.grant.as_ref());
     grants.is_some_and(|(ours, theirs)| ours.members.iter().all(|seat| !theirs.has(seat.node)))
 }

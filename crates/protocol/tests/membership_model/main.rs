@@ -10,8 +10,6 @@
 //!     -- --nocapture --exact a_standby_takes_over
 //! ```
 //!
-//! Four nodes have too many states for that, so `two_copies.rs` adds written histories and random walks.
-//!
 //! [`Case`]: twinsite_protocol::membership::Case
 //! [`Allegiance`]: twinsite_protocol::membership::Allegiance
 
@@ -19,14 +17,10 @@ mod action;
 mod check;
 mod in_flight;
 mod node;
-mod proposer;
 mod scenario;
-mod script;
 mod search;
 mod shared;
-mod trace;
-mod two_copies;
-mod walk;
+mod witness;
 mod world;
 
 use twinsite_protocol::ids::Site::{self, A, B};
@@ -43,11 +37,7 @@ const TWO_IN_B: &[Site] = &[A, B, B];
 
 #[track_caller]
 fn is_safe(scenario: Scenario, landmarks: &[Landmark]) {
-    found_nothing(search::explore(scenario.overridden()), landmarks);
-}
-
-#[track_caller]
-fn found_nothing(findings: search::Findings, landmarks: &[Landmark]) {
+    let findings = search::explore(scenario.overridden());
     println!("{} states, up to {} steps deep", findings.states, findings.depth);
     if let Some((violation, trace)) = findings.violation {
         panic!("{violation:?} after:\n{trace}");
@@ -211,15 +201,7 @@ mod without_a_rule {
     #[test]
     #[cfg(debug_assertions)]
     fn a_term_decides_without_every_oath() {
-        fails(
-            with(
-                Flaw::Planted(twinsite_protocol::sabotage::Bug::SkipOaths),
-                2,
-                Serving,
-                "terms=2 polls=1 grants=1",
-            ),
-            Violation::Fork,
-        );
+        fails(with(Flaw::SkipOaths, 2, Serving, "terms=2 polls=1 grants=1"), Violation::Fork);
     }
 
     #[test]

@@ -3,20 +3,14 @@
 //! Where the replica waits for a timer or a log, this one may go ahead at any moment or never.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 
-use twinsite_protocol::config::{Config, ConfigId, Seal, Term};
+use twinsite_protocol::config::{Config, Seal};
 use twinsite_protocol::ids::{Boot, NodeId};
 use twinsite_protocol::layout::Seat;
-use twinsite_protocol::membership::{
-    Allegiance, Fitness, Image, Pledge, Poll, Report, Ruling, Takeover,
-};
+use twinsite_protocol::membership::{Allegiance, Fitness, Image, Pledge, Poll, Report, Ruling};
 
-use crate::scenario::{Flaw, Scenario};
+use crate::scenario::Flaw;
 use crate::shared::{Shared, memo};
-
-/// How many of its past disks a node keeps in a walk.
-pub(crate) const PAST_MAX: u8 = 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Disk {
@@ -31,12 +25,9 @@ struct Disk {
 pub(crate) struct Node {
     seat: Seat,
     flaw: Option<Flaw>,
-    has_standby: bool,
     disk: Disk,
     /// What the disk may be rolled back to.
     backup: Option<Disk>,
-    /// In a walk: its disk before each of its last few pledges and writes, the newest first.
-    past: Option<Rc<Vec<Disk>>>,
     run: Run,
 }
 
@@ -46,14 +37,6 @@ struct Run {
     boot: Boot,
     trusted: bool,
     confirmed: bool,
-    /// Whether a witness has confirmed it, and so given it the commit watermark.
-    has_voucher: bool,
-    /// A configuration in which a mate's log was no newer than its own, and whether that mate was
-    /// trusted. It is kept until it can be acted on, by which time the mate may have moved on.
-    evidence: Option<(ConfigId, bool)>,
-    takeover: Takeover,
-    /// As in `Petition`. It is set only if there is a standby, since it makes no other difference.
-    witness_has_decided: bool,
     /// Whether a witness's voucher has shown that its log is too short.
     doubtful: bool,
     departing: bool,
@@ -89,8 +72,6 @@ pub(crate) enum Input {
     Write(bool),
     Depart,
     BackUp,
-    KeepPast,
-    Recall(u8),
     Restart(NodeDisk),
 }
 
@@ -112,33 +93,14 @@ impl Run {
 }
 
 impl Node {
-    pub(crate) fn founder(seat: Seat, first: &Config, scenario: &Scenario) -> Node {
-        let (flaw, has_standby) = (scenario.flaw, scenario.witnesses > 1);
+    pub(crate) fn founder(seat: Seat, first: &Config, flaw: Option<Flaw>) -> Node {
         let allegiance = Allegiance::founder(seat.node, first.clone());
         let disk = Disk { allegiance, complete: true, staged_complete: false };
-        Node { seat, flaw, has_standby, disk, backup: None, past: None, run: Run::new(Boot(0)) }
+        Node { seat, flaw, disk, backup: None, run: Run::new(Boot(0)) }
     }
 
     pub(crate) fn id(&self) -> NodeId {
         self.seat.node
-    }
-
-    pub(crate) fn seat(&self) -> Seat {
-        self.seat
-    }
-
-    pub(crate) fn takeover(&self) -> Takeover {
-        self.run.takeover
-    }
-
-    pub(crate) fn has_voucher(&self) -> bool {
-        self.run.has_voucher
-    }
-
-    /// As `Petition::needs_member`. Whether it can reach a witness is left open.
-    pub(crate) fn may_turn_to_member(&self) -> bool {
-        (self.run.confirmed || self.allegiance().sworn.is_some_and(Term::is_a_members))
-            && self.allegiance().in_force.as_ref().is_some_and(Config::has_spare_member)
     }
 
     pub(crate) fn allegiance(&self) -> &Allegiance {
@@ -217,21 +179,18 @@ impl Node {
         self.allegiance().sworn == Some(ruling.term)
     }
 
-    pub(crate) fn has(&self, flaw: Flaw) -> bool {
+    fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
     }
 
     fn testify(&self, suspects: u8) -> Report {
         let Allegiance { sworn, in_force, adopted, image, .. } = self.allegiance().clone();
         let members = self.allegiance().membership().into_iter().flat_map(|it| &it.members);
-        let members = members.filter(|seat| seat.shard == self.seat.shard);
         let mates = members.map(|seat| seat.node).filter(|node| *node != self.id());
         Report {
             seat: self.seat,
             boot: self.run.boot,
             sworn,
-            takeover: self.run.takeover,
-            has_sole_witness: self.run.witness_has_decided || !self.has_standby,
             in_force,
             adopted,
             fitness: match image {
@@ -245,7 +204,9 @@ impl Node {
             sealed: None,
             answered: self.run.answered,
             suspects: mates.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),
-            reaches_other_site: true,
+            has_sole_witness: true,
+            omissions: Default::default(),
+            reaches_other_site: false,
             met: mates.filter_map(|node| Some((node, *self.run.met.get(&node)?))).collect(),
             joiners: self.joiners().map(|it| (it, self.run.seals.get(&it).copied())).collect(),
             backlog: None,
@@ -261,7 +222,7 @@ impl Node {
             Input::Adopt(ruling) => self.follow_grant(ruling),
             Input::Standing(mate) => self.hear_standing(mate),
             Input::Doubt => self.run.doubtful = true,
-            Input::Trust => (self.run.trusted, self.run.evidence) = (true, None),
+            Input::Trust => self.run.trusted = true,
             Input::CatchUp => self.disk.complete = true,
             Input::Resign => self.pledge(Pledge::Resign),
             Input::Freeze(joiner, seal) => _ = self.run.seals.insert(*joiner, *seal),
@@ -271,40 +232,18 @@ impl Node {
                 (self.disk.staged_complete, self.run.sealed) = (*complete, true);
             }
             Input::Write(included) => {
-                if *included {
-                    self.remember();
-                }
-                self.past.iter_mut().flat_map(Rc::make_mut).for_each(|disk| disk.miss_write(false));
                 self.disk.miss_write(*included);
                 self.backup.iter_mut().for_each(|backup| backup.miss_write(false));
             }
             Input::Depart => self.run.departing = true,
             Input::BackUp => self.backup = Some(self.disk.clone()),
-            Input::KeepPast => self.past = Some(Rc::default()),
-            Input::Recall(age) => {
-                self.backup =
-                    self.past.iter().flat_map(|past| past.iter()).nth(usize::from(*age)).cloned()
-            }
             Input::Restart(disk) => self.restart(*disk),
         }
     }
 
-    fn remember(&mut self) {
-        if let Some(past) = self.past.as_mut().map(Rc::make_mut) {
-            past.retain(|disk| disk.allegiance != self.disk.allegiance);
-            past.insert(0, self.disk.clone());
-            past.truncate(PAST_MAX.into());
-        }
-    }
-
     fn pledge(&mut self, pledge: Pledge) {
-        self.remember();
         match pledge {
-            Pledge::Swear(term) => {
-                self.run.answered = Poll(0);
-                self.run.witness_has_decided &= !self.allegiance().is_change_of_witness(term);
-                self.run.takeover = self.run.takeover.after_oath(term);
-            }
+            Pledge::Swear(_) => self.run.answered = Poll(0),
             _ => self.run.seals.clear(),
         }
         self.disk.allegiance.apply(&pledge);
@@ -319,25 +258,14 @@ impl Node {
             self.pledge(Pledge::Swear(ruling.term));
         }
         if self.heeds(ruling) {
+            self.run.confirmed |= ruling.decides;
             self.run.answered = self.run.answered.max(ruling.poll);
-            let confirms = self.allegiance().is_confirmed_by(ruling);
-            if confirms {
-                self.run.confirmed = true;
-                match ruling.term.is_a_members() {
-                    true => self.run.takeover = Takeover::Complete(self.allegiance().witness_term),
-                    false => {
-                        self.run.has_voucher = true;
-                        self.run.witness_has_decided = self.has_standby;
-                    }
-                }
-            }
-            ruling.in_force.iter().for_each(|config| self.learn(config, confirms));
-            self.seek_trust();
+            ruling.in_force.iter().for_each(|config| self.learn(config));
         }
     }
 
     /// As `Replica::learn` and `Copy::come_under`.
-    fn learn(&mut self, config: &Config, is_confirmed: bool) {
+    fn learn(&mut self, config: &Config) {
         let Some(pledge) = self.allegiance().learn(config) else { return };
         let admitted = self.allegiance().is_admitted_by(config);
         if self.allegiance().image != Image::Current {
@@ -347,10 +275,6 @@ impl Node {
             self.disk.complete = std::mem::take(&mut self.disk.staged_complete);
             self.run.sealed = false;
         }
-        if self.allegiance().needs_confirmation_of(config) && !is_confirmed {
-            self.run.confirmed = false;
-        }
-        self.run.evidence = None;
         self.pledge(pledge);
     }
 
@@ -366,10 +290,10 @@ impl Node {
         }
     }
 
-    /// As `Replica::handle_standing`.
+    /// As `Replica::handle_standing`, and `seek_trust` when a mate vouches or corroborates.
     fn hear_standing(&mut self, mate: &Node) {
-        mate.allegiance().in_force.iter().for_each(|config| self.learn(config, false));
-        let unvouched = !self.is_trusted();
+        mate.allegiance().in_force.iter().for_each(|config| self.learn(config));
+        let unvouched = self.allegiance().membership().is_some() && !self.run.trusted;
         if let Some(term) = mate.allegiance().sworn
             && Some(term) > self.allegiance().sworn
             && unvouched
@@ -379,20 +303,9 @@ impl Node {
         if mate.stance().is_some() {
             self.run.met.insert(mate.id(), mate.run.boot);
         }
-        let shared = self.allegiance().membership().filter(|config| mate.is_member_of(config));
-        if let Some(config) = shared.filter(|_| self.may_match(mate)) {
-            self.run.evidence = self.run.evidence.max(Some((config.id, mate.run.trusted)));
-        }
-        self.seek_trust();
-    }
-
-    /// As `Replica::seek_trust`, when a mate vouches or corroborates. The real code asks more of a
-    /// sibling, and of both logs that they meet the watermark, so this trusts at least as often.
-    fn seek_trust(&mut self) {
-        if let Some((_, mate_was_trusted)) = self.run.evidence.filter(|_| self.stance().is_some()) {
-            self.run.trusted |= mate_was_trusted || self.run.has_voucher;
-        }
-        self.run.evidence.take_if(|_| self.run.trusted);
+        let fellow = self.stance().is_some_and(|config| mate.is_member_of(config));
+        let credible = mate.run.trusted || mate.seat.site != self.seat.site;
+        self.run.trusted |= fellow && credible && self.may_match(mate);
     }
 
     fn restart(&mut self, disk: NodeDisk) {

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use std::collections::BTreeSet;
+
 use twinsite_protocol::config::Config;
 use twinsite_protocol::gateway::{Failure, Outcome, Tag};
 use twinsite_protocol::ids::{GroupId, NodeId, Peer, WitnessId};
@@ -89,7 +91,10 @@ impl Referee {
         copy: &CopyStatus,
     ) -> Verdict {
         let (node, group) = (copy.seat.node, copy.group);
-        if copy.state == CopyState::Serving && evidence.harmed.remove(&(node, group)) {
+        let returned = |set: &mut BTreeSet<_>| set.remove(&(node, group));
+        if copy.state == CopyState::Serving
+            && (returned(&mut evidence.harmed) | returned(&mut evidence.omitted))
+        {
             p9_recovery::on_return(evidence, &evidence.image(world, group, node))?;
         }
         if copy.state == CopyState::Serving {

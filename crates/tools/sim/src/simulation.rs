@@ -250,6 +250,10 @@ impl Simulation {
         for copy in copies.iter().filter(|copy| !before.contains(copy)) {
             trace!(self.world, "status", "{} {}", Name::from(node), summary(copy));
             let old = before.iter().find(|old| old.group == copy.group);
+            let is_news = |node: &&NodeId| old.is_some_and(|old| !old.omitted.contains(node));
+            for omitted in copy.omitted.iter().filter(is_news) {
+                self.evidence.omitted.insert((*omitted, copy.group));
+            }
             for mark in coverage::news(old, copy) {
                 self.mark(Peer::Node(node), mark);
             }

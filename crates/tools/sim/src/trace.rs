@@ -41,8 +41,7 @@ impl Trace {
 const SHORTHAND: &[(&str, &str)] = &[
     ("Seat { shard: ShardIndex(#), site: A, node: NodeId(#) }", "s#:n#a"),
     ("Seat { shard: ShardIndex(#), site: B, node: NodeId(#) }", "s#:n#b"),
-    ("Term { counter: #, proposer: Witness(WitnessId(#)), nonce: # }", "t#w#"),
-    ("Term { counter: #, proposer: Member(NodeId(#)), nonce: # }", "t#n#"),
+    ("Term { counter: #, witness: WitnessId(#), nonce: # }", "t#w#"),
     ("Era { promotions: #, term: # }", "era#"),
     ("ConfigId { era: #, term: #, epoch: # }", "#.#.e#"),
     ("Extent { offset: #, len: # }", "#+#"),

@@ -116,12 +116,9 @@ fn every_deliberate_bug_is_caught() {
         let sound = only(match bug {
             Bug::SealInDoubt | Bug::DropRepairs => Family::Decay,
             Bug::PredictableSalt | Bug::LinearChecksum => Family::BadFiles,
-            Bug::LoneSurvivorOfFour
-            | Bug::SkipTakeover
-            | Bug::StandbySkipsMember
-            | Bug::ContinueForgottenTerm
-            | Bug::MembersDecideSplit
-            | Bug::TrustLoneDisk => Family::Counterexamples,
+            Bug::LoneSurvivorOfFour | Bug::StandbySkipsMember | Bug::TrustLoneDisk => {
+                Family::Counterexamples
+            }
             Bug::ServeCrossedInSplit | Bug::ServeCrossedAfterPromotion | Bug::AdmitPartOfSite => {
                 Family::CrossedShards
             }

@@ -32,9 +32,7 @@ pub struct Parcel {
 impl Parcel {
     /// What its era is called in paths.
     pub fn era_name(&self) -> Name {
-        let Era { promotions, term: Term { counter, proposer, nonce } } = self.era;
-        // Only a witness promotes.
-        let witness = proposer.witness().unwrap_or_default();
+        let Era { promotions, term: Term { counter, witness, nonce } } = self.era;
         format!("era-{promotions}-{counter}-{}-{nonce:08x}", witness.0)
             .parse()
             .expect("that is a plain name")

@@ -26,7 +26,6 @@ impl Case {
         };
         let next = match sealed.is_empty() {
             false => Some((base.admitting(&sealed), Rule::Admission)),
-            true if circumstances.proposer.witness().is_none() => None,
             true => self.rearrangement(base),
         };
         if let Some((config, rule)) = next {
@@ -79,7 +78,11 @@ impl Case {
     fn rearrangement(&self, base: &Config) -> Option<(Config, Rule)> {
         let wish = self.present(base.members.first()?.node)?.wish.as_ref()?;
         let current = |node| self.present(node).filter(|it| it.in_force_id() == Some(base.id));
-        let agrees = |it: &Report| it.fitness == Fitness::Trusted && it.wish.as_ref() == Some(wish);
+        let agrees = |it: &Report| {
+            it.fitness == Fitness::Trusted
+                && !it.omissions.may_be_omitted
+                && it.wish.as_ref() == Some(wish)
+        };
         let agreed = base.members.iter().all(|seat| current(seat.node).is_some_and(agrees));
         let founds = |seat, it: &Report| it.seat == seat && it.fitness == Fitness::Blank;
         let founder =

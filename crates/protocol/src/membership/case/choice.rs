@@ -19,7 +19,12 @@ pub(super) fn choose<'a>(
     answer: impl Fn(NodeId) -> Option<&'a Report>,
 ) -> Option<Choice> {
     let answered = config.members.iter().filter_map(|seat| Some((*seat, answer(seat.node)?)));
-    let able: Vec<_> = answered.filter(|(_, report)| !report.is_out()).collect();
+    let is_omitted = |node| {
+        answered.clone().any(|(_, report)| report.omissions.omitted.contains(&node))
+            && !sabotage::active(Bug::KeepOmitted)
+    };
+    let is_able = |(seat, report): &(Seat, &Report)| !report.is_out() && !is_omitted(seat.node);
+    let able: Vec<_> = answered.clone().filter(is_able).collect();
     let lesser_rule = match config.members.iter().filter(|s| answer(s.node).is_some()).count() {
         count if count < config.members.len() => Rule::Silence,
         count if count > able.len() => Rule::Unfit,
@@ -60,7 +65,7 @@ fn pick_winner(config: &Config, able: &[(Seat, &Report)], lesser_rule: Rule) -> 
                 && dispute != Some(Rule::Preference)
         };
         members.retain(|seat| whole[seat.site.index()] || may_stay_partial(seat.site));
-        if !config.is_covered_by(&members, |seat| is_trusted(able, seat)) {
+        if !config.is_current_in(&members, |node| report_of(able, node)) {
             return None;
         }
         // The other site wins a dispute only when the preferred one could not carry on alone.
@@ -84,20 +89,21 @@ fn cross_sites(config: &Config, able: &[(Seat, &Report)], lesser_rule: Rule) -> 
     };
     let is_whole = |site| config.is_covered_by(&members, |seat| seat.site == site);
     let is_viable = !Site::BOTH.into_iter().any(is_whole)
-        && config.is_covered_by(&members, |seat| is_trusted(able, seat))
+        && config.is_current_in(&members, |node| report_of(able, node))
         && able.iter().all(could_serve);
     let rule = if config.is_crossed() { dispute.unwrap_or(lesser_rule) } else { Rule::Crossed };
     is_viable.then_some(Choice { members, rule })
 }
 
-fn is_trusted(able: &[(Seat, &Report)], seat: Seat) -> bool {
-    able.iter().any(|(it, report)| *it == seat && report.fitness == Fitness::Trusted)
+fn report_of<'a>(able: &[(Seat, &'a Report)], node: NodeId) -> Option<&'a Report> {
+    able.iter().find(|(seat, _)| seat.node == node).map(|(_, report)| *report)
 }
 
 /// Drops one party to each complaint, sparing `winner`.
 fn settle_disputes(able: &[(Seat, &Report)], winner: Site) -> (Vec<Seat>, Option<Rule>) {
+    let is_trusted = |node| report_of(able, node).is_some_and(|it| it.fitness == Fitness::Trusted);
     let merit =
-        |seat: &Seat| (seat.site == winner, is_trusted(able, *seat), std::cmp::Reverse(seat.node));
+        |seat: &Seat| (seat.site == winner, is_trusted(seat.node), std::cmp::Reverse(seat.node));
     let mut kept: Vec<Seat> = able.iter().map(|(seat, _)| *seat).collect();
     let mut dispute = None;
     for (accuser, report) in able {

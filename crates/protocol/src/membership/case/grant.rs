@@ -37,8 +37,8 @@ impl Case {
         None
     }
 
-    /// Whether a member will never adopt `grant`: its disk has turned out to be old, or it is a
-    /// source that has not stood still since the seal.
+    /// Whether a member will never adopt `grant`: its disk has turned out to be old, it knows of an
+    /// omission, or it is a source that has not stood still since the seal.
     fn has_backed_out(&self, node: NodeId, report: &Report, grant: &Config) -> bool {
         let Some(base) = self.in_force.as_ref().filter(|base| base.id.era == grant.id.era) else {
             return false;
@@ -46,6 +46,7 @@ impl Case {
         let mut joiners = grant.joiners_of(node, base);
         report.adopted_id() != Some(grant.id)
             && ((base.has(node) && report.is_out())
+                || !report.omissions.allow(base, grant, report.seat.shard)
                 || joiners.any(|j| !report.joiners.contains(&(j, grant.admission_of(j)))))
     }
 }

@@ -95,6 +95,16 @@ impl Case {
         empty.map(|report| report.seat).min_by_key(|seat| seat.site != site)
     }
 
+    /// Whether a member may lack writes that its shard committed, with no sibling at hand to have them.
+    fn may_have_been_omitted(&self, base: &Config, report: &Report) -> bool {
+        let Seat { shard, site, node } = report.seat;
+        let mut others = base.members_of(shard).filter_map(|seat| self.live(seat.node));
+        let is_sibling = |it: &Report| it.seat.site == site && it.seat.node != node && !it.is_out();
+        let has_sibling = others.clone().any(|it| is_sibling(it) && !it.damaged);
+        others.any(|it| it.omissions.omitted.contains(&node))
+            || (report.omissions.may_be_omitted && !has_sibling)
+    }
+
     fn heir(&self, base: &Config, seat: Seat, vouchers: Vouchers) -> Option<Heir> {
         let report = self.live(seat.node).filter(|report| report.fitness != Fitness::Blank)?;
         let leaver = base.leaver(seat.node);
@@ -108,7 +118,7 @@ impl Case {
         let age = match leaver {
             _ if reach < owed && !sabotage::active(Bug::TrustOldHeir) => Age::RolledBack,
             // Nothing says how much a member should have beyond its voucher.
-            None if report.damaged => Age::RolledBack,
+            None if report.damaged || self.may_have_been_omitted(base, report) => Age::RolledBack,
             Some(leaver) if !among_last => Age::LeftEarlier(leaver.at),
             _ => Age::Latest,
         };

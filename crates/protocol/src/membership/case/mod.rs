@@ -26,9 +26,8 @@ mod term;
 
 pub use self::promotion::{Promotion, PromotionRefused};
 use super::{Poll, Report, Ruling};
-use crate::config::{Config, ProposerId, Reach, Term};
-use crate::ids::{Boot, NodeId};
-use crate::sabotage::{self, Bug};
+use crate::config::{Config, Reach, Term};
+use crate::ids::{Boot, NodeId, WitnessId};
 use crate::status::Rule;
 use crate::tables::{Few, FewMap};
 use crate::time::WallTime;
@@ -41,7 +40,7 @@ pub type Vouchers<'a> = &'a dyn Fn(NodeId) -> Option<Reach>;
 
 /// What the witness knows beyond the reports.
 pub struct Circumstances<'a> {
-    pub proposer: ProposerId,
+    pub witness: WitnessId,
     /// Fresh, in case a term has to be started.
     pub nonce: u32,
     pub wall: WallTime,
@@ -76,10 +75,6 @@ struct Testimony {
     live: bool,
     /// The runs of this node that have sworn to the present term.
     oaths: Few<Boot>,
-    /// The same for the earlier terms of this run that had their quorum, the newest first.
-    previous_oaths: Few<Boot>,
-    /// Whether the run that made `report` has been trusted in one of our terms that had its quorum.
-    was_trusted: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -88,10 +83,6 @@ pub struct Case {
     /// Whether this witness has ever been able to decide for the group.
     familiar: bool,
     term: Option<Term>,
-    /// Whether the present term has ever had its quorum.
-    has_decided: bool,
-    /// The last of this run's earlier terms that had its quorum.
-    previous_term: Option<Term>,
     phase: Phase,
     admissions_held: bool,
     /// Whether a member has gone to another witness, and none has turned to this one since.
@@ -145,7 +136,7 @@ impl Case {
     /// with us had better follow it.
     pub fn overhear_oath(&mut self, node: NodeId, sworn: Option<Term>) {
         let (Some(ours), Some(theirs)) = (self.term, sworn) else { return };
-        if theirs > ours && theirs.proposer != ours.proposer && !theirs.is_a_members() {
+        if theirs > ours && theirs.witness != ours.witness {
             self.lose(node);
             self.deposed = true;
         }
@@ -169,25 +160,13 @@ impl Case {
             adopted.share_with(Some(grant));
         }
         self.deposed &= !self.in_force.as_ref().is_some_and(|config| config.has(node));
-        // A new run may have a disk from before some decision. A member has no record to check that
-        // against, so it needs oaths that were all given after the run began.
-        let is_new_run = self.testimonies.get(node).is_none_or(|it| it.report.boot != report.boot);
-        let restarts_term = is_new_run && !sabotage::active(Bug::KeepTermAcrossRuns);
-        if restarts_term && self.term.is_some_and(Term::is_a_members) {
-            (self.term, self.phase) = (None, Phase::Swearing);
-        }
-        let was_trusted =
-            !is_new_run && self.testimonies.get(node).is_some_and(|it| it.was_trusted);
         let old = self.testimonies.get_mut(node);
-        let (mut oaths, previous_oaths) = old
-            .map(|old| (std::mem::take(&mut old.oaths), std::mem::take(&mut old.previous_oaths)))
-            .unwrap_or_default();
+        let mut oaths = old.map(|old| std::mem::take(&mut old.oaths)).unwrap_or_default();
         if report.sworn.is_some() && report.sworn == self.term && !oaths.contains(&report.boot) {
             oaths.insert(0, report.boot);
             oaths.truncate(OATHS_KEPT);
         }
-        self.testimonies
-            .insert(node, Testimony { report, live: true, oaths, previous_oaths, was_trusted });
+        self.testimonies.insert(node, Testimony { report, live: true, oaths });
     }
 
     /// The connection to `node` has closed. Its oath stands.
@@ -214,7 +193,6 @@ impl Case {
             }
             Phase::Calm => None,
         };
-        self.note_trusted_runs();
         if self.phase == Phase::Calm {
             self.look_for_change(circumstances);
         }

@@ -8,9 +8,7 @@ use super::choice::{self, Choice};
 use super::{Case, Circumstances, Patience, Phase};
 use crate::config::Config;
 use crate::ids::Site;
-use crate::layout::Seat;
 use crate::membership::Report;
-use crate::sabotage::{self, Bug};
 use crate::status::Rule;
 
 impl Case {
@@ -82,47 +80,6 @@ impl Case {
     pub(super) fn choose(&self, counts: impl Fn(&Report) -> bool) -> Option<Choice> {
         let in_force = self.in_force.as_ref()?;
         let current = |report: &&Report| report.in_force_id() == Some(in_force.id);
-        let answer = |node| self.present(node).filter(current).filter(|report| counts(report));
-        let is_witness = !self.term?.is_a_members();
-        let is_allowed = |choice: &Choice| is_witness || in_force.member_may_keep(&choice.members);
-        // If one member complains of the whole other site, a witness may keep the preferred site. A
-        // member's term may not, so it removes the one that complains.
-        let without = |gone| choice::choose(in_force, |node| answer(node).filter(|_| node != gone));
-        let complainers =
-            self.members_present().filter(|(_, it)| !is_witness && !it.suspects.is_empty());
-        choice::choose(in_force, answer)
-            .into_iter()
-            .chain(complainers.filter_map(|(node, _)| without(node)))
-            .find(is_allowed)
-            .filter(|choice| choice.members.len() > 1 || self.may_leave_one_member(in_force))
-            .filter(|choice| self.keeps_an_adopter(in_force, &choice.members))
-    }
-
-    /// A member's grant that this term took for void may be in force, and a later term may let a shard
-    /// serve under it. So unless two of the shard's copies deny it, one that adopted it must stay. That
-    /// copy cannot both serve under it and adopt the next grant.
-    fn keeps_an_adopter(&self, in_force: &Config, kept: &[Seat]) -> bool {
-        let report = |seat: &Seat| self.testimonies.get(seat.node).map(|it| &it.report);
-        let adopted = in_force.members.iter().filter_map(|seat| report(seat)?.adopted.as_ref());
-        let mut voided = adopted.filter(|grant| {
-            let term = grant.id.term;
-            grant.id > in_force.id && term.is_a_members() && Some(term) != self.term
-        });
-        let is_ruled_out = |grant: &Config, shard| {
-            let holds = |seat: &Seat| report(seat).map(|it| it.adopted_id() == Some(grant.id));
-            grant.members_of(shard).filter(|seat| holds(seat) == Some(false)).count() > 1
-                || kept.iter().any(|seat| seat.shard == shard && holds(seat) == Some(true))
-        };
-        voided.all(|grant| kept.iter().all(|seat| is_ruled_out(grant, seat.shard)))
-            || sabotage::active(Bug::DropEveryAdopter)
-    }
-
-    /// If only the survivor knew that a member's grant is in force, and its disk were rolled back, the
-    /// members could void that grant and go on without ever asking the witness.
-    fn may_leave_one_member(&self, in_force: &Config) -> bool {
-        let reports = in_force.members.iter().filter_map(|seat| self.oath(seat.node));
-        !in_force.id.term.is_a_members()
-            || reports.filter(|report| report.in_force_id() == Some(in_force.id)).count() > 1
-            || sabotage::active(Bug::LoneSurvivorOfMembersGrant)
+        choice::choose(in_force, |node| self.present(node).filter(current).filter(|r| counts(r)))
     }
 }

@@ -22,7 +22,7 @@ use crate::layout::ResyncLimit;
 use crate::message::{Attempt, Note, Reply, Route, Ticket};
 use crate::session::Sessions;
 use crate::store::{Asker, Change, Query, QueryId};
-use crate::time::{Instant, WallTime};
+use crate::time::Instant;
 use crate::turns::Turns;
 use crate::window::Window;
 
@@ -58,7 +58,6 @@ pub(super) struct Host {
     pub(super) queries: BTreeMap<QueryId, (GroupId, Purpose)>,
     last_query: QueryId,
     tickets: u64,
-    started: (Instant, WallTime),
     after_sync: VecDeque<(Lsn, GroupId)>,
     changes: Vec<Change>,
 }
@@ -98,7 +97,6 @@ impl Host {
             queries: BTreeMap::new(),
             last_query: QueryId(0),
             tickets: 0,
-            started: (now, options.wall),
             after_sync: VecDeque::new(),
             changes: Vec::new(),
         }
@@ -107,11 +105,6 @@ impl Host {
     pub(super) fn new_ticket(&mut self) -> Ticket {
         self.tickets += 1;
         Ticket { boot: self.boot, serial: self.tickets }
-    }
-
-    pub(super) fn wall_time(&self, now: Instant) -> WallTime {
-        let (instant, wall) = self.started;
-        WallTime(wall.0 + now.since(instant).as_millis() as u64)
     }
 
     pub(super) fn reaches_a_witness(&self) -> bool {

@@ -7,7 +7,7 @@ use crate::config::{Config, ExposedShard};
 use crate::ids::{Peer, ShardIndex, Site};
 use crate::layout::WhenStale;
 use crate::membership::Fitness;
-use crate::message::{Preference, Route, Stance};
+use crate::message::{Preference, QuorumState, Route, Stance};
 use crate::node::host::{Cx, Host};
 use crate::node::ledger::Copy;
 use crate::node::view::OpenView;
@@ -21,21 +21,21 @@ const ISOLATION: Duration = Duration::from_secs(1);
 impl Replica {
     /// Checked after a request has arrived, and before it is numbered or read.
     pub(super) fn may_serve(&self, cx: &Cx) -> bool {
-        let sessions = &cx.host.sessions;
-        let ignore = sabotage::active(Bug::IgnoreLeases);
-        let leased = |peer| sessions.holds_lease(cx.now, peer) || ignore;
         // A note that has not been considered yet may have taken a lease back.
-        !self.stirred
-            && cx
-                .membership()
-                .is_some_and(|config| self.is_backed(config, cx.copy.seat.shard, leased))
+        !self.stirred && self.holds_leases(cx)
+    }
+
+    pub(super) fn holds_leases(&self, cx: &Cx) -> bool {
+        let ignore = sabotage::active(Bug::IgnoreLeases);
+        let leased = |peer| cx.host.sessions.holds_lease(cx.now, peer) || ignore;
+        cx.membership().is_some_and(|config| self.is_backed(config, cx.copy.seat.shard, leased))
     }
 
     /// Whether the view is in order, and everyone whose lease it takes is `behind` us.
     fn is_backed(&self, config: &Config, shard: ShardIndex, behind: impl Fn(Peer) -> bool) -> bool {
         self.trust == Fitness::Trusted
             && self.view.as_ref().is_some_and(OpenView::is_established)
-            && self.mates.members(config).all(|mate| behind(mate.peer()))
+            && self.participants(config).all(|mate| behind(mate.peer()))
             && self.is_seen_from_outside(config, shard, behind)
     }
 
@@ -56,7 +56,7 @@ impl Replica {
                 return is_linked;
             }
         }
-        let witness = self.petition.ruling_on(config).and_then(|it| it.term.proposer.witness());
+        let witness = self.petition.ruling_on(config).map(|ruling| ruling.term.witness);
         let mut outsiders = self.mates.iter().filter(|mate| mate.seat.site != site);
         witness.is_some_and(|witness| behind(Peer::Witness(witness)))
             || outsiders.any(|mate| mate.stance(config) == Some(Stance::Out) && behind(mate.peer()))
@@ -84,13 +84,12 @@ impl Replica {
             true => Preference::Lead,
             false => Preference::Sibling,
         };
-        // A member that acts as the proposer can remove one other.
-        let removable = usize::from(self.petition.ruling_on(config).is_some());
+        let may_omit = usize::from(cx.copy.quorum() == QuorumState::AllButOne);
         // No witness can help a group that needs both sites while they are cut apart.
         let is_cut = config.is_crossed() && !self.other_site(cx.copy.seat.site).any(up);
         let hopeful = (cx.host.reaches_a_witness() && !is_cut)
             || (self.petition.is_confirmed()
-                && self.mates.unreachable(cx, config).len() <= removable
+                && self.mates.unreachable(cx, config).len() <= may_omit
                 && self.is_seen_from_outside(config, shard, up));
         if backed || hopeful {
             self.isolated_since = None;
@@ -117,6 +116,7 @@ impl Replica {
             state: self.state(now, copy, host),
             volumes: copy.log.volumes().iter().map(|(volume, size)| (*volume, *size)).collect(),
             fences: copy.log.fences().iter().map(|(id, fences)| (*id, fences.status())).collect(),
+            omitted: copy.omitted.to_vec(),
             at_risk: self.at_risk(copy),
             resyncs: self.sources.status(now, copy),
             verify: scrub.and_then(|scrub| scrub.requested()),

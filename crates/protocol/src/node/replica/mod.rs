@@ -1,22 +1,23 @@
 //! The volatile side of one copy. It ties membership, views and resync together.
 
 mod access;
+mod omission;
 mod opening;
 mod space;
 mod standing;
 mod trust;
 
+use self::omission::Omission;
 use self::space::WritePolicy;
 use super::host::{Caller, Cx, Host};
 use super::ledger::Copy;
 use super::mates::{Mate, Mates};
-use super::member_proposer::MemberProposer;
 use super::other_shards::OtherShards;
 use super::petition::Petition;
 use super::resync::{Joiner, SourceQuery, Sources};
 use super::view::{Damage, OpenView, ViewQuery};
 use crate::class::Class;
-use crate::config::{Config, ConfigId, ProposerId};
+use crate::config::{Config, ConfigId};
 use crate::ids::{Lsn, NodeId, Peer, VolumeId};
 use crate::log::View;
 use crate::membership::Fitness;
@@ -45,7 +46,7 @@ pub(super) struct Replica {
     suspects_a_mate: bool,
     other_shards: OtherShards,
     petition: Petition,
-    proposer: Option<Box<MemberProposer>>,
+    omission: Omission,
     /// As a member: [`Fitness::Unvouched`], [`Fitness::Doubtful`] or [`Fitness::Trusted`].
     trust: Fitness,
     /// Whether that trust rests on nothing but its own disk.
@@ -86,7 +87,7 @@ impl Replica {
             suspects_a_mate: false,
             other_shards: OtherShards::default(),
             petition: Petition::new(),
-            proposer: None,
+            omission: Omission::default(),
             trust: Fitness::Unvouched,
             self_vouched: false,
             ticket: host.new_ticket(),
@@ -139,18 +140,28 @@ impl Replica {
 
     /// Works out afresh where the copy stands, and tells whoever needs to know.
     fn reconsider(&mut self, cx: &mut Cx) {
-        self.petition.wait_for_witness(cx);
-        self.connect_to_other_shards(cx);
-        self.report_to(cx, self.choose_member(cx));
+        self.seek_confirmation(cx);
         self.seek_trust(cx);
-        self.sources.plan(cx, &self.mates, &self.petition, self.trust == Fitness::Trusted);
+        self.forget_omissions(cx);
+        self.choose_omission(cx);
+        self.plan_resyncs(cx);
         self.leave_view_if_over(cx);
+        self.fence_omitted(cx);
+        self.promise_view(cx);
         self.follow_grant(cx);
         self.publish_standing(cx);
         self.open_view_if_newest(cx);
+        self.follow_witnesses(cx);
         self.report(cx);
         self.update_routes(cx);
-        self.propose(cx);
+    }
+
+    fn plan_resyncs(&mut self, cx: &mut Cx) {
+        let Some(config) = self.config_for_resync(cx) else { return self.sources.stop(cx) };
+        // With leases from the view's other members, this copy has every committed entry.
+        let is_current = self.sources.is_frozen() || self.holds_leases(cx);
+        let readmits = self.omission.member.filter(|_| is_current);
+        self.sources.plan(cx, &config, &self.mates, self.petition.ruling_on(&config), readmits);
     }
 
     fn advance_view(&mut self, cx: &mut Cx) {
@@ -159,8 +170,10 @@ impl Replica {
         let bound = cx.copy.allegiance.adopted.is_some();
         let Some(view) = self.view.as_mut().filter(|_| !bound) else { return };
         let was_established = view.is_established();
+        let quorum = cx.copy.log.quorums().next();
         view.commit(cx, &self.mates);
         self.stirred |= view.is_established() != was_established;
+        self.stirred |= cx.copy.log.quorums().next() != quorum;
         self.tail_in_doubt &= !view.is_established();
         view.serve(cx, may_serve);
         view.mend_in_turn(cx, |cx| self.unmended.pop().or_else(|| self.sources.next_doubt(cx)));
@@ -253,10 +266,6 @@ impl Replica {
     pub(super) fn dissolve(&mut self, cx: &mut Cx) {
         self.leave_view(cx);
         self.sources.stop(cx);
-        self.report_to(cx, None);
-        if let Some(proposer) = self.proposer.take() {
-            proposer.decline(cx);
-        }
         self.other_shards.connect(cx, false);
         self.mates.part_with(cx, |_| true);
         cx.host.announce_routes(cx.group, |_| Route::Closed);
@@ -266,23 +275,18 @@ impl Replica {
     pub(super) fn handle_change(&mut self, cx: &mut Cx, change: Change) -> bool {
         match change {
             Change::Up(Peer::Witness(_)) => self.petition.repeat_progress(),
-            Change::Down(Peer::Witness(witness)) => {
-                self.petition.lose(ProposerId::Witness(witness))
-            }
+            Change::Down(Peer::Witness(witness)) => self.petition.lose(witness),
             Change::Up(Peer::Node(node)) if self.mates.get(node).is_some() => {
                 self.repeat_standing(cx, node);
             }
-            Change::Up(Peer::Node(node)) if self.other_shards.has(node) => {}
+            Change::Up(Peer::Node(node)) | Change::Down(Peer::Node(node))
+                if self.other_shards.has(node) && self.mates.get(node).is_none() => {}
             Change::Down(Peer::Node(node)) => {
-                self.petition.lose(ProposerId::Member(node));
-                let concerned = self.lose_reporter(node) || self.other_shards.has(node);
-                let Some(mate) = self.mates.get_mut(node) else {
-                    self.stirred |= concerned;
-                    return concerned;
-                };
+                let Some(mate) = self.mates.get_mut(node) else { return false };
                 mate.lose();
                 self.sources.lose(cx, node);
-                if cx.membership().is_some_and(|config| config.has(node)) {
+                let is_member = cx.membership().is_some_and(|config| config.has(node));
+                if is_member && self.omission.member != Some(node) {
                     self.leave_view(cx);
                     self.sources.doubt_losses(cx);
                 }
@@ -304,18 +308,9 @@ impl Replica {
                 }
             }
             (Peer::Witness(witness), Note::Ruling(ruling)) => {
-                self.handle_ruling(cx, ProposerId::Witness(witness), *ruling);
-            }
-            (Peer::Node(node), Note::Ruling(ruling)) => {
-                self.handle_ruling(cx, ProposerId::Member(node), *ruling);
-            }
-            (Peer::Node(node), Note::Report(key, report)) if key == cx.copy.layout.key => {
-                self.proposer.get_or_insert_default().hear(node, *report);
-                self.stir();
-            }
-            (Peer::Node(node), Note::Withdraw) => self.stirred |= self.lose_reporter(node),
-            (Peer::Node(node), Note::Decline) => {
-                self.petition.handle_decline(node);
+                if let Some(in_force) = self.petition.hear(cx, witness, *ruling) {
+                    self.learn(cx, &in_force);
+                }
                 self.stir();
             }
             (Peer::Node(node), note) if self.mates.get(node).is_some() => {
@@ -349,6 +344,9 @@ impl Replica {
                 }
             }
             Note::Resync(attempt, note) => match *note {
+                ResyncNote::Readmit(seal) if self.joiner.is_fed_by(from, attempt) => {
+                    self.handle_readmission(cx, seal);
+                }
                 note @ (ResyncNote::Begin { .. }
                 | ResyncNote::AskRoom
                 | ResyncNote::Deleted(_)

@@ -6,15 +6,22 @@
 //! enter it, hands out a new ticket, which ends the view for the others.
 
 use super::Replica;
+use crate::config::Config;
+use crate::ids::NodeId;
 use crate::log::{Position, View};
 use crate::membership::Pledge;
 use crate::message::{Note, Opening, Readiness, Stance};
+use crate::node::Step;
 use crate::node::host::Cx;
+use crate::node::mates::Mate;
 use crate::node::view::OpenView;
 
-fn ready_log(stance: Stance) -> Option<Position> {
+/// The end of a member's log, if it is ready for a view that omits just `omitted`.
+fn ready_log(stance: Stance, omitted: Option<NodeId>) -> Option<Position> {
     match stance {
-        Stance::Member { readiness: Readiness::Ready, log_end, .. } => Some(log_end),
+        Stance::Member { readiness: Readiness::Ready, log_end, omits, .. } if omits == omitted => {
+            Some(log_end)
+        }
         _ => None,
     }
 }
@@ -29,18 +36,24 @@ impl Replica {
             view.close(cx);
         }
         self.ticket = cx.host.new_ticket();
+        self.omission.promise = None;
         self.stir();
+    }
+
+    fn fit_participants<'a>(&'a self, config: &'a Config) -> impl Iterator<Item = &'a Mate> {
+        self.participants(config).filter(|mate| mate.stance(config) != Some(Stance::Out))
     }
 
     fn has_offered_ticket(&self) -> bool {
         let offer = self.standing.as_ref().filter(|standing| standing.ticket == self.ticket);
-        offer.is_some_and(|standing| ready_log(standing.stance).is_some())
+        offer.is_some_and(|standing| ready_log(standing.stance, self.omission.member).is_some())
     }
 
     pub(super) fn leave_view_if_over(&mut self, cx: &mut Cx) {
-        let unready = self.has_offered_ticket() && ready_log(self.stance(cx)).is_none();
+        let unready =
+            self.has_offered_ticket() && ready_log(self.stance(cx), self.omission.member).is_none();
         let deserted = cx.membership().filter(|_| self.view.is_some()).is_some_and(|config| {
-            self.mates.fit_members(config).any(|mate| mate.fresh_ticket().is_some())
+            self.fit_participants(config).any(|mate| mate.fresh_ticket().is_some())
         });
         if unready || deserted {
             self.leave_view(cx);
@@ -55,18 +68,27 @@ impl Replica {
         let config =
             cx.membership().filter(|_| self.view.is_none() && self.has_offered_ticket())?;
         let ours = cx.copy.log.end();
+        let mut numbers = Vec::from_iter(self.omission.promise.map(|(number, _)| number));
         let mut tickets = vec![(cx.host.id, self.ticket)];
         // Without a member that is out the view cannot serve. But it levels the others' logs, so
         // that they can be vouched for and have that member removed.
-        for mate in self.mates.fit_members(config) {
-            let theirs = ready_log(mate.stance(config)?)?;
+        for mate in self.fit_participants(config) {
+            let theirs = ready_log(mate.stance(config)?, self.omission.member)?;
             if (theirs, cx.host.id) > (ours, mate.seat.node) {
                 return None;
             }
             tickets.push((mate.seat.node, mate.fresh_ticket()?));
+            if let Some(Stance::Member { next_view, .. }) = mate.stance(config) {
+                numbers.extend(next_view);
+            }
         }
-        let view = View { number: ours.view.number + 1, nonce: cx.host.dice.narrow() };
-        let opening = Opening { view, tickets, tail: cx.copy.log.tail().clone() };
+        let number = numbers.first().copied().unwrap_or(ours.view.number + 1);
+        if number <= ours.view.number || numbers.iter().any(|promised| *promised != number) {
+            return None;
+        }
+        let view = View { number, nonce: cx.host.dice.narrow() };
+        let omitted = cx.copy.omitted.iter().copied().chain(self.omission.member).collect();
+        let opening = Opening { view, tickets, omitted, tail: cx.copy.log.tail().clone() };
         for (node, _) in &opening.tickets[1..] {
             cx.send(*node, Note::Open(Box::new(opening.clone())));
         }
@@ -97,7 +119,16 @@ impl Replica {
                 mate.spent = Some(*ticket);
             }
         }
-        self.view = OpenView::enter(cx, opening.view, opening.tail);
+        let mut omitted = cx.copy.omitted.clone();
+        for node in opening.omitted {
+            if node != cx.host.id && !omitted.contains(&node) {
+                omitted.push(node);
+            }
+        }
+        if omitted != cx.copy.omitted {
+            cx.record(Step::Omit(omitted));
+        }
+        self.view = OpenView::enter(cx, opening.view, opening.tail, self.omission.member);
         self.stir();
     }
 }

@@ -34,7 +34,7 @@ impl Replica {
         if cx.host.nearly_full || cx.host.full {
             return WritePolicy::RefuseData;
         }
-        let members = cx.membership().into_iter().flat_map(|config| self.mates.members(config));
+        let members = cx.membership().into_iter().flat_map(|config| self.participants(config));
         match members.filter_map(|mate| mate.full_since).min() {
             _ if sabotage::active(Bug::FillReserve) => WritePolicy::Admit,
             None => WritePolicy::Admit,

@@ -2,10 +2,11 @@
 
 use super::Replica;
 use super::access::may_leave_harmlessly;
-use crate::config::{Config, ProposerId, Reach};
+use super::omission::Omission;
+use crate::config::{Config, Reach};
 use crate::ids::{NodeId, Peer, Site};
-use crate::membership::{Fitness, Image, Pledge, Report, Ruling, Wish};
-use crate::message::{Credit, Note, Readiness, Stance, Standing};
+use crate::membership::{Fitness, Image, Pledge, Report, Wish};
+use crate::message::{Credit, Note, QuorumState, Readiness, Stance, Standing};
 use crate::node::host::Cx;
 use crate::sabotage::{self, Bug};
 use crate::tables::Few;
@@ -30,20 +31,6 @@ impl Replica {
         self.meet_mates(cx);
     }
 
-    pub(super) fn handle_ruling(&mut self, cx: &mut Cx, from: ProposerId, ruling: Ruling) {
-        if let Some(in_force) = self.petition.hear(cx, from, ruling) {
-            self.learn(cx, &in_force);
-        }
-        self.stir();
-    }
-
-    /// Shards talk to one another while a member acts as the proposer, and to show that the link
-    /// between the sites works while the group may have to do with part of each.
-    pub(super) fn connect_to_other_shards(&mut self, cx: &mut Cx) {
-        let needed = self.petition.needs_member(cx) || self.may_need_other_site(cx);
-        self.other_shards.connect(cx, needed);
-    }
-
     /// Whether one more change could leave the group with no site that has every shard.
     fn may_need_other_site(&self, cx: &Cx) -> bool {
         let is_uneven =
@@ -55,42 +42,6 @@ impl Replica {
     pub(super) fn other_site(&self, ours: Site) -> impl Iterator<Item = Peer> {
         let seats = self.mates.iter().map(|mate| mate.seat).chain(self.other_shards.seats());
         seats.filter(move |seat| seat.site != ours).map(|seat| Peer::Node(seat.node))
-    }
-
-    /// The member to report to, if any. If all the other members but one report here, then they cannot
-    /// reach the first member even though this node can, and they need this copy for their quorum.
-    pub(super) fn choose_member(&self, cx: &Cx) -> Option<NodeId> {
-        let first = self.petition.best_member(cx)?;
-        let is_preferred =
-            self.proposer.as_ref().zip(cx.membership()).is_some_and(|(it, config)| {
-                let others = config.members.iter().filter(|seat| seat.node != cx.host.id);
-                others.filter(|seat| !it.hears(seat.node)).count() <= 1
-            });
-        Some(if is_preferred { cx.host.id } else { first })
-    }
-
-    /// Reports to `member` from now on, and tells the one that it replaces.
-    pub(super) fn report_to(&mut self, cx: &mut Cx, member: Option<NodeId>) {
-        match self.petition.turn_to(member) {
-            Some(former) if former == cx.host.id => _ = self.lose_reporter(former),
-            Some(former) => cx.send(former, Note::Withdraw),
-            None => {}
-        }
-    }
-
-    /// The copy on `node` no longer reports here. Says whether this node is acting as a proposer.
-    pub(super) fn lose_reporter(&mut self, node: NodeId) -> bool {
-        let Some(proposer) = &mut self.proposer else { return false };
-        proposer.lose(node);
-        self.proposer.take_if(|proposer| proposer.is_unused());
-        true
-    }
-
-    /// Takes the witness's part for the copies that report here.
-    pub(super) fn propose(&mut self, cx: &mut Cx) {
-        if let Some(own) = self.proposer.as_mut().and_then(|proposer| proposer.advance(cx)) {
-            self.handle_ruling(cx, ProposerId::Member(cx.host.id), own);
-        }
     }
 
     pub(super) fn handle_standing(
@@ -128,7 +79,11 @@ impl Replica {
         let sealed = |joiner| self.sources.seal_of(joiner) == grant.admission_of(joiner);
         let base = allegiance.in_force.as_ref()?;
         let promotion = allegiance.is_promotion(grant);
-        (promotion || grant.joiners_of(cx.host.id, base).all(sealed)).then_some(grant)
+        let is_safe = || {
+            grant.joiners_of(cx.host.id, base).all(sealed)
+                && cx.copy.omissions().allow(base, grant, cx.copy.seat.shard)
+        };
+        (promotion || is_safe()).then_some(grant)
     }
 
     /// Adopts the grant once whoever it removes can no longer be serving.
@@ -169,24 +124,34 @@ impl Replica {
         let dropped = self.petition.ruling_on(config).is_some_and(|ruling| ruling.grant.is_none());
         let pending = cx.copy.allegiance.adopted.is_some() && !dropped;
         let changing = promoting || pending || self.grant(cx).is_some();
-        let readiness = if changing || self.sources.is_frozen() {
+        let Omission { suspect, member: omits, is_fenced, promise } = self.omission;
+        let is_prepared =
+            (omits.is_none() || is_fenced) && promise.is_none_or(|(_, lsn)| cx.is_synced(lsn));
+        let readiness = if changing || self.sources.is_frozen() || !is_prepared {
             Readiness::Busy
-        } else if self.mates.unreachable(cx, config).is_empty() {
+        } else if self.participants(config).all(|mate| cx.host.sessions.is_up(mate.peer())) {
             Readiness::Ready
         } else {
             Readiness::Blocked
         };
-        // Inside a view the mates have no use for the log's end, and it never stops moving.
+        // Inside a view the log's end never stops moving. The mates need at most to know that this
+        // copy has entered the view, in case they had omitted it.
+        let (quorum, end) = (cx.copy.quorum(), cx.copy.log.end());
         let log_end = match self.standing.as_ref().filter(|_| self.view.is_some()) {
-            Some(Standing { stance: Stance::Member { log_end, .. }, .. }) => *log_end,
-            _ => cx.copy.log.end(),
+            Some(&Standing { stance: Stance::Member { log_end, .. }, .. })
+                if log_end.view == end.view || quorum == QuorumState::All =>
+            {
+                log_end
+            }
+            _ => end,
         };
         let credit = match self.trust {
             Fitness::Trusted => Credit::Trusted,
             _ if cx.copy.damage.exists() => Credit::Damaged,
             _ => Credit::Unvouched,
         };
-        Stance::Member { readiness, credit, log_end }
+        let next_view = promise.map(|(number, _)| number);
+        Stance::Member { readiness, credit, log_end, quorum, suspect, omits, next_view }
     }
 
     pub(super) fn publish_standing(&mut self, cx: &mut Cx) {
@@ -197,6 +162,9 @@ impl Replica {
             in_force: cx.copy.allegiance.in_force.clone(),
             stance: self.stance(cx),
             full: cx.host.full,
+            // Other shards have no use for it, and would only repeat their standings.
+            has_witness: self.petition.has_witness()
+                || !cx.membership().is_some_and(|it| it.has_two_a_site(cx.copy.seat.shard)),
         };
         if self.standing.as_ref() != Some(&standing) {
             self.standing = Some(standing);
@@ -228,7 +196,7 @@ impl Replica {
             None => Default::default(),
         };
         self.suspects_a_mate = cx.membership().is_some() && !suspects.is_empty();
-        self.connect_to_other_shards(cx);
+        self.other_shards.connect(cx, self.may_need_other_site(cx));
         let reaches_other_site = self.may_need_other_site(cx)
             && self.other_site(cx.copy.seat.site).any(|peer| cx.host.sessions.is_up(peer));
         let allegiance = &cx.copy.allegiance;
@@ -243,11 +211,11 @@ impl Replica {
             seat: cx.copy.seat,
             boot: cx.host.boot,
             sworn: allegiance.sworn,
-            takeover: self.petition.takeover(),
             has_sole_witness: self.petition.has_sole_witness(cx),
             in_force: allegiance.in_force.clone(),
             adopted: allegiance.adopted.clone(),
             fitness,
+            omissions: cx.copy.omissions(),
             reach: match fitness {
                 Fitness::Trusted => self.petition.committed(),
                 _ => Reach { era: cx.copy.era, index: cx.copy.log.end().index },
@@ -264,8 +232,6 @@ impl Replica {
             harmless: departing && may_leave_harmlessly(cx.copy),
             wish: wish.filter(|_| !self.mending),
         };
-        if self.petition.report(cx, &report) {
-            self.proposer.get_or_insert_default().hear(cx.host.id, report);
-        }
+        self.petition.report(cx, &report);
     }
 }

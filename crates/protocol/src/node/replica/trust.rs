@@ -19,7 +19,9 @@
 //! then have had to be rolled back. The disks of one site may have been restored together, so a member
 //! in the same site corroborates only a whole log, against a known voucher, while none is newer.
 //!
-//! A member that acts as the proposer knows no voucher, so under it only the first row applies.
+//! While the [quorum](super::omission) lets one member be omitted, each row needs one more log: two
+//! trusted peers, three whole logs, or two whole logs when every member has been heard. Without a
+//! witness there is no voucher, so only trusted peers count.
 //!
 //! A log that has once been short of the voucher counts as damaged from then on. Levelling may make
 //! it long enough, but it is then only as good as the log that it was levelled from.
@@ -28,12 +30,14 @@
 
 use super::Replica;
 use crate::config::Config;
+use crate::ids::Site;
 use crate::log::Index;
 use crate::membership::Fitness;
-use crate::message::{Credit, Stance};
+use crate::message::{Credit, QuorumState, Stance};
 use crate::node::Step;
 use crate::node::host::Cx;
 use crate::sabotage::{self, Bug};
+use crate::tables::Few;
 
 /// What the other members' logs say about the log of a node that has restarted.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,6 +51,8 @@ enum Evidence {
         alone: bool,
     },
     Lacking,
+    /// It is the newest, but it may have been omitted, and no other log is whole.
+    Inconclusive,
 }
 
 impl Replica {
@@ -68,6 +74,7 @@ impl Replica {
             _ if sabotage::active(Bug::TrustOwnDisk) => Fitness::Trusted,
             Evidence::Vouched => Fitness::Trusted,
             Evidence::Lacking => Fitness::Unvouched,
+            Evidence::Inconclusive => Fitness::Doubtful,
             _ if !long_enough => Fitness::Doubtful,
             Evidence::Unrivalled { alone: true } if cx.copy.damage.exists() => Fitness::Doubtful,
             Evidence::Unrivalled { alone: false } if cx.copy.damage.exists() => Fitness::Unvouched,
@@ -85,33 +92,51 @@ impl Replica {
     /// Every member holds every committed entry, so a log is complete if it is as new as any
     /// member's that has not been rolled back.
     fn evidence(&self, cx: &Cx, config: &Config, voucher: Option<Index>) -> Evidence {
-        let (mut corroborated, mut unrivalled, mut alone) = (false, true, true);
-        let mut outdone = false;
+        let (mut unheard, mut outdone) = (false, false);
+        let mut may_omit = cx.copy.quorum() != QuorumState::All;
+        // The sites of the peers whose logs look whole and are no newer, and how many are trusted.
+        let (mut whole, mut trusted) = (Few::<Site, 4>::new(), 0);
         for mate in self.mates.members(config) {
             match mate.stance(config) {
                 Some(Stance::Out) => {}
-                Some(Stance::Member { credit, log_end, .. }) if log_end <= cx.copy.log.end() => {
-                    match credit {
-                        Credit::Trusted => return Evidence::Vouched,
-                        Credit::Unvouched if Some(log_end.index) < voucher => {}
-                        Credit::Unvouched if mate.seat.site != cx.copy.seat.site => {
-                            corroborated = true
-                        }
-                        Credit::Unvouched => alone = false,
-                        Credit::Damaged => {}
-                    }
+                Some(Stance::Unconfirmed) | None => unheard = true,
+                Some(Stance::Member { log_end, .. }) if log_end > cx.copy.log.end() => {
+                    outdone = true
                 }
-                Some(Stance::Member { .. }) => (unrivalled, outdone) = (false, true),
-                Some(Stance::Unconfirmed) | None => unrivalled = false,
+                Some(Stance::Member { credit, log_end, quorum, .. }) => {
+                    if credit == Credit::Trusted && quorum == QuorumState::All {
+                        return Evidence::Vouched;
+                    }
+                    may_omit |= quorum != QuorumState::All;
+                    trusted += usize::from(credit == Credit::Trusted);
+                    let meets_voucher =
+                        credit == Credit::Unvouched && Some(log_end.index) >= voucher;
+                    whole.extend(
+                        (credit == Credit::Trusted || meets_voucher).then_some(mate.seat.site),
+                    );
+                }
             }
         }
-        let has_sibling = !alone || sabotage::active(Bug::TrustLoneDisk);
-        let is_whole = !cx.copy.damage.exists() && voucher.is_some();
-        corroborated |= has_sibling && is_whole && !outdone && !unrivalled;
-        match (corroborated, unrivalled) {
-            (true, _) => Evidence::Corroborated,
-            (false, true) => Evidence::Unrivalled { alone },
-            (false, false) => Evidence::Lacking,
+        let is_whole = !cx.copy.damage.exists() && Some(cx.copy.log.end().index) >= voucher;
+        let is_unrivalled = !unheard && !outdone;
+        if may_omit {
+            let needed = if sabotage::active(Bug::TrustOmitted) { 1 } else { 2 };
+            return match whole.len() + usize::from(is_whole) {
+                _ if trusted >= needed => Evidence::Vouched,
+                logs if logs > needed || (logs == 2 && is_unrivalled) => Evidence::Corroborated,
+                _ if is_unrivalled => Evidence::Inconclusive,
+                _ => Evidence::Lacking,
+            };
+        }
+        let has_sibling = !whole.is_empty() || sabotage::active(Bug::TrustLoneDisk);
+        if whole.iter().any(|site| *site != cx.copy.seat.site)
+            || (has_sibling && is_whole && voucher.is_some() && unheard && !outdone)
+        {
+            Evidence::Corroborated
+        } else if is_unrivalled {
+            Evidence::Unrivalled { alone: whole.is_empty() }
+        } else {
+            Evidence::Lacking
         }
     }
 }

@@ -44,6 +44,10 @@ impl Joiner {
         (self.intake, self.postponed) = (None, None);
     }
 
+    pub(in crate::node) fn is_fed_by(&self, source: NodeId, attempt: Attempt) -> bool {
+        self.intake.as_ref().is_some_and(|it| (it.source, it.attempt) == (source, attempt))
+    }
+
     /// Hands over whatever only this copy has, and says whether it may now be dropped.
     pub(in crate::node) fn part(&mut self, cx: &mut Cx) -> bool {
         let (attempt, farewell) = self

@@ -5,15 +5,14 @@ use std::time::Duration;
 
 use super::place;
 use super::source::{Source, SourceQuery};
-use crate::config::Seal;
+use crate::config::{Config, Seal};
 use crate::extent::Extent;
 use crate::ids::{NodeId, VolumeId};
-use crate::membership::Backlog;
-use crate::message::{Attempt, ResyncNote, Stance};
+use crate::membership::{Backlog, Ruling};
+use crate::message::{Attempt, Note, ResyncNote, Stance};
 use crate::node::host::Cx;
 use crate::node::ledger::Copy;
 use crate::node::mates::Mates;
-use crate::node::petition::Petition;
 use crate::status::{ResyncState, ResyncStatus};
 use crate::store::Answer;
 use crate::time::Instant;
@@ -86,29 +85,26 @@ impl Sources {
         self.running.values().find_map(|source| source.missed(cx).losses.next_doubt())
     }
 
-    /// Starts and stops attempts, and freezes or thaws the shard.
+    /// Starts and stops attempts, and freezes or thaws the shard. `config` lacks the member that the
+    /// view omits, and `readmits` names that member if it may be sealed without the witness.
     pub(in crate::node) fn plan(
         &mut self,
         cx: &mut Cx,
+        config: &Config,
         mates: &Mates,
-        petition: &Petition,
-        fit: bool,
+        ruling: Option<&Ruling>,
+        readmits: Option<NodeId>,
     ) {
-        let fit = fit && petition.is_confirmed() && cx.copy.allegiance.adopted.is_none();
-        let Some(config) = cx
-            .membership()
-            .filter(|it| fit && mates.iter().any(|mate| !it.has(mate.seat.node)))
-            .cloned()
-        else {
+        if mates.iter().all(|mate| config.has(mate.seat.node)) {
             return self.stop(cx);
-        };
-        let ruling = petition.ruling_on(&config);
-        self.freeze_or_thaw(cx, ruling.map_or(&[][..], |ruling| &ruling.sealing));
+        }
+        let sealing = ruling.iter().flat_map(|ruling| &ruling.sealing).copied().chain(readmits);
+        self.freeze_or_thaw(cx, &Vec::from_iter(sealing));
         let sharded = config.members.iter().any(|seat| seat.shard != cx.copy.seat.shard);
 
         for mate in mates.iter().filter(|mate| !config.has(mate.seat.node)) {
             let ours = config.source_of(mate.seat) == Some(cx.host.id);
-            let willing = ours && mate.stance(&config) == Some(Stance::Out);
+            let willing = ours && mate.stance(config) == Some(Stance::Out);
             let ticket = mate.standing.as_ref().filter(|_| willing).map(|standing| standing.ticket);
             let joiner = mate.seat.node;
             if self.running.get(&joiner).map(|source| source.ticket) != ticket {
@@ -120,6 +116,10 @@ impl Sources {
                 let mut place = source.place.take().unwrap_or_default();
                 place.convoy = ruling.and_then(|ruling| ruling.convoy);
                 source.place = (sharded && !config.has_site(mate.seat.site)).then_some(place);
+                if let Some(seal) = source.seal().filter(|_| readmits == Some(joiner)) {
+                    let note = Box::new(ResyncNote::Readmit(seal));
+                    cx.send(joiner, Note::Resync(source.attempt, note));
+                }
             }
         }
     }

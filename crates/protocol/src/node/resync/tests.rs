@@ -46,7 +46,7 @@ fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
     alone.note_exposure(Default::default());
     let mut ledger = Ledger::default();
     ledger.apply(&Record::Layout(id, Box::new(layout)), &mut Vec::new());
-    let options = NodeOptions { id, witnesses: vec![], seed: 1, wall: Default::default() };
+    let options = NodeOptions { id, witnesses: vec![], seed: 1 };
     let host = &mut Host::new(&options, Default::default(), Lsn(0), now);
     let cx = &mut Cx { now, group: GROUP, copy: ledger.copy_mut(GROUP).unwrap(), host };
     cx.record(Step::Pledge(Box::new(Pledge::Adopt(alone.clone()))));

@@ -26,7 +26,7 @@ use super::mates::Mates;
 use super::replica::Purpose;
 use crate::class::Class;
 use crate::ids::{Lsn, NodeId, Peer, VolumeId};
-use crate::log::{Entry, Index, Tail, View, Write};
+use crate::log::{Entry, Index, Quorum, Tail, View, Write};
 use crate::message::{Note, Reached, ViewNote};
 use crate::sabotage::{self, Bug};
 use crate::scrub::Rescrub;
@@ -72,8 +72,14 @@ pub(super) struct OpenView {
 }
 
 impl OpenView {
-    pub(super) fn enter(cx: &mut Cx, id: View, tail: Tail) -> Option<OpenView> {
+    pub(super) fn enter(
+        cx: &mut Cx,
+        id: View,
+        tail: Tail,
+        omits: Option<NodeId>,
+    ) -> Option<OpenView> {
         let (config, me) = (cx.membership()?, cx.copy.seat);
+        let config = omits.map_or_else(|| config.clone(), |node| config.without(node));
         let sequencer = config.sequencer(me.shard)?;
         let mut others: Vec<_> = config.members_of(me.shard).filter(|seat| *seat != me).collect();
         others.sort_by_key(|seat| seat.site != me.site);
@@ -265,6 +271,13 @@ impl OpenView {
         if let Some((index, volume, from)) = comparison {
             let purpose = Purpose::View(self.id, ViewQuery::Compare(index, volume));
             cx.query(verify::digest_query(volume, from), purpose);
+        }
+    }
+
+    /// As the sequencer, logs `quorum` unless the log already ends with it.
+    pub(super) fn set_quorum(&mut self, cx: &mut Cx, quorum: Quorum) {
+        if self.sequencer == cx.host.id && cx.copy.log.quorums().last() != Some(quorum) {
+            self.append(cx, Entry::Quorum(quorum), None);
         }
     }
 

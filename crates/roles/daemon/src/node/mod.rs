@@ -108,7 +108,6 @@ fn node_options(settings: &NodeSettings) -> NodeOptions {
         id: settings.id,
         witnesses: settings.witnesses.iter().map(|witness| witness.id).collect(),
         seed: rand::random(),
-        wall: clock::wall_time(),
     }
 }
 

@@ -19,6 +19,9 @@ pub(crate) struct Memory {
     /// Those that the history has an event for.
     #[serde(default)]
     pub findings: BTreeSet<(NodeId, Finding)>,
+    /// The members that the others were last seen to serve without. The history has an event for each.
+    #[serde(default)]
+    pub omitted: BTreeSet<NodeId>,
 }
 
 /// Bad news about one copy.
@@ -52,6 +55,7 @@ impl Memory {
             at_risk: Exposure::default(),
             at_risk_by_site: Default::default(),
             findings: BTreeSet::new(),
+            omitted: BTreeSet::new(),
         }
     }
 

@@ -7,7 +7,6 @@ use twinsite_api::sync::wire::{
     Call, Cursor, GatewayOrder, NodeNews, NodeOrder, Notice, Run, WitnessNews, WitnessOrder,
 };
 use twinsite_identity::group_id_of;
-use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::status::{Arbitration, Rule};
 
@@ -210,19 +209,18 @@ impl State {
         }
     }
 
-    /// A removal is dated by the member that decided it. Anything else is dated when it is heard of.
-    pub(super) fn record_change_by_member(
-        &mut self,
-        group: GroupId,
-        before: &Config,
-        config: Config,
-    ) {
-        if (&before.members, &before.admissions) == (&config.members, &config.admissions) {
-            return;
-        }
-        let removals = before.members.iter().filter_map(|seat| config.leaver(seat.node));
-        let at = removals.map(|leaver| leaver.at).max().unwrap_or_else(clock::wall_time);
-        self.record_arbitration(&Arbitration { group, at, config, rule: Rule::NoWitness });
+    /// Records that a group has gone on without a member that no witness could remove.
+    pub(super) fn record_omission(&mut self, group: GroupId, node: NodeId) {
+        let (at, name) = (clock::wall_time(), self.fleet.name(node));
+        self.history.push(Event {
+            at: clock::rfc3339(at),
+            kind: EventKind::Arbitration,
+            group: self.wanted.get(group).map(|group| group.name.clone()),
+            rule: Some(Rule::NoWitness),
+            winner: None,
+            by: None,
+            message: format!("both sites carry on without {name}: {}", explain(Rule::NoWitness)),
+        });
     }
 
     fn record_arbitration(&mut self, arbitration: &Arbitration) {
@@ -261,7 +259,7 @@ fn explain(rule: Rule) -> &'static str {
         Rule::NewShard => "a shard was added",
         Rule::Reissue => "a change did not go through, so the members stay as they were",
         Rule::Inherited => "the members had adopted this under an earlier term",
-        Rule::NoWitness => "no witness could be reached, so the members decided among themselves",
+        Rule::NoWitness => "it failed while some member could reach no witness",
         Rule::Promotion => "the operator promoted it",
     }
 }

@@ -31,7 +31,7 @@ use twinsite_api::admin::{CatalogState, Event, EventKind, ResyncControl};
 use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::Run;
 use twinsite_protocol::ids::{GroupId, Peer, Site};
-use twinsite_protocol::status::Exposure;
+use twinsite_protocol::status::{CopyState, Exposure};
 use twinsite_protocol::tables::Map;
 use twinsite_settings::NodeEntry;
 pub(crate) use vitals::Measured;
@@ -207,9 +207,6 @@ impl State {
             return;
         };
         let memory = self.memories.entry(id).or_insert_with(|| Memory::new(newest));
-        // A witness reports what it has decided, but nobody reports what a member has.
-        let by_member = (newest.id > memory.config.id && newest.id.term.is_a_members())
-            .then(|| (memory.config.clone(), newest.clone()));
         memory.see_config(newest);
         let counts = Site::BOTH.map(|site| counted_by_copies(&self.reports, group, memory, site));
         memory.see_counts_by_site(counts);
@@ -218,8 +215,14 @@ impl State {
                 memory.see_counts(docket.status.at_risk);
             }
         }
-        if let Some((before, after)) = by_member {
-            self.record_change_by_member(id, &before, after);
+        let copies = self.reports.copies(group).filter(|copy| copy.is_fresh(self.now));
+        let serving: Vec<_> = copies.filter(|it| it.status.state == CopyState::Serving).collect();
+        if !serving.is_empty() {
+            let omitted = serving.iter().flat_map(|copy| &copy.status.omitted).copied().collect();
+            let known = std::mem::replace(&mut memory.omitted, omitted);
+            for node in &memory.omitted - &known {
+                self.record_omission(id, node);
+            }
         }
     }
 }

@@ -95,6 +95,7 @@ impl World {
                 scrub: serves.then(|| ScrubStatus { last_pass: self.scrub, ..Default::default() }),
                 unvouched: self.unvouched && serves,
                 repaired_bytes: 0,
+                omitted: Vec::new(),
             }
         };
         self.layouts.entry(node).or_default().values().map(status).collect()

@@ -65,13 +65,16 @@ pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) ->
     let mut seats = earlier().flat_map(|reign| &reign.config.members);
     require!(seats.all(|seat| config.has_shard(seat.shard)), "P5 a shard is gone", "{config:?}");
     // A site holds part of a group only if neither could hold all of it, or if it had no ordered
-    // image to lose: it held only part before, or every image of one shard that it left with is harmed.
+    // image to lose: it held only part before, or every image of one shard that it left with is harmed
+    // or was omitted.
     let before = || earlier().map(|reign| &reign.config).rev();
     for site in Site::BOTH.into_iter().filter(|it| config.has_site(*it) && !config.is_whole_at(*it))
     {
         let last_in = before().find(|old| old.has_site(site));
         let was_out = before().next().is_some_and(|old| !old.has_site(site));
-        let is_harmed = |seat: Seat| evidence.harmed.contains(&(seat.node, group));
+        let is_harmed = |seat: Seat| {
+            [&evidence.harmed, &evidence.omitted].iter().any(|it| it.contains(&(seat.node, group)))
+        };
         let lost_a_shard = |old: &Config| {
             let copies = |shard| old.members_of(shard).filter(|seat| seat.site == site);
             old.members.iter().any(|seat| copies(seat.shard).all(is_harmed))

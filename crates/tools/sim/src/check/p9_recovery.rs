@@ -135,6 +135,7 @@ pub(crate) fn on_data_written(evidence: &Evidence, request: &Request) -> Verdict
         let since = evidence.full.since(seat.node);
         since.is_some_and(|since| since + 2 * LEASE < request.issued)
             && membership.since(request.issued).all(|config| config.has(seat.node))
+            && !evidence.omitted.contains(&(seat.node, request.address.group))
     };
     let full = membership.newest().members_of(request.address.shard).find(was_full);
     unless("P9 a full node took data", full.map(|seat| format!("{seat:?}: {request}")))

@@ -42,6 +42,8 @@ pub(crate) struct Evidence {
     pub(crate) verdicts: Vec<Vec<GroupStatus>>,
     /// Copies whose disk was harmed, and which have not claimed to be serving since.
     pub(crate) harmed: BTreeSet<(NodeId, GroupId)>,
+    /// Members that another copy has gone on without, and which have not claimed to be serving since.
+    pub(crate) omitted: BTreeSet<(NodeId, GroupId)>,
     /// Copies that are out, and have been rolled back by more than a witness could fail to see.
     pub(crate) old_heirs: BTreeSet<(NodeId, GroupId)>,
     /// Each time that the operator accepted an older image: the group, and the newest era that was
@@ -66,6 +68,7 @@ impl Evidence {
             copies: scenario.topology.nodes().map(|_| Vec::new()).collect(),
             verdicts: scenario.topology.witnesses().map(|_| Vec::new()).collect(),
             harmed: BTreeSet::new(),
+            omitted: BTreeSet::new(),
             old_heirs: BTreeSet::new(),
             older_accepted: BTreeSet::new(),
             departures: Departures::default(),

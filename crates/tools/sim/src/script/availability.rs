@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::ids::{NodeId, Peer, Site};
+use twinsite_protocol::ids::{NodeId, Peer};
 
 use super::{Action, Disk, Outage, WITNESS, Writer};
 use crate::agenda::ms;
@@ -70,29 +70,31 @@ fn witness_then_node_loses_the_link(dice: &mut Dice) -> Scenario {
     script.finish()
 }
 
-/// The node returns with the witness still away, and then another is lost.
+/// The node stays out until the witness is back. The witness then goes again, and so does another node.
 fn node_then_witness(dice: &mut Dice) -> Scenario {
     let mut script = Writer::with_two_copies(dice);
     let (since, [first, second]) = (script.now, [script.any_node(), script.any_node()]);
     let outage = script.lose(Peer::Node(first));
     script.wait(1800..=3000);
-    script.lose(WITNESS);
+    let witness = script.lose(WITNESS);
     script.wait(0..=3000);
     script.end(outage);
+    script.wait(0..=3000);
+    script.end(witness);
     script.wait(5000..=6000);
     script.demand_all_members();
+    script.lose_witness_and_await_takeover();
     script.lose(Peer::Node(second));
     script.wait(2000..=3000);
     script.demand_service(since, STALL);
     script.finish()
 }
 
-/// The witness loses one node, or the site in which a node is then lost. The loss of a node at the
-/// other site is an outage, which `journal/two-faults.md` describes.
+/// The witness loses one node or one site, and any node is then lost.
 fn witness_partly_cut_then_node(dice: &mut Dice) -> Scenario {
     let mut script = Writer::with_two_copies(dice);
     let (since, [first, second]) = (script.now, [script.any_node(), script.any_node()]);
-    let site = Site::BOTH[second.0 as usize % 2];
+    let site = script.any_site();
     let cuts = [Outage::PairCut(Peer::Node(first), WITNESS), Outage::WitnessCut(site)];
     let cut = script.dice.one_of(&cuts);
     script.begin(cut);

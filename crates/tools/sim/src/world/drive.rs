@@ -94,7 +94,7 @@ impl World {
             self.coverage.count(Mark::new("disk", "JournalDamaged"));
         }
         let witnesses = self.topology.witnesses().collect();
-        Node::new(NodeOptions { id, witnesses, seed, wall: self.wall_time() }, ledger, last, now)
+        Node::new(NodeOptions { id, witnesses, seed }, ledger, last, now)
     }
 
     pub(super) fn submit(&mut self, node: NodeId, output: NodeOutput) {

@@ -40,7 +40,7 @@ impl Salvage {
     pub(crate) fn into_groups(self) -> Vec<GroupId> {
         let Recovered { ledger, last, .. } = self.recovered;
         let (id, now) = (self.node, Instant(0));
-        let options = NodeOptions { id, witnesses: Vec::new(), seed: 0, wall: Default::default() };
+        let options = NodeOptions { id, witnesses: Vec::new(), seed: 0 };
         let copies = Node::new(options, ledger, last, now).status(now);
         copies.iter().filter(|copy| !copy.volumes.is_empty()).map(|copy| copy.group).collect()
     }

@@ -46,7 +46,12 @@ impl Case {
     ) -> Result<(), PromotionRefused> {
         let base = self.in_force.as_ref().ok_or(PromotionRefused::UnknownGroup)?;
         let fitness = |seat: Seat| self.live(seat.node).map(|report| report.fitness);
-        let trusted = |seat| fitness(seat) == Some(Fitness::Trusted);
+        let is_omitted = |node| {
+            let mut reports = base.members.iter().filter_map(|seat| self.live(seat.node));
+            reports.any(|report| report.omissions.omitted.contains(&node))
+        };
+        let trusted =
+            |seat: Seat| fitness(seat) == Some(Fitness::Trusted) && !is_omitted(seat.node);
         let current = |seat| trusted(seat) || fitness(seat) == Some(Fitness::Unvouched);
 
         // A site that is whole still waits for a member whose last run never swore to this term.
@@ -54,7 +59,7 @@ impl Case {
             let at_site = base.members.iter().copied().filter(|seat| seat.site == site);
             let winners: Vec<_> = at_site.filter(|seat| trusted(*seat)).collect();
             // Any other member that is present makes up the quorum, even if it is then removed.
-            base.is_covered_by(&winners, |_| true)
+            base.is_current_in(&winners, |node| self.live(node))
                 && base.could_go_on_with(|node| self.present(node).is_some())
                 && self.oaths_cover(&winners, |_| true)
         };

@@ -1,5 +1,5 @@
 use super::*;
-use crate::config::{Config, ConfigId, Leaver, ProposerId, Reach, Roster, Term};
+use crate::config::{Config, ConfigId, Leaver, Reach, Roster, Term};
 use crate::ids::{Boot, ShardIndex, WitnessId};
 use crate::log::Index;
 use crate::membership::{Allegiance, Image, Patience, Pledge, Poll, Report};
@@ -46,7 +46,7 @@ fn left_behind(node: u32) -> Allegiance {
 
 fn circumstances(witness: u8, nonce: u32) -> Circumstances<'static> {
     Circumstances {
-        proposer: ProposerId::Witness(WitnessId(witness)),
+        witness: WitnessId(witness),
         nonce,
         wall: Default::default(),
         connected: &|node| node != NodeId(0),
@@ -60,7 +60,7 @@ fn report(copy: &Allegiance, index: u64) -> Report {
         seat: seat(copy.node.0),
         boot: Boot(1),
         sworn: copy.sworn,
-        takeover: Default::default(),
+        omissions: Default::default(),
         in_force: copy.in_force.clone(),
         adopted: copy.adopted.clone(),
         fitness: Fitness::Stale,

@@ -10,7 +10,7 @@ use std::{fs, io};
 
 use twinsite_api::sync::{Parcel, ParcelStatus};
 use twinsite_extents::{LIST_SUFFIX, Place, Writer, sync_folder};
-use twinsite_protocol::config::{Era, ProposerId, Term};
+use twinsite_protocol::config::{Era, Term};
 use twinsite_protocol::extent::Piece;
 use twinsite_protocol::ids::{GroupId, GroupKey, VolumeId, WitnessId};
 
@@ -118,8 +118,7 @@ fn parcel_at(list: &Path) -> Option<Parcel> {
     let (promotions, counter) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
     let witness = WitnessId(words.next()?.parse().ok()?);
     let nonce = u32::from_str_radix(words.next()?, 16).ok()?;
-    let era =
-        Era { promotions, term: Term { counter, proposer: ProposerId::Witness(witness), nonce } };
+    let era = Era { promotions, term: Term { counter, witness, nonce } };
     let group = u64::from_str_radix(names.next()??, 16).ok()?;
     Some(Parcel { group: GroupId(group), era, volume: VolumeId(volume) })
 }

@@ -57,6 +57,7 @@ impl Scene {
             self.copies.push(CopyStatus {
                 fences: Vec::new(),
                 key: Default::default(),
+                omitted: Vec::new(),
                 group: self.group.id,
                 seat: self.group.layout().seat_of(node(name)).unwrap(),
                 layout_revision: 1,

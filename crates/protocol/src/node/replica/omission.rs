@@ -1,0 +1,233 @@
+//! Committing without one member, while no witness can remove it.
+//!
+//! An entry normally commits when every member has it, and only the witness can shrink the membership.
+//! If each site has two members of a shard and one of them has no witness, the sequencer logs
+//! [`Quorum::AllButOne`]. That entry commits at every member, so each durably knows that the others may
+//! go on without it. If a member then fails, the others open a view that **omits** it. The configuration
+//! does not change, and the witness's term is left alone. When every member has a witness again, a view
+//! with all of them logs [`Quorum::All`].
+//!
+//! It is safe for four reasons:
+//!
+//! - Any two such views share two members, and a view opens on the newest log. So at most one member
+//!   lacks committed entries, and every entry is still in both sites. As in Viewstamped Replication, the
+//!   members first promise one number for the view, or an omitted log could carry a higher one.
+//! - The members wait out the leases that they gave to the omitted one, which then serves nothing.
+//! - A member that may have been omitted is never believed alone: not by the witness
+//!   (`membership/quorum.rs`), and not by a peer that has restarted (`trust.rs`).
+//! - So the witness keeps two members of the shard. One of them is in any view of three, and leaves
+//!   it before it adopts the change.
+//!
+//! An omitted member that returns is levelled by the next view. If it is too far behind for that, it is
+//! resynced like any joiner and is then **readmitted** by its source. That needs no witness either,
+//! since it only gives a member a newer image.
+
+use super::Replica;
+use crate::config::{Config, Seal};
+use crate::ids::{Lsn, NodeId};
+use crate::log::Quorum;
+use crate::membership::{Fitness, Image, Omissions, Pledge};
+use crate::message::{QuorumState, Readiness, Stance};
+use crate::node::Step;
+use crate::node::host::Cx;
+use crate::node::ledger::Copy;
+use crate::node::mates::Mate;
+use crate::node::view::OpenView;
+use crate::sabotage::{self, Bug};
+
+/// One member's part in choosing whom to omit.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Omission {
+    /// The only member that this one cannot work with, if there is just one.
+    pub(super) suspect: Option<NodeId>,
+    /// The member that its next view must omit. Its ticket is good for no other view.
+    pub(super) member: Option<NodeId>,
+    /// Whether the leases that it gave to that member have run out.
+    pub(super) is_fenced: bool,
+    /// The number that it has promised for the view of its present ticket, and the record that says so.
+    pub(super) promise: Option<(u32, Lsn)>,
+}
+
+impl Copy {
+    /// What the log says about the quorum. That counts only while each site has two members.
+    pub(super) fn quorum(&self) -> QuorumState {
+        let applies = |config: &Config| config.has_two_a_site(self.seat.shard);
+        let mut quorums = self.log.quorums();
+        match quorums.next().filter(|_| self.allegiance.membership().is_some_and(applies)) {
+            None => QuorumState::All,
+            Some(committed) if quorums.any(|pending| pending != committed) => QuorumState::Changing,
+            Some(Quorum::All) => QuorumState::All,
+            Some(Quorum::AllButOne) => QuorumState::AllButOne,
+        }
+    }
+
+    pub(super) fn omissions(&self) -> Omissions {
+        Omissions {
+            may_be_omitted: self.quorum() != QuorumState::All,
+            omitted: self.omitted.clone(),
+        }
+    }
+}
+
+impl Replica {
+    /// As the sequencer of a view with every member, logs the quorum that the members' witnesses call for.
+    pub(super) fn follow_witnesses(&mut self, cx: &mut Cx) {
+        let Some(config) = cx.membership().filter(|_| self.omission.member.is_none()) else {
+            return;
+        };
+        let has_witness = |mate: &Mate| mate.standing.as_ref().is_some_and(|it| it.has_witness);
+        let all_have_one =
+            self.petition.has_witness() && self.mates.members(config).all(has_witness);
+        let wanted = match config.has_two_a_site(cx.copy.seat.shard) && !all_have_one {
+            true => Quorum::AllButOne,
+            false => Quorum::All,
+        };
+        if let Some(view) = self.view.as_mut().filter(|view| view.is_established()) {
+            view.set_quorum(cx, wanted);
+        }
+    }
+
+    /// Confirms a node that has restarted, without a witness. Any newer configuration would have kept
+    /// one of the other members, and that member would be busy with it.
+    pub(super) fn seek_confirmation(&mut self, cx: &Cx) {
+        let Some(config) = cx.membership().filter(|_| !self.petition.is_confirmed()) else {
+            return;
+        };
+        let confirms = |mate: &Mate| {
+            matches!(mate.stance(config), Some(Stance::Member { readiness, quorum, .. })
+                if quorum == QuorumState::AllButOne && readiness != Readiness::Busy)
+        };
+        let mut members = self.mates.members(config);
+        let is_confirmed = match sabotage::active(Bug::ConfirmByOnePeer) {
+            true => members.any(|mate| mate.stance(config).is_some()),
+            false => config.has_two_a_site(cx.copy.seat.shard) && members.all(confirms),
+        };
+        if is_confirmed {
+            self.petition.confirm();
+        }
+    }
+
+    /// Chooses the member to omit, and leaves the view if that has changed. A member with no complaint
+    /// of its own follows the others', so that three agree when two cannot reach each other.
+    pub(super) fn choose_omission(&mut self, cx: &mut Cx) {
+        let (mut suspect, mut member) = (None, None);
+        let may_omit = cx.copy.quorum() == QuorumState::AllButOne
+            || sabotage::active(Bug::OmitWithoutConsent) && self.petition.ruling().is_none();
+        if let Some(config) = cx.membership().filter(|_| may_omit).cloned()
+            && config.has_two_a_site(cx.copy.seat.shard)
+        {
+            match self.mates.suspects(cx, &config)[..] {
+                [] => {
+                    member = self
+                        .most_suspected(&config, &cx.copy.omitted)
+                        .filter(|node| *node != cx.host.id)
+                }
+                [only] => (suspect, member) = (Some(only), Some(only)),
+                _ => {}
+            }
+        }
+        self.omission.suspect = suspect;
+        if std::mem::replace(&mut self.omission.member, member) != member {
+            self.omission.is_fenced = false;
+            self.leave_view(cx);
+        }
+    }
+
+    fn most_suspected(&self, config: &Config, omitted: &[NodeId]) -> Option<NodeId> {
+        let suspects = || {
+            // One that is behind itself is the cheapest to go on without, whomever it suspects.
+            let current = self.mates.members(config).filter(|it| !omitted.contains(&it.seat.node));
+            current.filter_map(|mate| match mate.stance(config)? {
+                Stance::Member { suspect, .. } => suspect,
+                _ => None,
+            })
+        };
+        suspects().max_by_key(|node| (suspects().filter(|it| it == node).count(), *node))
+    }
+
+    /// Waits out the leases of the omitted member. The caller has closed those of the last view.
+    pub(super) fn fence_omitted(&mut self, cx: &mut Cx) {
+        if let Some(mate) = self.omission.member.and_then(|node| self.mates.get(node)) {
+            self.omission.is_fenced = self.omission.is_fenced
+                || cx.has_passed(mate.fenced_at())
+                || sabotage::active(Bug::OmitWithoutLeaseWait);
+        }
+    }
+
+    /// The other members of its present or next view.
+    pub(super) fn participants<'a>(&'a self, config: &'a Config) -> impl Iterator<Item = &'a Mate> {
+        self.mates.members(config).filter(|mate| Some(mate.seat.node) != self.omission.member)
+    }
+
+    /// Promises a number for the next view: a new one, and as high as any other participant's.
+    pub(super) fn promise_view(&mut self, cx: &mut Cx) {
+        let is_needed = self.view.is_none()
+            && self.petition.is_confirmed()
+            && cx.copy.quorum() != QuorumState::All
+            && !sabotage::active(Bug::ReuseViewNumber);
+        let Some(config) = cx.membership().filter(|_| is_needed) else { return };
+        let offers = self.participants(config).filter(|mate| mate.fresh_ticket().is_some());
+        let least = offers.filter_map(|mate| match mate.stance(config)? {
+            Stance::Member { next_view, log_end, .. } => {
+                next_view.or(Some(log_end.view.number + 1))
+            }
+            _ => None,
+        });
+        let least = least.fold(cx.copy.log.end().view.number + 1, u32::max);
+        if self.omission.promise.is_some_and(|(number, _)| number < least) {
+            self.leave_view(cx);
+        }
+        if self.omission.promise.is_none() {
+            let number = least.max(cx.copy.promised_view + 1);
+            cx.record(Step::PromiseView(number));
+            self.petition.probe(cx);
+            self.omission.promise = Some((number, self.petition.pledged()));
+        }
+    }
+
+    /// A member has caught up once it has entered our last view, or a later one.
+    pub(super) fn forget_omissions(&mut self, cx: &mut Cx) {
+        let Some(config) = cx.membership() else { return };
+        let is_behind = |node: &NodeId| match self.mates.get(*node).and_then(|it| it.stance(config))
+        {
+            Some(Stance::Member { log_end, .. }) => log_end.view < cx.copy.log.end().view,
+            _ => true,
+        };
+        if !cx.copy.omitted.iter().all(is_behind) {
+            let behind = cx.copy.omitted.iter().copied().filter(is_behind).collect();
+            cx.record(Step::Omit(behind));
+            self.sources.drop_unwanted(cx);
+        }
+    }
+
+    /// The configuration from which this copy may feed resyncs, if any. One that may have been omitted
+    /// is known to be current only inside a view, and feeds only while that view omits somebody else.
+    pub(super) fn config_for_resync(&self, cx: &Cx) -> Option<Config> {
+        let is_fit = self.trust == Fitness::Trusted
+            && self.petition.is_confirmed()
+            && cx.copy.allegiance.adopted.is_none();
+        let config = cx.membership().filter(|_| is_fit)?;
+        if cx.copy.quorum() == QuorumState::All {
+            return Some(config.clone());
+        }
+        let in_view = self.view.as_ref().is_some_and(OpenView::is_established);
+        let omitted = self.omission.member.filter(|_| in_view || self.sources.is_frozen())?;
+        Some(config.without(omitted))
+    }
+
+    /// The source has sealed this member's staged layer while it held every committed entry.
+    pub(super) fn handle_readmission(&mut self, cx: &mut Cx, seal: Seal) {
+        let allegiance = &cx.copy.allegiance;
+        if allegiance.seal == Some(seal)
+            && allegiance.image != Image::Current
+            && allegiance.adopted.is_none()
+            && allegiance.in_force.as_ref().is_some_and(|config| config.has(cx.host.id))
+        {
+            self.joiner.stop();
+            self.petition.pledge(cx, Pledge::Readmit);
+            self.petition.confirm();
+            self.trust = Fitness::Unvouched;
+            self.leave_view(cx);
+        }
+    }
+}
