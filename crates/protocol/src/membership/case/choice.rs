@@ -34,14 +34,14 @@ pub(super) fn choose<'a>(
     let handover =
         (staying.len() < able.len()).then(|| pick_winner(config, &staying, Rule::Handover));
     let choice = handover.flatten().or_else(|| pick_winner(config, &able, lesser_rule));
-    let mut choice = choice.or_else(|| cross_sites(config, &able, lesser_rule))?;
+    let is_out = |node| answer(node).is_some_and(Report::is_out);
+    let mut choice = choice.or_else(|| cross_sites(config, &able, is_out, lesser_rule))?;
 
     // No later term relies on a member that knows itself to be out, so it counts towards the quorum.
     let is_quorum = |members: &[Seat]| {
         let is_kept = |node| members.iter().any(|seat| seat.node == node);
         sabotage::active(Bug::LoneSurvivorOfFour)
-            || config
-                .could_go_on_with(|node| is_kept(node) || answer(node).is_some_and(Report::is_out))
+            || config.could_go_on_with(|node| is_kept(node) || is_out(node))
     };
     // If one member is too few, a second stays for now. The next change can then remove it.
     if !is_quorum(&choice.members) {
@@ -80,7 +80,15 @@ fn pick_winner(config: &Config, able: &[(Seat, &Report)], lesser_rule: Rule) -> 
 
 /// Keeps part of each site, which is the last resort when neither is whole. Such a group serves only
 /// while the link works, so this is no answer to a split.
-fn cross_sites(config: &Config, able: &[(Seat, &Report)], lesser_rule: Rule) -> Option<Choice> {
+///
+/// A whole site also needs the other's help if its only member of a shard may have been omitted. It
+/// gets that help only if the other site has no ordered image left to lose.
+fn cross_sites(
+    config: &Config,
+    able: &[(Seat, &Report)],
+    is_out: impl Fn(NodeId) -> bool,
+    lesser_rule: Rule,
+) -> Option<Choice> {
     let (members, dispute) = settle_disputes(able, config.prefer);
     let is_mirrored =
         |seat: Seat| members.iter().any(|it| it.shard == seat.shard && it.site != seat.site);
@@ -88,10 +96,19 @@ fn cross_sites(config: &Config, able: &[(Seat, &Report)], lesser_rule: Rule) -> 
         !members.contains(seat) || is_mirrored(*seat) || report.reaches_other_site
     };
     let is_whole = |site| config.is_covered_by(&members, |seat| seat.site == site);
-    let is_viable = !Site::BOTH.into_iter().any(is_whole)
+    let has_ordered_image = |site| {
+        config.is_covered_by(&config.members, |seat| seat.site == site && !is_out(seat.node))
+    };
+    let is_trusted = |node| report_of(able, node).is_some_and(|it| it.fitness == Fitness::Trusted);
+    let may_be_helped = |site: Site| {
+        config.is_covered_by(&members, |seat| seat.site == site && is_trusted(seat.node))
+            && !has_ordered_image(site.other())
+    };
+    let is_viable = Site::BOTH.into_iter().all(|site| !is_whole(site) || may_be_helped(site))
         && config.is_current_in(&members, |node| report_of(able, node))
         && able.iter().all(could_serve);
-    let rule = if config.is_crossed() { dispute.unwrap_or(lesser_rule) } else { Rule::Crossed };
+    let is_newly_crossed = !config.is_crossed() && !Site::BOTH.into_iter().any(is_whole);
+    let rule = if is_newly_crossed { Rule::Crossed } else { dispute.unwrap_or(lesser_rule) };
     is_viable.then_some(Choice { members, rule })
 }
 

@@ -79,10 +79,12 @@ pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) ->
             let copies = |shard| old.members_of(shard).filter(|seat| seat.site == site);
             old.members.iter().any(|seat| copies(seat.shard).all(is_harmed))
         };
+        // With two members a site, the other site may need this one's word that it was not omitted.
+        let may_omit = |old: &Config| old.members.iter().any(|it| old.has_two_a_site(it.shard));
         require!(
             config.is_crossed()
                 || last_in.is_some_and(|old| !old.is_whole_at(site))
-                || was_out && last_in.is_some_and(lost_a_shard),
+                || last_in.is_some_and(|old| (was_out || may_omit(old)) && lost_a_shard(old)),
             "P5 a site has only part of a group",
             "{group:?} {config:?}"
         );
