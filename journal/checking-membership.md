@@ -62,7 +62,7 @@ admission, and `ab` with a standby and a rollback that spares the only member.
 
 ## Two copies a site
 `two_copies.rs` adds four nodes a shard, members that act as the proposer, takeovers and trust through a sibling. A fork counts there only once it is used (**UsedFork**),
-since [one old disk can cause a harmless one](two-faults.md#what-the-model-found). The counterexamples take fifty steps or more, and a full search cannot reach that far. So there are three kinds of test.
+since [one old disk can cause a harmless one](two-faults.md). The counterexamples take fifty steps or more, and a full search cannot reach that far. So there are three kinds of test.
 
 **Searches that run to the end.** Each node answers a ruling in the same step, one node complains of one other, and a term has one poll and one grant. These are restrictions, not sound reductions.
 

@@ -120,7 +120,7 @@ impl GroupView {
         self.at_risk_by_site.iter().find(|share| share.site == Some(site))
     }
 
-    /// Whether its members could remove or confirm any one of their number without a witness.
+    /// Whether its members could go on without any one of their number while there is no witness.
     pub fn survives_a_node_without_witness(&self) -> bool {
         self.state == GroupState::InSync && self.options.copies_per_site > 1
     }

@@ -41,7 +41,7 @@ pub(super) fn witness_then_node_lost(stage: &mut Stage) -> Result<()> {
     stage.rides_out(stage.inject(WITNESS_DOWN)?, At::BothSites)?;
     stage.rides_out(stage.inject(node)?, At::BothSites)?;
     await_degraded(stage)?;
-    eventually("an event to tell of the removal", || {
+    eventually("an event to tell of the omission", || {
         let events = stage.lab.admin(&["events", "--json"])?;
         ensure!(events.contains("no-witness"), "the events are {events}");
         Ok(())
@@ -54,11 +54,12 @@ pub(super) fn node_then_witness_lost(stage: &mut Stage) -> Result<()> {
     let node = Fault::PowerLoss("b-node-1");
     stage.rides_out(stage.inject(node)?, At::BothSites)?;
     stage.rides_out(stage.inject(WITNESS_DOWN)?, At::BothSites)?;
-    stage.rejoins(stage.undo(node)?)?;
-    stage.undo(WITNESS_DOWN).map(drop)
+    // The witness has removed the node, and only a witness can admit it again.
+    stage.rides_out(stage.undo(node)?, At::BothSites)?;
+    stage.rejoins(stage.undo(WITNESS_DOWN)?)
 }
 
-/// The members had no time to take over from the witness, so they may wait. The node is enough.
+/// The members had no time to agree to go on without one of them, so they may wait. The node is enough.
 pub(super) fn witness_and_node_lost_node_returns(stage: &mut Stage) -> Result<()> {
     for node in ["b-node-0", "a-node-0"].map(Fault::Kill) {
         stage.inject(node)?;
