@@ -88,14 +88,16 @@ impl Replica {
     }
 
     /// Confirms a node that has restarted, without a witness. Any newer configuration would have kept
-    /// one of the other members, and that member would be busy with it.
+    /// one of the other members, and that member would be busy with it. While the others have a witness,
+    /// the node waits for that, so that the witness knows of its present run.
     pub(super) fn seek_confirmation(&mut self, cx: &Cx) {
         let Some(config) = cx.membership().filter(|_| !self.petition.is_confirmed()) else {
             return;
         };
         let confirms = |mate: &Mate| {
+            let lacks_witness = mate.standing.as_ref().is_some_and(|it| !it.has_witness);
             matches!(mate.stance(config), Some(Stance::Member { readiness, quorum, .. })
-                if quorum == QuorumState::AllButOne && readiness != Readiness::Busy)
+                if (lacks_witness || quorum != QuorumState::All) && readiness != Readiness::Busy)
         };
         let mut members = self.mates.members(config);
         let is_confirmed = match sabotage::active(Bug::ConfirmByOnePeer) {

@@ -15,12 +15,13 @@ use crate::world::Death;
 const STALL: Duration = ms(2000);
 
 pub(crate) fn draw(dice: &mut Dice) -> Scenario {
-    let scripts: [fn(&mut Dice) -> Scenario; 11] = [
+    let scripts: [fn(&mut Dice) -> Scenario; 12] = [
         witness_then_nodes,
         witness_then_node_loses_the_link,
         node_then_witness,
         witness_partly_cut_then_node,
         node_dies_as_witness_restarts,
+        both_fail_and_node_returns,
         one_site_returns,
         witness_returns_to_one_site,
         witness_flaps_then_site,
@@ -124,6 +125,19 @@ fn node_dies_as_witness_restarts(dice: &mut Dice) -> Scenario {
     // If both fail within the window that the journal states, hosts get errors after a second.
     let since = if downtime < ms(500) { since } else { restarted + ms(1000) };
     script.demand_service(since, STALL);
+    script.finish()
+}
+
+/// The witness and a node fail too close together for the others to go on. The node's return is enough.
+fn both_fail_and_node_returns(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::with_two_copies(dice);
+    let node = script.any_node();
+    let outage = script.stop(Peer::Node(node));
+    script.wait(0..=300);
+    script.stop(WITNESS);
+    script.wait(0..=3000);
+    script.end(outage);
+    script.demand_service_after(3000);
     script.finish()
 }
 
