@@ -33,6 +33,10 @@ Site b lost shard 0's disk, and came back with shard 1 alone. While shard 0 was 
 shard 1 never served again: 83 of 600 seeds of `--scenario availability` failed. Shard 0's copy at site a had no other member to complain of, so it neither connected to the other shard nor said that it
 reached site b, and the witness took that for a split. Copies now keep those connections whenever a site holds only part of the group.
 
+The witness also took any report of an empty copy as proof that an image was gone. But a copy that is empty when it joins need not report again until
+something changes. One such copy had a slow disk when the link was cut, so its last report still said that it was empty, and the witness admitted the site's other shard alone. That gave up an ordered image
+although no disk was lost. It happened in 1 of 8,000 seeds with two shards, two copies a site and moves, and in none of 40,000 default seeds. A report now counts only if it was made under the configuration in force.
+
 ## What the operator sees
 - **No new state.** Such a group is `single-site` or `resyncing`, because its newest writes exist at one site only, and scripts know those names. A field, `needs_both_sites`, tells it apart.
 - **The witness reports the images that each site's promotion would take**, where it used to report only the older ones. The preview, the refusal, the event and the advice are all

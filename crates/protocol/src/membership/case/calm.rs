@@ -57,8 +57,12 @@ impl Case {
 
     /// Whether the site that is out may still have an image of every shard from the moment when it
     /// left. Once one of those is known to be gone, the other shards need not wait for it.
-    fn has_ordered_image(&self, config: &Config) -> bool {
-        let is_empty = |node| self.live(node).is_some_and(|it| it.fitness == Fitness::Blank);
+    ///
+    /// A copy that was empty when it joined may not have reported since. So its report shows that
+    /// an image is gone only if it was made under `config`.
+    pub(super) fn has_ordered_image(&self, config: &Config) -> bool {
+        let current = |node| self.live(node).filter(|it| it.in_force_id() == Some(config.id));
+        let is_empty = |node| current(node).is_some_and(|it| it.fitness == Fitness::Blank);
         let has_image = |seat: Seat| config.fallback.contains(&seat.node) && !is_empty(seat.node);
         config.is_covered_by(&config.absent, has_image) && !sabotage::active(Bug::AdmitPartOfSite)
     }

@@ -153,3 +153,18 @@ fn the_newest_image_is_taken_and_an_older_one_only_by_consent() {
         assert_eq!(grant.leaver(NodeId(3 - heir)).unwrap().passed_over, passed_over, "{ends:?}");
     }
 }
+
+/// Admitting the other shards alone would leave nothing that could be promoted in order.
+#[test]
+fn a_report_from_before_a_copy_joined_does_not_show_that_its_image_is_gone() {
+    let before_joining = base();
+    let mut in_force = base();
+    in_force.id.epoch += 2;
+    in_force.fallback.pop();
+    let mut case = Case::remembered(in_force.clone());
+    for (known, has_ordered_image) in [(before_joining, true), (in_force.clone(), false)] {
+        let stale = report(&left_behind(1), 0);
+        case.hear(NodeId(1), Report { in_force: Some(known), fitness: Fitness::Blank, ..stale });
+        assert_eq!(case.has_ordered_image(&in_force), has_ordered_image);
+    }
+}
