@@ -2,7 +2,7 @@
 //! that is not being copied is its size.
 
 use twinsite_protocol::extent::Extent;
-use twinsite_protocol::ids::NodeId;
+use twinsite_protocol::ids::{GroupId, NodeId};
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::status::ResyncState;
 
@@ -29,18 +29,34 @@ fn finish(race: &mut Race, shards: &[Shard], times: u64) {
     }
 }
 
+/// The first pass makes way for the other group, so it may last until the sibling has its turn. The
+/// limit holds at every moment until then, and a shard that has stopped copying is shown as queued.
 #[test]
 fn a_shard_makes_only_one_pass_while_its_sibling_is_queued() {
     let shards = [shard(0, 0, 16), shard(1, 0, 8), shard(1, 1, 8)];
+    let mut has_rested = false;
     for seed in SEEDS {
         let mut race = Race::begin(seed, &shards);
         race.set_priority(0, 1);
-        race.run_for(ms(3000));
-        assert!(!race.is_in_sync(0));
-        assert!(race.copied(1) <= 9 * MIB, "{:?}", race.resyncs);
-        assert!(race.resyncs(1).all(|it| it.state == ResyncState::Queued), "{:?}", race.resyncs);
+        let deadline = race.world.now + ms(120_000);
+        let (mut copied, mut copied_at) = (0, race.world.now);
+        while race.resyncs(1).count() < 2 || race.resyncs(1).any(|it| it.copied_bytes == 0) {
+            let (now, resyncs) = (race.world.now, &race.resyncs);
+            assert!(now < deadline && race.copied(1) <= 9 * MIB, "seed {seed}: {resyncs:?}");
+            if race.copied(1) != copied {
+                (copied, copied_at) = (race.copied(1), now);
+            }
+            let queued = race.resyncs(1).filter(|it| it.state == ResyncState::Queued).count();
+            let sibling = resyncs.get(&(GroupId(1), NodeId(0))).map(|it| it.state);
+            if copied > 0 && copied_at + ms(1000) < now && sibling == Some(ResyncState::Queued) {
+                assert_eq!(queued, 2, "seed {seed}: {resyncs:?}");
+                has_rested |= !race.is_in_sync(0);
+            }
+            race.run_for(ms(20));
+        }
         finish(&mut race, &shards, TIMES_MAX);
     }
+    assert!(has_rested, "in no seed did the first pass end before the sibling had its turn");
 }
 
 #[test]
