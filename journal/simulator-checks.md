@@ -115,6 +115,8 @@ all the time, but those passed before the fix too, and so show nothing about it.
 a write, and a member of its shard that was full at most two leases before it. A clean exit needs a member that was full at most two leases before the
 change was granted. The time of the grant is used because a cut can keep a grant from coming into force for any length of time.
 
+A later review found that this still excused `NoSpace` for a trim, which is how a host makes room. Only a request with data may now get it.
+
 **On `a12e70c`,** 2 of 850,000 fresh seeds failed. The traces show that both were faults of the simulator.
 - *Seed 7711156734, "an older image was promoted unannounced".* The witness's disk hung while it saved one promotion. The operator, who saw no
   result, asked again, was told of an older image, and accepted it. The disk then recovered, the first promotion was announced, and the checker

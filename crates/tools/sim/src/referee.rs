@@ -57,6 +57,7 @@ impl Referee {
             Ok(outcome) => outcome,
             Err(failure) => {
                 world.coverage.count(Mark::of("answer", failure));
+                p6_short_stall::on_failure(&request, *failure)?;
                 return p9_recovery::on_failure(evidence, &request, *failure);
             }
         };
@@ -100,7 +101,8 @@ impl Referee {
         if copy.state == CopyState::Serving {
             evidence.departures.on_serving(node, group);
         }
-        // A disk that was replaced after a promotion does not show what was promoted.
+        // A disk that was replaced after a promotion does not show what was promoted. So each image
+        // is judged as it arrives, since the others may never do so.
         let is_sound = !evidence.harmed.contains(&(node, group));
         for inquest in &mut self.inquests {
             if is_sound && inquest.hear(world, copy) {

@@ -16,7 +16,8 @@ fn only(family: Family) -> Options {
 
 #[test]
 fn every_promise_holds() {
-    let summary = sweep(0..SEEDS, Options::default(), cores(), 20);
+    // Other families take 15% of these seeds, which leaves about `SEEDS` with random deployments.
+    let summary = sweep(0..SEEDS * 100 / 85, Options::default(), cores(), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
     for state in [
         "rule preference",

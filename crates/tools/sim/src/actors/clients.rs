@@ -151,10 +151,6 @@ impl Clients {
     ) -> Tag {
         let tag = Tag(evidence.history.requests.len() as u64);
         let address = evidence.history.volume(volume).address;
-        let request =
-            Request { tag, gateway, address, verb, extent, issued: world.now, answer: None };
-        trace!(world, "request", "{request}");
-        evidence.history.issue(request);
         let zeros = Piece { offset: extent.offset, content: Content::Zero(extent.len) };
         let pattern = evidence.scenario.pattern;
         let pattern = pattern.unwrap_or_else(|| world.dice.one_of(&sector::Pattern::ALL));
@@ -169,6 +165,13 @@ impl Clients {
             Verb::Zero => Command::Write(zeros, token),
             Verb::Map => Command::Map(extent),
         };
+        let has_payload =
+            matches!(command, Command::Write(Piece { content: Content::Data(_), .. }, _));
+        let issued = world.now;
+        let request =
+            Request { tag, gateway, address, verb, has_payload, extent, issued, answer: None };
+        trace!(world, "request", "{request}");
+        evidence.history.issue(request);
         let input = GatewayInput::Request(tag, address, command, Duration::ZERO);
         world.tell(Peer::Gateway(gateway), Input::Gateway(input));
         tag

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use twinsite_protocol::gateway::Failure;
 use twinsite_protocol::ids::{GatewayId, GroupId, Site};
 use twinsite_protocol::layout::WhenStale;
 
@@ -38,6 +39,16 @@ impl Stopwatch {
         );
         Ok(())
     }
+}
+
+/// A full disk refuses only data. A trim must work, since it is how a host makes room.
+pub(crate) fn on_failure(request: &Request, failure: Failure) -> Verdict {
+    require!(
+        failure != Failure::NoSpace || request.has_payload,
+        "P6 a full disk refused a request without data",
+        "{request}"
+    );
+    Ok(())
 }
 
 /// Judges the runs whose faults were mild.

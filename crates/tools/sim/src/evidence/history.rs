@@ -44,6 +44,8 @@ pub(crate) struct Request {
     pub(crate) gateway: GatewayId,
     pub(crate) address: VolumeAddress,
     pub(crate) verb: Verb,
+    /// Whether it sends data. Zeros may be sent as data or as a trim.
+    pub(crate) has_payload: bool,
     pub(crate) extent: Extent,
     pub(crate) issued: Time,
     pub(crate) answer: Option<(Time, Result<(), Failure>)>,

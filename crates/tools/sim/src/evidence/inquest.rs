@@ -24,7 +24,7 @@ pub(crate) struct Inquest {
 
 impl Inquest {
     /// Takes a copy's image once it knows of the promotion, since only then does it know whether
-    /// its staged layer counts. Says whether that was the last one needed.
+    /// its staged layer counts. Says whether it took one.
     pub(crate) fn hear(&mut self, world: &mut World, copy: &CopyStatus) -> bool {
         let wanted = copy.group == self.group
             && copy.config.as_ref() == Some(&self.config)
@@ -34,6 +34,6 @@ impl Inquest {
             let mut salvage = world.salvage(copy.seat.node);
             self.images.push(Image::of(&mut salvage, self.group, copy.seat, &self.history));
         }
-        wanted && self.images.len() == self.config.members.len()
+        wanted
     }
 }
