@@ -13,7 +13,7 @@ All four follow from one rule that we keep: **one old disk, at a node or at the 
 ## The design
 The four members of a shard are a0, a1, b0 and b1, and W is the witness. Only a witness ever changes the configuration.
 
-- **A change keeps two of four.** A new term can then do without any one member, as in Flexible Paxos. This cures case 1. A standby still needs every
+- **A change keeps two of four, in each shard.** A new term can then do without any one member, as in Flexible Paxos. This cures case 1. A standby still needs every
   member, because the witness that it replaces may be running.
 - **While any member has no witness, three of four may commit.** The sequencer logs that rule, and the entry commits at all four, so each knows durably that it may be
   left behind. If one then fails, the others wait out its leases and open a view that *omits* it. Every write is still in both sites, and nobody decides between
@@ -49,7 +49,7 @@ passed the simulator and the lab, and cured all four cases. But a group then had
 | | Member as proposer, `a15aeeb` | Omission |
 |---|---|---|
 | Who changes the configuration | A witness, or a member | A witness |
-| Wrong answers with one old disk, found and each given a rule | Nine, five of them by random walks of the model after the earlier ones were fixed | One, below |
+| Wrong answers with one old disk, found and each given a rule | Nine, five of them by random walks of the model after the earlier ones were fixed | Five, below |
 | A witness returns after a site was lost | Needs rules to take the group back | It never lost its term |
 | W is cut from site b only, and a0 is lost | An outage that 0.2 did not have, in 131 of 200 seeds | A stall |
 | The nodes disagree on who reaches whom | They must agree on a proposer, which failed for groups of several shards | Each shard omits by itself |
@@ -71,7 +71,18 @@ So we asked what design could not fork, and the answer was one in which the memb
 - While three may commit, a site that has only one running member cannot go on alone. That takes the witness, a site and a node.
 - Each group logs one entry when the witness goes and one when it returns.
 
+## What is still wrong
+**A standby and one old disk can fork a group.** W puts a grant to a0 and a1 in force. a1's last word to the standby is that it has adopted that grant, and a0 is rolled back to before it did. The standby
+sees just what it would see if a0 had never adopted, so it takes the grant for void and goes on with site b. If W is still running and reaches a1, it lets a1 go on too. It takes two running witnesses
+that do not hear of each other's decision, and a rollback while the standby takes over. It does not need omission. The model keeps it on record. Waiting whenever a restarted node is the only one to deny a grant
+would stop groups that have no old disk. Making the standby keep a1 is the likely cure, but the design that we built first needed several more rules to make that safe.
+
 ## Wrong guesses
+- **We thought that one of two winners is always there to stop the other three.** It is, unless it is rolled back. a0 and a1 win, a0 forgets that, and a0, b0 and b1 omit a1. A witness that had been
+  replaced could confirm a0, and so could its peers if the grant reached a1 late. Now a member omits only a peer that it has heard in its present run with no grant adopted, and that peer
+  refuses a grant of two that is older than their connection.
+- **We let a poll outlast a member's restart.** a0 answered while it could not be omitted, and was then omitted. a1 answered from an old disk, and the two won. A member's new run now starts the poll again.
+- **We let one member of a shard go on alone if other shards made up the quorum.** That member could return on an old disk to the three that it had left, and they would confirm it. Each shard now keeps two.
 - **We thought that a view's number could stay one above the newest log's.** That holds only while every view has every member. An omitted member could enter a view that the others never completed,
   and so hold a higher number than the view that went on without it. Its old log then counted as the newest. The simulator found this at its 786th seed.
   The members now promise a number durably first, as in Viewstamped Replication.

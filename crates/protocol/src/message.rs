@@ -162,6 +162,8 @@ pub struct Standing {
     pub ticket: Ticket,
     pub sworn: Option<Term>,
     pub in_force: Option<Config>,
+    /// Whether it has adopted a newer configuration, which may or may not have come into force.
+    pub has_adopted: bool,
     pub stance: Stance,
     /// Whether its disk has no room for more data.
     pub full: bool,

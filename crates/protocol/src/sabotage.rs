@@ -93,6 +93,12 @@ pub enum Bug {
     TrustOmitted,
     /// With no witness, one peer is enough to confirm a restarted member's configuration.
     ConfirmByOnePeer,
+    /// A restarted member omits a peer that may have adopted a grant with it.
+    OmitUnheard,
+    /// A member adopts a grant that the only other member may have adopted and forgotten.
+    AdoptForgottenGrant,
+    /// A poll or a grant goes on although a member has restarted.
+    PollAcrossRestart,
     /// A group that needs both sites serves at each with only the witness's lease.
     ServeCrossedInSplit,
     /// A group that needs both sites serves with only another shard's lease, which no promotion ends.

@@ -1,7 +1,7 @@
 //! How many members a change of configuration must keep, and how many a new term must hear.
 //!
 //! The two sets must intersect, as in Flexible Paxos. A change keeps a member of every shard, and two
-//! members in all if each site has two. A new term hears so many members that the rest could not have
+//! if each site has two. A new term hears so many members that the rest could not have
 //! formed a configuration by themselves. `journal/two-faults.md` shows that neither can be relaxed.
 
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,10 @@ pub struct Omissions {
     pub may_be_omitted: bool,
     /// The members that it knows to have been omitted, and not to have caught up.
     pub omitted: Few<NodeId>,
+    /// While it may be omitted, the peers that have connected to it since it last answered a poll. Such
+    /// a peer may have adopted the grant that followed the poll, and have come back on an old disk. It
+    /// could then go on with the two members that the grant removes.
+    pub reconnected: Few<NodeId>,
 }
 
 impl Omissions {
@@ -28,9 +32,13 @@ impl Omissions {
     /// members that both accept have not omitted each other, so both have every acknowledged write.
     pub fn allow(&self, base: &Config, next: &Config, shard: ShardIndex) -> bool {
         let kept = || base.members_of(shard).filter(|seat| next.has(seat.node));
-        sabotage::active(Bug::KeepOmitted)
-            || (kept().all(|seat| !self.omitted.contains(&seat.node))
-                && (!self.may_be_omitted || kept().count() >= 2))
+        let keeps_any_of = |nodes: &[NodeId]| kept().any(|seat| nodes.contains(&seat.node));
+        let keeps_enough = match kept().count() {
+            ..2 => !self.may_be_omitted,
+            2 => !keeps_any_of(&self.reconnected) || sabotage::active(Bug::AdoptForgottenGrant),
+            _ => true,
+        };
+        (keeps_enough && !keeps_any_of(&self.omitted)) || sabotage::active(Bug::KeepOmitted)
     }
 }
 
@@ -43,9 +51,12 @@ impl Config {
 
     /// Whether the members that are `kept` could form the next configuration by themselves.
     pub(crate) fn could_go_on_with(&self, kept: impl Fn(NodeId) -> bool) -> bool {
-        let kept: Few<Seat, 4> = self.members.iter().copied().filter(|it| kept(it.node)).collect();
-        let may_be_alone = kept.first().is_some_and(|seat| !self.has_two_a_site(seat.shard));
-        (kept.len() >= 2 || may_be_alone) && self.is_covered_by(&kept, |_| true)
+        self.members.iter().all(|member| self.keeps_enough_of(member.shard, &kept))
+    }
+
+    pub(super) fn keeps_enough_of(&self, shard: ShardIndex, kept: impl Fn(NodeId) -> bool) -> bool {
+        let needed = if self.has_two_a_site(shard) { 2 } else { 1 };
+        self.members_of(shard).filter(|seat| kept(seat.node)).count() >= needed
     }
 
     /// Whether the reports show that `kept` hold every acknowledged write. Each shard needs one trusted

@@ -31,6 +31,8 @@ pub(super) struct Mate {
     pub(super) spent: Option<Ticket>,
     /// The run of it that we last heard from as a member.
     met: Option<Boot>,
+    /// Whether this run has heard from it at a time when it had no grant adopted.
+    pub(super) was_heard_unbound: bool,
     /// When the leases that it held in our last view run out.
     leased_until: Instant,
     /// When we last came to be members together. It is not blamed for anything before that.
@@ -48,6 +50,7 @@ impl Mate {
             reached: None,
             spent: None,
             met: None,
+            was_heard_unbound: false,
             // For all we know, our last run gave a lease just before it ended.
             leased_until: now + with_drift(LEASE),
             fellow_since: now,
@@ -84,6 +87,7 @@ impl Mate {
 
     pub(super) fn hear(&mut self, now: Instant, standing: Standing) {
         self.full_since = standing.full.then(|| self.full_since.unwrap_or(now));
+        self.was_heard_unbound |= !standing.has_adopted;
         if matches!(standing.stance, Stance::Member { .. }) {
             self.met = Some(standing.ticket.boot);
         }

@@ -5,12 +5,12 @@ use std::time::Duration;
 use super::host::Cx;
 use super::ledger::Step;
 use crate::config::{Config, Era, Reach, Term};
-use crate::ids::{Lsn, Peer, WitnessId};
+use crate::ids::{Lsn, NodeId, Peer, WitnessId};
 use crate::log::Index;
 use crate::membership::{Pledge, Poll, Report, Ruling};
 use crate::message::{Note, Progress};
 use crate::status::Exposure;
-use crate::tables::FewMap;
+use crate::tables::{Few, FewMap};
 use crate::time::Instant;
 
 /// How long our witness may be silent before we also turn to the others.
@@ -40,6 +40,8 @@ pub(super) struct Petition {
     answered: Poll,
     /// What was committed at that poll.
     committed: Reach,
+    /// The other copies of the shard that have connected since that poll.
+    reconnected: Few<NodeId>,
     /// A report speaks only of what is durable, so none goes out before this is.
     pledged: Lsn,
     reported: FewMap<WitnessId, Report, 1>,
@@ -58,6 +60,7 @@ impl Petition {
             highest_term: None,
             answered: Poll(0),
             committed: Reach::default(),
+            reconnected: Few::new(),
             pledged: Lsn(0),
             reported: FewMap::default(),
             progress: None,
@@ -125,6 +128,16 @@ impl Petition {
         self.pledged = cx.record_and_wait(Step::Pledge(Box::new(pledge)));
     }
 
+    pub(super) fn note_reconnection(&mut self, peer: NodeId) {
+        if !self.reconnected.contains(&peer) {
+            self.reconnected.push(peer);
+        }
+    }
+
+    pub(super) fn reconnected(&self) -> &[NodeId] {
+        &self.reconnected
+    }
+
     /// Takes in a ruling, and returns what it says is in force if we are bound to listen.
     pub(super) fn hear(
         &mut self,
@@ -149,6 +162,7 @@ impl Petition {
         }
         if poll > self.answered {
             self.answered = poll;
+            self.reconnected.clear();
             self.committed = Reach { era: cx.copy.era, index: cx.copy.log.committed().index };
             self.probe(cx);
         }

@@ -31,29 +31,48 @@ pub(super) fn choose<'a>(
         _ => Rule::Reissue,
     };
     let staying: Vec<_> = able.iter().copied().filter(|(_, report)| !report.departing).collect();
-    let handover =
-        (staying.len() < able.len()).then(|| pick_winner(config, &staying, Rule::Handover));
-    let choice = handover.flatten().or_else(|| pick_winner(config, &able, lesser_rule));
     let is_out = |node| answer(node).is_some_and(Report::is_out);
-    let mut choice = choice.or_else(|| cross_sites(config, &able, is_out, lesser_rule))?;
+    let quorum = |choice| with_quorum(config, choice, &able, is_out);
+    let handover = (staying.len() < able.len())
+        .then(|| possible_winners(config, &staying, Rule::Handover).find_map(quorum));
+    let choice = handover
+        .flatten()
+        .or_else(|| possible_winners(config, &able, lesser_rule).find_map(quorum));
+    choice.or_else(|| quorum(cross_sites(config, &able, is_out, lesser_rule)?))
+}
 
+/// If one member of a shard is too few, a second stays for now. The next change can then remove it. In a
+/// group of several shards it must be at a site that stays, since the other leaves as a whole.
+fn with_quorum(
+    config: &Config,
+    mut choice: Choice,
+    able: &[(Seat, &Report)],
+    is_out: impl Fn(NodeId) -> bool,
+) -> Option<Choice> {
+    let chosen = choice.members.clone();
     // No later term relies on a member that knows itself to be out, so it counts towards the quorum.
-    let is_quorum = |members: &[Seat]| {
-        let is_kept = |node| members.iter().any(|seat| seat.node == node);
-        sabotage::active(Bug::LoneSurvivorOfFour)
-            || config.could_go_on_with(|node| is_kept(node) || is_out(node))
+    let counts = |node| chosen.iter().any(|seat| seat.node == node) || is_out(node);
+    let is_short = |seat: &&Seat| {
+        !config.keeps_enough_of(seat.shard, counts) && !sabotage::active(Bug::LoneSurvivorOfFour)
     };
-    // If one member is too few, a second stays for now. The next change can then remove it.
-    if !is_quorum(&choice.members) {
-        let others = able.iter().map(|(seat, _)| *seat).filter(|it| !choice.members.contains(it));
-        let nearest = others.min_by_key(|seat| seat.site != choice.members[0].site)?;
-        choice.members.push(nearest);
+    for first in chosen.iter().filter(is_short) {
+        let may_stay = |seat: &Seat| {
+            chosen.iter().any(|it| it.site == seat.site) || chosen.iter().all(|it| it == first)
+        };
+        let others = able.iter().map(|(seat, _)| *seat).filter(may_stay);
+        let others = others.filter(|seat| seat.shard == first.shard && seat != first);
+        choice.members.push(others.min_by_key(|seat| seat.site != first.site)?);
     }
     Some(choice)
 }
 
-fn pick_winner(config: &Config, able: &[(Seat, &Report)], lesser_rule: Rule) -> Option<Choice> {
-    [config.prefer, config.prefer.other()].into_iter().find_map(|winner| {
+/// What each site could go on with if it won every dispute, the preferred site first.
+fn possible_winners(
+    config: &Config,
+    able: &[(Seat, &Report)],
+    lesser_rule: Rule,
+) -> impl Iterator<Item = Choice> {
+    [config.prefer, config.prefer.other()].into_iter().filter_map(move |winner| {
         let (mut members, dispute) = settle_disputes(able, winner);
         // A site that loses a shard leaves as a whole, so that its images keep the order of writes.
         // One that already lacked a shard has no such order to keep, and leaves only at a split.

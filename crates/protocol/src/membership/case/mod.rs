@@ -160,6 +160,9 @@ impl Case {
             adopted.share_with(Some(grant));
         }
         self.deposed &= !self.in_force.as_ref().is_some_and(|config| config.has(node));
+        if self.is_outdated_by(&report) {
+            self.start_poll();
+        }
         let old = self.testimonies.get_mut(node);
         let mut oaths = old.map(|old| std::mem::take(&mut old.oaths)).unwrap_or_default();
         if report.sworn.is_some() && report.sworn == self.term && !oaths.contains(&report.boot) {

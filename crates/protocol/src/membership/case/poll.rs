@@ -8,13 +8,30 @@ use super::choice::{self, Choice};
 use super::{Case, Circumstances, Patience, Phase};
 use crate::config::Config;
 use crate::ids::Site;
+use crate::layout::Seat;
 use crate::membership::Report;
+use crate::sabotage::{self, Bug};
 use crate::status::Rule;
 
 impl Case {
     pub(super) fn start_poll(&mut self) {
         self.poll.0 += 1;
         self.phase = Phase::Polling;
+    }
+
+    /// Whether `report` is the first from a member's run, and the other members answered before it. One
+    /// of them may have been omitted since, and this member may have been rolled back and forgotten that.
+    pub(super) fn is_outdated_by(&self, report: &Report) -> bool {
+        let Seat { node, shard, .. } = report.seat;
+        let is_awaited = match &self.phase {
+            Phase::Polling => true,
+            Phase::Granted(grant, rule) => grant.has(node) && *rule != Rule::Promotion,
+            Phase::Swearing | Phase::Calm => false,
+        };
+        is_awaited
+            && self.in_force.as_ref().is_some_and(|it| it.has(node) && it.has_two_a_site(shard))
+            && self.testimonies.get(node).is_none_or(|last| last.report.boot != report.boot)
+            && !sabotage::active(Bug::PollAcrossRestart)
     }
 
     pub(super) fn follow_poll(&mut self, circumstances: &Circumstances) {

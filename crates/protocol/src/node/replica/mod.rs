@@ -277,6 +277,7 @@ impl Replica {
             Change::Up(Peer::Witness(_)) => self.petition.repeat_progress(),
             Change::Down(Peer::Witness(witness)) => self.petition.lose(witness),
             Change::Up(Peer::Node(node)) if self.mates.get(node).is_some() => {
+                self.petition.note_reconnection(node);
                 self.repeat_standing(cx, node);
             }
             Change::Up(Peer::Node(node)) | Change::Down(Peer::Node(node))

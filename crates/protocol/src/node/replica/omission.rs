@@ -16,7 +16,8 @@
 //! - A member that may have been omitted is never believed alone: not by the witness
 //!   (`membership/quorum.rs`), and not by a peer that has restarted (`trust.rs`).
 //! - So the witness keeps two members of the shard. One of them is in any view of three, and leaves
-//!   it before it adopts the change.
+//!   it before it adopts the change. In case that one forgets the change, a member omits only a peer
+//!   that it has heard from since it restarted.
 //!
 //! An omitted member that returns is levelled by the next view. If it is too far behind for that, it is
 //! resynced like any joiner and is then **readmitted** by its source. That needs no witness either,
@@ -60,16 +61,19 @@ impl Copy {
             Some(Quorum::AllButOne) => QuorumState::AllButOne,
         }
     }
-
-    pub(super) fn omissions(&self) -> Omissions {
-        Omissions {
-            may_be_omitted: self.quorum() != QuorumState::All,
-            omitted: self.omitted.clone(),
-        }
-    }
 }
 
 impl Replica {
+    pub(super) fn omissions(&self, cx: &Cx) -> Omissions {
+        let may_be_omitted = cx.copy.quorum() != QuorumState::All;
+        let reconnected = self.petition.reconnected().iter().copied().filter(|_| may_be_omitted);
+        Omissions {
+            may_be_omitted,
+            omitted: cx.copy.omitted.clone(),
+            reconnected: reconnected.collect(),
+        }
+    }
+
     /// As the sequencer of a view with every member, logs the quorum that the members' witnesses call for.
     pub(super) fn follow_witnesses(&mut self, cx: &mut Cx) {
         let Some(config) = cx.membership().filter(|_| self.omission.member.is_none()) else {
@@ -128,11 +132,20 @@ impl Replica {
                 _ => {}
             }
         }
+        let member = member.filter(|node| self.may_omit(*node));
         self.omission.suspect = suspect;
         if std::mem::replace(&mut self.omission.member, member) != member {
             self.omission.is_fenced = false;
             self.leave_view(cx);
         }
+    }
+
+    /// Before this run began, this node and `peer` may have won a configuration of two, which an old disk
+    /// would not show. A peer that had not adopted it by the time that it was heard
+    /// [never will](Omissions::reconnected).
+    fn may_omit(&self, peer: NodeId) -> bool {
+        self.mates.get(peer).is_some_and(|mate| mate.was_heard_unbound)
+            || sabotage::active(Bug::OmitUnheard)
     }
 
     fn most_suspected(&self, config: &Config, omitted: &[NodeId]) -> Option<NodeId> {

@@ -81,7 +81,7 @@ impl Replica {
         let promotion = allegiance.is_promotion(grant);
         let is_safe = || {
             grant.joiners_of(cx.host.id, base).all(sealed)
-                && cx.copy.omissions().allow(base, grant, cx.copy.seat.shard)
+                && self.omissions(cx).allow(base, grant, cx.copy.seat.shard)
         };
         (promotion || is_safe()).then_some(grant)
     }
@@ -160,6 +160,7 @@ impl Replica {
             ticket: self.ticket,
             sworn: cx.copy.allegiance.sworn,
             in_force: cx.copy.allegiance.in_force.clone(),
+            has_adopted: cx.copy.allegiance.adopted.is_some(),
             stance: self.stance(cx),
             full: cx.host.full,
             // Other shards have no use for it, and would only repeat their standings.
@@ -215,7 +216,7 @@ impl Replica {
             in_force: allegiance.in_force.clone(),
             adopted: allegiance.adopted.clone(),
             fitness,
-            omissions: cx.copy.omissions(),
+            omissions: self.omissions(cx),
             reach: match fitness {
                 Fitness::Trusted => self.petition.committed(),
                 _ => Reach { era: cx.copy.era, index: cx.copy.log.end().index },

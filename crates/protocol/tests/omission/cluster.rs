@@ -1,0 +1,228 @@
+//! Real nodes and two real witnesses, with control over each connection and each disk.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use twinsite_protocol::config::Config;
+use twinsite_protocol::ids::{Lsn, NodeId, Peer, ShardIndex, Site, WitnessId};
+use twinsite_protocol::layout::{Layout, Seat};
+use twinsite_protocol::membership::Pledge;
+use twinsite_protocol::message::{Message, Note};
+use twinsite_protocol::node::{Ledger, Node, NodeInput, NodeOptions, NodeOutput, Record, Step};
+use twinsite_protocol::status::CopyState;
+use twinsite_protocol::time::{Instant, TICK};
+use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::{Effect, Event, Machine};
+
+use crate::common::{layout, poll};
+
+pub(crate) const A0: Peer = Peer::Node(NodeId(0));
+pub(crate) const A1: Peer = Peer::Node(NodeId(1));
+pub(crate) const B0: Peer = Peer::Node(NodeId(2));
+pub(crate) const B1: Peer = Peer::Node(NodeId(3));
+pub(crate) const NODES: [Peer; 4] = [A0, A1, B0, B1];
+pub(crate) const WITNESS: Peer = Peer::Witness(WitnessId(0));
+pub(crate) const STANDBY: Peer = Peer::Witness(WitnessId(1));
+
+/// A node's disk is its whole journal.
+pub(crate) type Disk = Vec<Record>;
+
+/// A sender and a receiver.
+type Path = (Peer, Peer);
+
+pub(crate) struct Cluster {
+    now: Instant,
+    nodes: Vec<(Node, Disk)>,
+    witnesses: Vec<Witness>,
+    /// What is on its way over each open connection.
+    in_flight: BTreeMap<Path, VecDeque<Message>>,
+    cut: BTreeSet<Path>,
+    /// The paths on which only heartbeats arrive.
+    held: BTreeSet<Path>,
+}
+
+impl Cluster {
+    /// Founds a group with two copies a site, and waits until it serves. [`NODES`] have the first shard.
+    pub(crate) fn serving(shards: u32) -> Cluster {
+        let seat = |node: u32| Seat {
+            shard: ShardIndex(node as u16 / 4),
+            site: if node % 4 < 2 { Site::A } else { Site::B },
+            node: NodeId(node),
+        };
+        let seats = (0..4 * shards).map(seat).collect();
+        let (layout, now) = (Box::new(Layout { seats, ..layout() }), Instant(0));
+        let found = |id| start(id, vec![Record::Layout(id, layout.clone())], now);
+        let witness = |id| Witness::new(WitnessId(id), id.into(), Vec::new(), now);
+        let mut cluster = Cluster {
+            now,
+            nodes: (0..4 * shards).map(NodeId).map(found).collect(),
+            witnesses: (0..2).map(witness).collect(),
+            in_flight: BTreeMap::new(),
+            cut: BTreeSet::new(),
+            held: BTreeSet::new(),
+        };
+        cluster.run_until("the group serves", |it| it.serving_nodes() == NODES);
+        cluster
+    }
+
+    /// Neither end is told. Each finds out when its heartbeats go unanswered.
+    pub(crate) fn cut(&mut self, these: &[Peer], those: &[Peer]) {
+        for path in paths(these, those) {
+            self.cut.insert(path);
+            self.in_flight.remove(&path);
+        }
+    }
+
+    pub(crate) fn heal(&mut self, these: &[Peer], those: &[Peer]) {
+        paths(these, those).for_each(|path| _ = self.cut.remove(&path));
+    }
+
+    pub(crate) fn hold_notes(&mut self, from: Peer, to: Peer) {
+        self.held.insert((from, to));
+    }
+
+    pub(crate) fn release_notes(&mut self, from: Peer, to: Peer) {
+        self.held.remove(&(from, to));
+    }
+
+    pub(crate) fn disk(&self, node: Peer) -> Disk {
+        self.nodes[index(node)].1.clone()
+    }
+
+    pub(crate) fn restart(&mut self, node: Peer, disk: Disk) {
+        self.in_flight.retain(|(from, to), _| *from != node && *to != node);
+        self.nodes[index(node)] = start(NodeId(index(node) as u32), disk, self.now);
+    }
+
+    pub(crate) fn has_pledged(&self, node: Peer, matches: impl Fn(&Pledge) -> bool) -> bool {
+        let mut records = self.nodes[index(node)].1.iter();
+        records.any(|it| matches!(it, Record::Step(_, Step::Pledge(pledge)) if matches(pledge)))
+    }
+
+    /// Whether the answer is on its way to the first witness.
+    pub(crate) fn has_answered_a_poll(&self, node: Peer) -> bool {
+        self.in_flight[&(node, WITNESS)].iter().any(|message| {
+            matches!(message, Message::Note(_, Note::Report(_, report)) if report.answered.0 > 0)
+        })
+    }
+
+    /// Those of the first shard.
+    pub(crate) fn serving_nodes(&self) -> Vec<Peer> {
+        let state = |node: &Peer| self.nodes[index(*node)].0.status(self.now).remove(0).state;
+        NODES.into_iter().filter(|node| state(node) == CopyState::Serving).collect()
+    }
+
+    /// The newest configuration that a witness has put in force.
+    pub(crate) fn newest_config(&self) -> Config {
+        let configs = self.witnesses.iter().flat_map(Witness::status).map(|status| status.config);
+        configs.max_by_key(|config| config.id).expect("a witness knows of the group")
+    }
+
+    pub(crate) fn run_for(&mut self, millis: u64) {
+        let end = self.now + Duration::from_millis(millis);
+        self.run_until("the time has passed", |it| it.now >= end);
+    }
+
+    #[track_caller]
+    pub(crate) fn run_until(&mut self, goal: &str, is_reached: impl Fn(&Cluster) -> bool) {
+        let deadline = self.now + Duration::from_secs(20);
+        while !is_reached(self) {
+            assert!(self.now < deadline, "it never came about that {goal}");
+            self.step();
+        }
+    }
+
+    /// Each message takes one step.
+    fn step(&mut self) {
+        self.now = self.now + TICK / 5;
+        self.connect();
+        for (path, queue) in self.in_flight.clone() {
+            let is_held =
+                |it: &Message| self.held.contains(&path) && matches!(it, Message::Note(..));
+            let (held, arrived): (VecDeque<_>, VecDeque<_>) = queue.into_iter().partition(is_held);
+            self.in_flight.insert(path, held);
+            for message in arrived {
+                self.deliver(path, Some(message));
+            }
+        }
+        self.all_nodes().into_iter().for_each(|node| self.poll_node(node));
+        [WITNESS, STANDBY].into_iter().for_each(|witness| self.poll_witness(witness));
+    }
+
+    pub(crate) fn all_nodes(&self) -> Vec<Peer> {
+        (0..self.nodes.len() as u32).map(|node| Peer::Node(NodeId(node))).collect()
+    }
+
+    fn connect(&mut self) {
+        let nodes = self.all_nodes();
+        for path in paths(&nodes, &nodes).chain(paths(&nodes, &[WITNESS, STANDBY])) {
+            if !self.cut.contains(&path) && !self.in_flight.contains_key(&path) {
+                self.in_flight.insert(path, VecDeque::new());
+                self.deliver(path, None);
+            }
+        }
+    }
+
+    /// Gives the receiver a message, or else the news of a connection.
+    fn deliver(&mut self, (from, to): Path, message: Option<Message>) {
+        fn event<I>(from: Peer, message: Option<Message>) -> Event<I> {
+            message.map_or(Event::Connected(from), |message| Event::Message(from, message))
+        }
+        match to {
+            Peer::Node(_) => self.nodes[index(to)].0.handle(self.now, event(from, message)),
+            _ => self.witnesses[index(to)].handle(self.now, event(from, message)),
+        }
+    }
+
+    fn poll_node(&mut self, id: Peer) {
+        for effect in poll(&mut self.nodes[index(id)].0, self.now) {
+            if let Some(NodeOutput::Journal(lsn, record)) = self.carry_out(id, effect) {
+                let (node, disk) = &mut self.nodes[index(id)];
+                disk.push(record);
+                node.handle(self.now, Event::Local(NodeInput::Synced(lsn)));
+            }
+        }
+    }
+
+    fn poll_witness(&mut self, id: Peer) {
+        for effect in poll(&mut self.witnesses[index(id)], self.now) {
+            if let Some(WitnessOutput::Save(save, ..)) = self.carry_out(id, effect) {
+                self.witnesses[index(id)].handle(self.now, Event::Local(WitnessInput::Saved(save)));
+            }
+        }
+    }
+
+    /// Returns the effect if it does not concern the network.
+    fn carry_out<O>(&mut self, from: Peer, effect: Effect<O>) -> Option<O> {
+        match effect {
+            Effect::Send(to, message) => self.in_flight.get_mut(&(from, to))?.push_back(message),
+            Effect::Close(to) => {
+                paths(&[from], &[to]).for_each(|it| _ = self.in_flight.remove(&it))
+            }
+            Effect::Dial(_) | Effect::StopDialling(_) => {}
+            Effect::Local(output) => return Some(output),
+        }
+        None
+    }
+}
+
+fn start(id: NodeId, disk: Disk, now: Instant) -> (Node, Disk) {
+    let mut ledger = Ledger::default();
+    disk.iter().for_each(|record| ledger.apply(record, &mut Vec::new()));
+    let (witnesses, seed) = (vec![WitnessId(0), WitnessId(1)], now.0 + u64::from(id.0));
+    (Node::new(NodeOptions { id, witnesses, seed }, ledger, Lsn(0), now), disk)
+}
+
+fn index(peer: Peer) -> usize {
+    match peer {
+        Peer::Node(node) => node.0 as usize,
+        Peer::Witness(witness) => witness.0.into(),
+        Peer::Gateway(_) => unreachable!("the cluster has no gateway"),
+    }
+}
+
+/// Both directions between each of `these` and each of `those`.
+fn paths(these: &[Peer], those: &[Peer]) -> impl Iterator<Item = Path> {
+    let pairs = these.iter().flat_map(|one| those.iter().map(|other| (*one, *other)));
+    pairs.filter(|(one, other)| one != other).flat_map(|(one, other)| [(one, other), (other, one)])
+}

@@ -1,0 +1,120 @@
+//! Members that go on without a witness must never serve beside a newer configuration, even if one of
+//! them has forgotten adopting that configuration. These histories need particular messages
+//! to be late, which the simulator's scripts cannot arrange.
+
+mod cluster;
+#[path = "../common/mod.rs"]
+mod common;
+
+use twinsite_protocol::ids::{Peer, WitnessId};
+use twinsite_protocol::membership::Pledge;
+use twinsite_protocol::sabotage::Bug;
+
+use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
+
+const SITE_A: &[Peer] = &[A0, A1];
+const SITE_B: &[Peer] = &[B0, B1];
+
+fn is_adoption(pledge: &Pledge) -> bool {
+    matches!(pledge, Pledge::Adopt(_))
+}
+
+/// Whether a node serves, at any time in the next seconds, although a witness has removed it.
+fn does_a_removed_node_serve(cluster: &mut Cluster) -> bool {
+    (0..60).any(|_| {
+        cluster.run_for(100);
+        let config = cluster.newest_config();
+        let is_removed = |peer| matches!(peer, Peer::Node(node) if !config.has(node));
+        cluster.serving_nodes().into_iter().any(is_removed)
+    })
+}
+
+/// The standby gives the group to site a, and site b never hears so. Then a0 returns on an old disk,
+/// and the first witness, which knows nothing of the standby, confirms the old configuration.
+fn a_replaced_witness_confirms_an_old_disk() -> bool {
+    let mut cluster = Cluster::serving(1);
+    cluster.cut(&NODES, &[WITNESS, STANDBY]);
+    cluster.run_for(2000);
+    cluster.cut(SITE_A, SITE_B);
+    let old = cluster.disk(A0);
+    cluster.heal(&NODES, &[STANDBY]);
+    let is_oath = |it: &Pledge| matches!(it, Pledge::Swear(term) if term.witness == WitnessId(1));
+    cluster.run_until("site b swears", |it| SITE_B.iter().all(|b| it.has_pledged(*b, is_oath)));
+    cluster.hold_notes(STANDBY, B0);
+    cluster.hold_notes(STANDBY, B1);
+    cluster.run_for(100);
+    cluster.cut(SITE_B, &[STANDBY]);
+    cluster.run_until("site a goes on alone", |it| {
+        it.newest_config().members.len() == 2 && it.serving_nodes() == SITE_A
+    });
+
+    cluster.cut(&[A0], &[A1, STANDBY]);
+    cluster.restart(A0, old);
+    cluster.heal(&[A0], &[WITNESS]);
+    cluster.run_for(200);
+    cluster.heal(&[A0], SITE_B);
+    does_a_removed_node_serve(&mut cluster)
+}
+
+/// The witness grants the group to site a. a0 adopts that, returns on an old disk, and is confirmed
+/// by its peers. Only then does the grant reach a1, and the witness has yet to miss a0.
+fn a_grant_arrives_after_a_peer_has_forgotten_it() -> bool {
+    let mut cluster = Cluster::serving(1);
+    cluster.cut(&NODES, &[STANDBY]);
+    cluster.cut(SITE_B, &[WITNESS]);
+    cluster.run_for(2000);
+    cluster.cut(SITE_A, SITE_B);
+    let old = cluster.disk(A0);
+    cluster.run_until("a1 answers a poll", |it| it.has_answered_a_poll(A1));
+    cluster.hold_notes(WITNESS, A1);
+    cluster.run_until("a0 adopts the grant", |it| it.has_pledged(A0, is_adoption));
+    cluster.run_for(20);
+
+    cluster.cut(&[A0], &[WITNESS]);
+    cluster.restart(A0, old);
+    cluster.hold_notes(A0, A1);
+    cluster.heal(SITE_A, SITE_B);
+    cluster.run_for(300);
+    cluster.cut(&[A1], &[A0, B0, B1]);
+    cluster.release_notes(WITNESS, A1);
+    does_a_removed_node_serve(&mut cluster)
+}
+
+/// In a group of two shards, a0 is cut off from the rest of its shard, which also loses the witness.
+/// If it may go on alone, it then returns to them on an old disk, and they confirm it.
+fn the_only_member_of_one_shard_returns_on_an_old_disk() -> bool {
+    let mut cluster = Cluster::serving(2);
+    let (everybody, old) = (cluster.all_nodes(), cluster.disk(A0));
+    cluster.cut(&[A1, B0, B1], &[A0, WITNESS]);
+    cluster.cut(&everybody, &[STANDBY]);
+    cluster.run_for(5000);
+
+    cluster.cut(&[A0], &[WITNESS]);
+    cluster.restart(A0, old);
+    cluster.heal(&[A0], &NODES);
+    does_a_removed_node_serve(&mut cluster)
+}
+
+/// The history must also end badly if the rule is dropped, or it would prove nothing.
+#[track_caller]
+fn is_safe_but_for(bug: Bug, ends_badly: fn() -> bool) {
+    assert!(!ends_badly(), "a node served after it had been removed");
+    #[cfg(debug_assertions)]
+    twinsite_protocol::sabotage::plant(Some(bug));
+    assert!(!cfg!(debug_assertions) || ends_badly(), "the history does not show {bug:?}");
+}
+
+#[test]
+fn a_restarted_member_omits_no_peer_that_it_has_not_heard() {
+    is_safe_but_for(Bug::OmitUnheard, a_replaced_witness_confirms_an_old_disk);
+}
+
+#[test]
+fn a_member_refuses_a_grant_that_its_peer_may_have_forgotten() {
+    is_safe_but_for(Bug::AdoptForgottenGrant, a_grant_arrives_after_a_peer_has_forgotten_it);
+}
+
+#[test]
+fn a_change_keeps_two_members_of_each_shard() {
+    is_safe_but_for(Bug::LoneSurvivorOfFour, the_only_member_of_one_shard_returns_on_an_old_disk);
+}
