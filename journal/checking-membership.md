@@ -8,7 +8,7 @@ interleaving within small bounds, and checks in each state that:
 
 - the configurations in force form one chain (**Fork**);
 - none but the newest could acknowledge a write, so never two (**TwoWinners**);
-- every trusted member of the newest holds every acknowledged write (**LostWrite**).
+- every trusted member of the newest holds every acknowledged write unless it may have been omitted, and so does every view that serves (**LostWrite**).
 
 ## Options
 Only the chosen ones were built, so the comparisons are reasoned.
@@ -23,7 +23,7 @@ Only the chosen ones were built, so the comparisons are reasoned.
 - The node round `Allegiance` is a stand-in for `node::replica`, kept in step by hand. Data is one bit
   for each copy. Leases are taken to work. Timers and suspicion are arbitrary.
 - A witness's voucher is taken to be exact if it knows the newest configuration, or else to be met by every log.
-- Four nodes are searched [only in part](#two-copies-a-site), and two shards only by random walks.
+- Four nodes are searched [only in part](#two-copies-a-site), and groups of several shards not at all.
 - Liveness beyond a few written histories, the leases of P7, promotion, damaged journals, moved copies and held admissions.
 
 ## Results
@@ -32,7 +32,7 @@ are restarts of a witness with its own, an older or an empty disk, `reboots` wit
 `restarts`, `wipes` and `rollbacks` are a node's. `aab` is two nodes in site a and one in b. "Out"
 is how many nodes have been removed at the start, which used one poll and one grant.
 
-The tests' own bounds are in `main.rs`: 25 searches of up to 2.2 million states, about 70 s on one core in all.
+The tests' own bounds are in `main.rs`: 25 searches of up to 2.2 million states. With those of four nodes, they took 42 s on eight busy cores.
 Each also fails unless it reaches its landmarks, such as a voided grant, rival
 grants or a source that thaws too soon. These larger ones were run once, through `MODEL_BOUNDS`, on a
 busy machine, on the code as of "Let copies move, shards be added and nodes hand over".
@@ -61,38 +61,32 @@ rollback or with a standby, `abb` with one out, two polls and a rollback, `aab` 
 admission, and `ab` with a standby and a rollback that spares the only member.
 
 ## Two copies a site
-`two_copies.rs` adds four nodes a shard, members that act as the proposer, takeovers and trust through a sibling. A fork counts there only once it is used (**UsedFork**),
-since [one old disk can cause a harmless one](two-faults.md). The counterexamples take fifty steps or more, and a full search cannot reach that far. So there are three kinds of test.
+`two_copies.rs` adds a fourth node, trust through a sibling, and [omission](two-faults.md). The model's node records whether its log lets three commit and whom it has omitted,
+and it judges grants with the real `Omissions`. A change of quorum reaches all four in one step, and a configuration of fewer than four ends it at once. View numbers are not
+modelled. The counterexamples take fifty steps or more, and a full search cannot reach that far. So there are three kinds of test.
 
-**Searches that run to the end.** Each node answers a ruling in the same step, one node complains of one other, and a term has one poll and one grant. These are restrictions, not sound reductions.
+**Searches that run to the end.** Each node answers a ruling in the same step, one node complains of the other site, only one given node can be omitted, and a term has one
+poll and one grant. These are restrictions, not sound reductions.
 
-| Start | Proposers | Highest term | Faults | States | Depth |
-|---|---|---|---|---|---|
-| Serving | The witness and one member | 2 | | 810,768 | 27 |
-| Taken over | The witness and one member | 3 | | 2,024,128 | 25 |
-| Serving | The witness | 1 | One given node is rolled back | 1,985,612 | 26 |
+| Start | Highest term | States | Depth |
+|---|---|---|---|
+| Three of four may commit | 1 | 69,770 | 20 |
+| The same, after the witness has put a grant in force and been rolled back | 2 | 468 | 10 |
 
-The first, with a restart of the witness added, was stopped unfinished after two minutes. **No finished search has both a member's term and an old disk in it.**
+A search that began after the rollback of an omitted member's sibling was stopped at two million states. **No finished search has both four nodes and a node's old disk in it.**
 
-**Written histories.** Nine show that the group goes on where it should. Seventeen give a wrong answer with one planted bug and none without it: A to L of [the design](two-faults.md), and one each for
-`VoidUnheard`, `MembersDecideSplit`, `KeepTermAcrossRuns`, `ReturnFromAnyTerm` and `ReturnFromUndecidedTerm`. B drops the rule in the model's node, since the model does not run `trust.rs`.
+**Written histories.** Four show that the group goes on where it should. Eleven give a wrong answer with one planted bug and none without it. They are A, B and C of
+[the design](two-faults.md), C again with a standby, and histories for `KeepOmitted`, `TrustOmitted`, `ConfirmByOnePeer`, `OmitUnheard`, `AdoptForgottenGrant` and `PollAcrossRestart`.
+The model does not run `node/replica`, so five of those bugs are planted in its own node: `TrustLoneDisk`, `OmitWithoutConsent`, `TrustOmitted`, `ConfirmByOnePeer` and `OmitUnheard`.
+They show that a rule is needed, and not that the real node keeps it. `tests/omission` plays two of the histories on real nodes, and one with two shards.
 
-**Random walks**, with two members that may propose and up to 99 restarts, cuts and delays. A seed takes 200,000 steps, in about 3 s. The tests run three seeds each, and `MODEL_SEEDS=100..200` runs others.
-These were run on the final rules, and found nothing:
+**Random walks**, with up to 99 restarts, cuts and delays. A seed takes 200,000 steps, in about 3 s. The tests run three seeds for each of five faults, and `MODEL_SEEDS=100..200` runs others:
+a node's old disk with a lagging watermark and with an exact one, a node's empty disk, the witness's old or empty disk, and a standby.
+Seeds 3 to 22 of each were run once, kept 2.3 million states, and found nothing.
+That is evidence and not proof. The walks find `KeepOmitted`, `LoneSurvivorOfFour` and `TrustOmitted`. They did not lead us to `PollAcrossRestart`, which was found by reading.
 
-| Disk fault | Seeds | States kept |
-|---|---|---|
-| Any node's old disk, exact watermark | 190 | 11.7 million |
-| The same, starting after a takeover | 130 | 8.0 million |
-| A node's old disk, but not a lone member's, lagging watermark | 35 | 2.1 million |
-| The same with two shards | 28 | 2.2 million |
-| Starting after a node has forgotten a member's grant, with one shard and with two | 22 each | 2.9 million |
-| A node's empty disk | 15 | 0.9 million |
-| The witness's old or empty disk | 30 | 1.8 million |
-| None, with a standby | 15 | 1.1 million |
-
-That is evidence and not proof. Counterexamples I, J and L each showed in only one seed of 100 to 300, so another as rare could remain. The walks find `SkipTakeover`, `MembersDecideSplit`,
-`ReturnFromAnyTerm`, `MemberSettlesWitnessGrant`, `VoidUnheard` and `KeepTermAcrossRuns` within five seeds, but did not find `ServeOnHearsay` in half a minute.
+**With a standby and a node's old disk together, the walks find [a fork that is not fixed](two-faults.md#what-is-still-wrong)** within a few seeds. So no walk in the tests has both, and one written history
+keeps the fork on record.
 
 Our first walks found none of the deep bugs in millions of steps. Two changes made them useful. A node keeps its past disks, so that a walk need not guess when to make a backup. And one move lets just
 those nodes that lack the newest configuration try to go on.

@@ -7,8 +7,11 @@
 use twinsite_protocol::ids::{NodeId, WitnessId};
 
 use crate::node::NodeDisk;
-use crate::scenario::Scenario;
+use crate::scenario::{NODES_MAX, Scenario};
 use crate::witness::Wait;
+
+/// A witness may be rolled back to any of the first so many configurations.
+const OLD_DISKS_MAX: u8 = 9;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Action {
@@ -54,13 +57,25 @@ pub(crate) enum Action {
         with: NodeId,
         resigns: bool,
     },
-    /// A restarted member finds that no other has a newer log.
+    /// A restarted member finds that no other has a newer log, or that two others have none.
     Trust(NodeId),
+    /// The peers of a restarted member confirm its configuration.
+    Confirm(NodeId),
+    /// A view of three gives the fourth member an image.
+    Readmit(NodeId),
+    /// A view of four commits a change of quorum.
+    SetQuorum {
+        may_omit: bool,
+    },
     Thaw(NodeId),
-    Write,
+    Write {
+        omits: Option<NodeId>,
+    },
     /// It asks the others to go on without it.
     Depart(NodeId),
     BackUp(NodeId),
+    /// As if the node had been backed up so many changes ago. Only a random walk does this.
+    Recall(NodeId, u8),
     RestartNode(NodeId, NodeDisk),
 }
 
@@ -93,7 +108,14 @@ pub(crate) enum WitnessDisk {
 
 pub(crate) fn all(scenario: &Scenario) -> Vec<Action> {
     let nodes: Vec<_> = scenario.seats().iter().map(|seat| seat.node).collect();
-    let mut actions = vec![Action::Write];
+    let mut actions = vec![Action::Write { omits: None }];
+    if nodes.len() == NODES_MAX {
+        actions.extend([false, true].map(|may_omit| Action::SetQuorum { may_omit }));
+        for node in nodes.iter().copied() {
+            let omits = Some(node);
+            actions.extend([Action::Write { omits }, Action::Confirm(node), Action::Readmit(node)]);
+        }
+    }
     for witness in (0..scenario.witnesses).map(WitnessId) {
         actions.extend(of_witness(witness, scenario));
         actions.extend(nodes.iter().flat_map(|node| between(*node, witness, &nodes)));
@@ -105,7 +127,8 @@ pub(crate) fn all(scenario: &Scenario) -> Vec<Action> {
 fn of_witness(witness: WitnessId, scenario: &Scenario) -> Vec<Action> {
     let waits = [Wait::None, Wait::HeadStart, Wait::TooLong];
     let mut actions = waits.map(|wait| Action::Deliberate(witness, wait)).to_vec();
-    let indices = 0..=scenario.bounds.terms * scenario.bounds.grants;
+    let indices =
+        0..=scenario.bounds.terms.saturating_mul(scenario.bounds.grants).min(OLD_DISKS_MAX);
     let old = indices
         .flat_map(|index| [false, true].map(|familiar| WitnessDisk::Old { index, familiar }));
     for disk in old.chain([WitnessDisk::Intact, WitnessDisk::Empty]) {

@@ -8,6 +8,7 @@ use twinsite_protocol::status::Rule;
 use crate::action::Action;
 use crate::node::Node;
 use crate::scenario::Scenario;
+use crate::view::View;
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,12 +45,15 @@ impl History {
 
 pub(crate) fn violation(world: &World, scenario: &Scenario) -> Option<Violation> {
     let newest = world.history.newest();
-    let lacking = |node: &Node| node.is_trusted() && !node.is_complete();
+    let lacking = |node: &Node| node.is_trusted() && !node.is_complete() && !node.may_be_omitted();
+    let is_behind = |view: View| view.members(world).any(|node| !node.is_complete());
     if world.history.forked && !scenario.overlooks_forks {
         Some(Violation::Fork)
-    } else if world.serving().any(|config| config.id != newest.id) {
+    } else if View::serving(world).any(|view| view.config.id != newest.id) {
         Some(Violation::TwoWinners)
-    } else if world.members(newest).any(|node| node.is_member_of(newest) && lacking(node)) {
+    } else if world.members(newest).any(|node| node.is_member_of(newest) && lacking(node))
+        || View::serving(world).any(is_behind)
+    {
         Some(Violation::LostWrite)
     } else {
         None
@@ -75,6 +79,11 @@ pub(crate) enum Landmark {
     /// A member has found out that its disk is too old.
     RollbackFound,
     RollbackMended,
+    /// Three members acknowledge a write without the fourth.
+    Omission,
+    Readmission,
+    /// A configuration comes into force that removes a member which had been omitted.
+    OmittedRemoved,
 }
 
 /// Those that `action` passed on its way from `before` to `after`.
@@ -95,9 +104,16 @@ pub(crate) fn landmarks(
     let stale_member = after
         .members(newest)
         .any(|node| node.is_out_of(newest) && node.allegiance().image == Image::Stale);
-    let wrote = action == Action::Write;
+    let wrote = matches!(action, Action::Write { .. });
     let joined = |config: &Config| config.admissions.iter().any(|(node, _)| config.has(*node));
+    let was_omitted =
+        |node: &Node| node.may_be_omitted() && node.is_trusted() && !node.is_complete();
+    let removes_omitted = before.nodes().any(|node| was_omitted(node) && !newest.has(node.id()))
+        && before.history.newest().members.len() > newest.members.len();
     let others = [
+        (Landmark::Omission, matches!(action, Action::Write { omits: Some(_) })),
+        (Landmark::Readmission, matches!(action, Action::Readmit(_))),
+        (Landmark::OmittedRemoved, removes_omitted),
         (Landmark::StandbyRules, newest.id.term.witness.0 == 1),
         (Landmark::RivalGrants, has_rival_grants(after)),
         (Landmark::GrantVoided, voided),

@@ -18,8 +18,13 @@ mod check;
 mod in_flight;
 mod node;
 mod scenario;
+mod script;
 mod search;
 mod shared;
+mod trace;
+mod two_copies;
+mod view;
+mod walk;
 mod witness;
 mod world;
 
@@ -37,7 +42,11 @@ const TWO_IN_B: &[Site] = &[A, B, B];
 
 #[track_caller]
 fn is_safe(scenario: Scenario, landmarks: &[Landmark]) {
-    let findings = search::explore(scenario.overridden());
+    found_nothing(search::explore(scenario.overridden()), landmarks);
+}
+
+#[track_caller]
+fn found_nothing(findings: search::Findings, landmarks: &[Landmark]) {
     println!("{} states, up to {} steps deep", findings.states, findings.depth);
     if let Some((violation, trace)) = findings.violation {
         panic!("{violation:?} after:\n{trace}");
@@ -201,7 +210,8 @@ mod without_a_rule {
     #[test]
     #[cfg(debug_assertions)]
     fn a_term_decides_without_every_oath() {
-        fails(with(Flaw::SkipOaths, 2, Serving, "terms=2 polls=1 grants=1"), Violation::Fork);
+        let flaw = Flaw::Planted(twinsite_protocol::sabotage::Bug::SkipOaths);
+        fails(with(flaw, 2, Serving, "terms=2 polls=1 grants=1"), Violation::Fork);
     }
 
     #[test]

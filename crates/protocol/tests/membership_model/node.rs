@@ -2,15 +2,21 @@
 //!
 //! Where the replica waits for a timer or a log, this one may go ahead at any moment or never.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use twinsite_protocol::config::{Config, Seal};
 use twinsite_protocol::ids::{Boot, NodeId};
 use twinsite_protocol::layout::Seat;
-use twinsite_protocol::membership::{Allegiance, Fitness, Image, Pledge, Poll, Report, Ruling};
+use twinsite_protocol::membership::{
+    Allegiance, Fitness, Image, Omissions, Pledge, Poll, Report, Ruling,
+};
+use twinsite_protocol::sabotage::Bug;
 
-use crate::scenario::Flaw;
+use crate::scenario::{Flaw, Scenario};
 use crate::shared::{Shared, memo};
+
+/// How many of its past disks a node keeps for a random walk.
+pub(crate) const PAST_MAX: u8 = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Disk {
@@ -19,15 +25,22 @@ struct Disk {
     complete: bool,
     /// Whether it would with the staged layer.
     staged_complete: bool,
+    /// Whether its log lets three of four members commit.
+    may_be_omitted: bool,
+    omitted: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Node {
     seat: Seat,
     flaw: Option<Flaw>,
+    has_standby: bool,
+    voucher_lags: bool,
     disk: Disk,
     /// What the disk may be rolled back to.
     backup: Option<Disk>,
+    /// Its earlier disks, the latest first, if it keeps them.
+    past: Option<Vec<Disk>>,
     run: Run,
 }
 
@@ -37,6 +50,10 @@ struct Run {
     boot: Boot,
     trusted: bool,
     confirmed: bool,
+    witness_has_decided: bool,
+    reconnected: BTreeSet<NodeId>,
+    /// The mates that it has heard while they had no grant adopted.
+    heard_unbound: BTreeSet<NodeId>,
     /// Whether a witness's voucher has shown that its log is too short.
     doubtful: bool,
     departing: bool,
@@ -63,7 +80,19 @@ pub(crate) enum Input {
     Standing(Shared<Node>),
     Doubt,
     Trust,
-    CatchUp,
+    /// All its peers have confirmed its configuration.
+    Confirm,
+    Reconnected(NodeId),
+    HeardUnbound(NodeId),
+    /// A view gives it the log of this member.
+    CatchUp(Shared<Node>),
+    /// This source gives it its image, without the witness.
+    Readmit(Shared<Node>),
+    /// It enters a view that omits this member.
+    Omit(NodeId),
+    SetQuorum {
+        may_omit: bool,
+    },
     Resign,
     Freeze(NodeId, Seal),
     Thaw,
@@ -72,6 +101,9 @@ pub(crate) enum Input {
     Write(bool),
     Depart,
     BackUp,
+    KeepPastDisks,
+    /// The disk that it had so many changes ago becomes its backup.
+    Recall(u8),
     Restart(NodeDisk),
 }
 
@@ -93,10 +125,17 @@ impl Run {
 }
 
 impl Node {
-    pub(crate) fn founder(seat: Seat, first: &Config, flaw: Option<Flaw>) -> Node {
-        let allegiance = Allegiance::founder(seat.node, first.clone());
-        let disk = Disk { allegiance, complete: true, staged_complete: false };
-        Node { seat, flaw, disk, backup: None, run: Run::new(Boot(0)) }
+    pub(crate) fn founder(seat: Seat, first: &Config, scenario: &Scenario) -> Node {
+        Node {
+            seat,
+            flaw: scenario.flaw,
+            has_standby: scenario.witnesses > 1,
+            voucher_lags: scenario.voucher_lags,
+            disk: Disk::new(Allegiance::founder(seat.node, first.clone())),
+            backup: None,
+            past: None,
+            run: Run::new(Boot(0)),
+        }
     }
 
     pub(crate) fn id(&self) -> NodeId {
@@ -109,6 +148,20 @@ impl Node {
 
     pub(crate) fn is_complete(&self) -> bool {
         self.disk.complete
+    }
+
+    pub(crate) fn may_be_omitted(&self) -> bool {
+        self.disk.may_be_omitted
+    }
+
+    /// Whether it would take part in a view of three.
+    pub(crate) fn may_omit(&self) -> bool {
+        let has_four = self.stance().is_some_and(|config| config.has_two_a_site(self.seat.shard));
+        self.may_be_omitted() || (has_four && self.has(Flaw::Planted(Bug::OmitWithoutConsent)))
+    }
+
+    pub(crate) fn has_heard_unbound(&self, mate: NodeId) -> bool {
+        self.run.heard_unbound.contains(&mate)
     }
 
     pub(crate) fn is_trusted(&self) -> bool {
@@ -163,7 +216,8 @@ impl Node {
 
     /// The absent copies that it is fit to catch up.
     pub(crate) fn joiners(&self) -> impl Iterator<Item = NodeId> {
-        let fit = self.is_trusted() && self.allegiance().adopted.is_none();
+        let fit =
+            self.is_trusted() && self.allegiance().adopted.is_none() && !self.may_be_omitted();
         self.stance().filter(|_| fit).into_iter().flat_map(|config| {
             let ours = |seat: &&Seat| config.source_of(**seat) == Some(self.id());
             config.absent.iter().filter(ours).map(|seat| seat.node)
@@ -179,8 +233,18 @@ impl Node {
         self.allegiance().sworn == Some(ruling.term)
     }
 
-    fn has(&self, flaw: Flaw) -> bool {
+    pub(crate) fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
+    }
+
+    /// As `Replica::omissions`.
+    fn omissions(&self) -> Omissions {
+        let reconnected = self.run.reconnected.iter().copied().filter(|_| self.may_be_omitted());
+        Omissions {
+            may_be_omitted: self.may_be_omitted(),
+            omitted: self.disk.omitted.iter().copied().collect(),
+            reconnected: reconnected.collect(),
+        }
     }
 
     fn testify(&self, suspects: u8) -> Report {
@@ -204,8 +268,8 @@ impl Node {
             sealed: None,
             answered: self.run.answered,
             suspects: mates.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),
-            has_sole_witness: true,
-            omissions: Default::default(),
+            has_sole_witness: self.run.witness_has_decided || !self.has_standby,
+            omissions: self.omissions(),
             reaches_other_site: false,
             met: mates.filter_map(|node| Some((node, *self.run.met.get(&node)?))).collect(),
             joiners: self.joiners().map(|it| (it, self.run.seals.get(&it).copied())).collect(),
@@ -217,13 +281,25 @@ impl Node {
     }
 
     fn handle(&mut self, input: &Input) {
+        let before = self.disk.clone();
         match input {
             Input::Ruling(ruling) => self.hear_ruling(ruling),
             Input::Adopt(ruling) => self.follow_grant(ruling),
             Input::Standing(mate) => self.hear_standing(mate),
-            Input::Doubt => self.run.doubtful = true,
+            Input::Doubt => self.run.doubtful = !self.voucher_lags,
             Input::Trust => self.run.trusted = true,
-            Input::CatchUp => self.disk.complete = true,
+            Input::Confirm => self.run.confirmed = true,
+            Input::Reconnected(mate) => _ = self.run.reconnected.insert(*mate),
+            Input::HeardUnbound(mate) => _ = self.run.heard_unbound.insert(*mate),
+            Input::CatchUp(mate) => self.take_log_of(mate),
+            Input::Readmit(source) => {
+                self.pledge(Pledge::Readmit);
+                self.take_log_of(source);
+                self.disk.omitted.clear();
+                (self.run.confirmed, self.run.trusted) = (true, false);
+            }
+            Input::Omit(member) => _ = self.disk.omitted.insert(*member),
+            Input::SetQuorum { may_omit } => self.disk.may_be_omitted = *may_omit,
             Input::Resign => self.pledge(Pledge::Resign),
             Input::Freeze(joiner, seal) => _ = self.run.seals.insert(*joiner, *seal),
             Input::Thaw => self.run.seals.clear(),
@@ -233,17 +309,41 @@ impl Node {
             }
             Input::Write(included) => {
                 self.disk.miss_write(*included);
-                self.backup.iter_mut().for_each(|backup| backup.miss_write(false));
+                self.past.iter_mut().for_each(|past| past.insert(0, before.clone()));
+                let old_disks = self.backup.iter_mut().chain(self.past.iter_mut().flatten());
+                old_disks.for_each(|disk| disk.miss_write(false));
             }
             Input::Depart => self.run.departing = true,
             Input::BackUp => self.backup = Some(self.disk.clone()),
+            Input::KeepPastDisks => self.past = Some(Vec::new()),
+            Input::Recall(age) => {
+                self.backup = self.past.iter().flatten().nth(usize::from(*age)).cloned();
+            }
             Input::Restart(disk) => self.restart(*disk),
         }
+        if let Some(past) = &mut self.past {
+            if self.disk != before && !matches!(input, Input::Write(_)) {
+                past.insert(0, before);
+            }
+            past.dedup();
+            past.truncate(PAST_MAX.into());
+        }
+    }
+
+    fn take_log_of(&mut self, mate: &Node) {
+        (self.disk.complete, self.disk.may_be_omitted) =
+            (mate.is_complete(), mate.may_be_omitted());
+        self.disk.omitted.extend(mate.disk.omitted.iter().filter(|it| **it != self.seat.node));
     }
 
     fn pledge(&mut self, pledge: Pledge) {
         match pledge {
-            Pledge::Swear(_) => self.run.answered = Poll(0),
+            Pledge::Swear(term) => {
+                self.run.answered = Poll(0);
+                if self.allegiance().sworn.is_none_or(|last| last.witness != term.witness) {
+                    self.run.witness_has_decided = false;
+                }
+            }
             _ => self.run.seals.clear(),
         }
         self.disk.allegiance.apply(&pledge);
@@ -259,7 +359,13 @@ impl Node {
         }
         if self.heeds(ruling) {
             self.run.confirmed |= ruling.decides;
-            self.run.answered = self.run.answered.max(ruling.poll);
+            // Only a term that may miss a member asks about this.
+            let has_four = ruling.in_force.as_ref().is_some_and(|it| it.seats().count() == 4);
+            self.run.witness_has_decided |= ruling.decides && has_four;
+            if ruling.poll > self.run.answered {
+                self.run.answered = ruling.poll;
+                self.run.reconnected.clear();
+            }
             ruling.in_force.iter().for_each(|config| self.learn(config));
         }
     }
@@ -276,6 +382,8 @@ impl Node {
             self.run.sealed = false;
         }
         self.pledge(pledge);
+        self.disk.omitted.clear();
+        self.disk.may_be_omitted &= config.has_two_a_site(self.seat.shard) && !admitted;
     }
 
     /// As `Replica::follow_grant`.
@@ -285,12 +393,13 @@ impl Node {
         let stood_still = (base.absent.iter())
             .filter(|seat| grant.has(seat.node) && base.source_of(**seat) == Some(self.id()))
             .all(|seat| self.run.seals.get(&seat.node).copied() == grant.admission_of(seat.node));
-        if stood_still || self.has(Flaw::AdmitAfterThaw) {
+        let is_allowed = self.omissions().allow(base, grant, self.seat.shard);
+        if is_allowed && (stood_still || self.has(Flaw::AdmitAfterThaw)) {
             self.pledge(Pledge::Adopt(grant.clone()));
         }
     }
 
-    /// As `Replica::handle_standing`, and `seek_trust` when a mate vouches or corroborates.
+    /// As `Replica::handle_standing`, `forget_omissions`, and `seek_trust` when one mate is enough.
     fn hear_standing(&mut self, mate: &Node) {
         mate.allegiance().in_force.iter().for_each(|config| self.learn(config));
         let unvouched = self.allegiance().membership().is_some() && !self.run.trusted;
@@ -304,7 +413,11 @@ impl Node {
             self.run.met.insert(mate.id(), mate.run.boot);
         }
         let fellow = self.stance().is_some_and(|config| mate.is_member_of(config));
-        let credible = mate.run.trusted || mate.seat.site != self.seat.site;
+        let credible = (!mate.may_be_omitted() && (mate.run.trusted || !self.may_be_omitted()))
+            || (mate.run.trusted && self.has(Flaw::Planted(Bug::TrustOmitted)));
+        if fellow && mate.may_match(self) {
+            self.disk.omitted.remove(&mate.id());
+        }
         self.run.trusted |= fellow && credible && self.may_match(mate);
     }
 
@@ -312,10 +425,7 @@ impl Node {
         match disk {
             NodeDisk::Intact => {}
             NodeDisk::Old => self.disk = self.backup.take().expect("a backup was made"),
-            NodeDisk::Empty => {
-                let allegiance = Allegiance::blank(self.id());
-                self.disk = Disk { allegiance, complete: false, staged_complete: false };
-            }
+            NodeDisk::Empty => self.disk = Disk::new(Allegiance::blank(self.id())),
         }
         self.run = Run::new(Boot(self.run.boot.0 + 1));
         self.run.trusted = self.has(Flaw::TrustOwnDisk);
@@ -323,6 +433,16 @@ impl Node {
 }
 
 impl Disk {
+    fn new(allegiance: Allegiance) -> Disk {
+        Disk {
+            complete: allegiance.image == Image::Current,
+            allegiance,
+            staged_complete: false,
+            may_be_omitted: false,
+            omitted: BTreeSet::new(),
+        }
+    }
+
     fn miss_write(&mut self, in_image: bool) {
         self.complete &= in_image;
         self.staged_complete = false;

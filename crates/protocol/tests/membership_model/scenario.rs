@@ -2,8 +2,11 @@
 
 use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::layout::Seat;
+use twinsite_protocol::sabotage::Bug;
 
-pub(crate) const NODES_MAX: usize = 3;
+use crate::script::Script;
+
+pub(crate) const NODES_MAX: usize = 4;
 
 /// Overrides some of a scenario's bounds, as in `MODEL_BOUNDS="terms=3 delays=1"`.
 const OVERRIDES: &str = "MODEL_BOUNDS";
@@ -20,10 +23,23 @@ pub(crate) struct Scenario {
     pub(crate) spares_lone_member: bool,
     /// Whether the search goes on past a fork, to see what harm comes of it.
     pub(crate) overlooks_forks: bool,
+    /// Whether every log meets the witness's voucher. Otherwise an informed witness's is exact.
+    pub(crate) voucher_lags: bool,
+    pub(crate) restriction: Option<Restriction>,
     pub(crate) flaw: Option<Flaw>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What makes a search of four nodes small enough. Each node also answers a ruling in the same step,
+/// and the quorum stays as it is at the start.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Restriction {
+    /// Whom each node suspects at all times, with a bit for each.
+    pub(crate) suspects: [u8; NODES_MAX],
+    /// The only member that the others may omit.
+    pub(crate) omittable: NodeId,
+}
+
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Start {
     /// Nobody has spoken to anybody.
     Founded,
@@ -31,6 +47,8 @@ pub(crate) enum Start {
     Serving,
     /// After that the last so many nodes have been removed. This took a poll and a grant.
     Without(usize),
+    /// After `Serving`, this history has taken place.
+    After(fn(&mut Script)),
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -66,9 +84,8 @@ pub(crate) struct Budget {
 /// A rule that is dropped, to show that it is needed and that the checks notice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Flaw {
-    /// The one that is planted in the real code. The others are in the model's node.
-    #[cfg(debug_assertions)]
-    SkipOaths,
+    /// One that the real code knows of. The model's node has it too, where it stands in for that code.
+    Planted(Bug),
     FollowOlderTerm,
     ServeAfterAdopting,
     AdmitAfterThaw,
@@ -86,12 +103,26 @@ impl Scenario {
             bounds,
             spares_lone_member: false,
             overlooks_forks: false,
+            voucher_lags: false,
+            restriction: None,
             flaw: None,
         }
     }
 
     pub(crate) fn overridden(self) -> Scenario {
         Scenario { bounds: self.bounds.with(&std::env::var(OVERRIDES).unwrap_or_default()), ..self }
+    }
+
+    /// Runs `explore` on a thread of its own, to which the interned values and any planted bug belong.
+    pub(crate) fn run<T: Send>(&self, explore: impl FnOnce() -> T + Send) -> T {
+        let run = || {
+            #[cfg(debug_assertions)]
+            if let Some(Flaw::Planted(bug)) = self.flaw {
+                twinsite_protocol::sabotage::plant(Some(bug));
+            }
+            explore()
+        };
+        std::thread::scope(|scope| scope.spawn(run).join()).expect("the model panicked")
     }
 
     pub(crate) fn seats(&self) -> Vec<Seat> {
@@ -101,7 +132,7 @@ impl Scenario {
 }
 
 impl Bounds {
-    fn with(mut self, settings: &str) -> Bounds {
+    pub(crate) fn with(mut self, settings: &str) -> Bounds {
         for setting in settings.split_whitespace() {
             let (name, value) = setting.split_once('=').expect("a bound is written name=number");
             *self.named(name) = value.parse().expect("a bound is a small number");

@@ -1,17 +1,16 @@
 //! Breadth-first search. Every state is kept whole, so none is skipped for sharing a hash.
 
-use std::fmt::Write as _;
-
 use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashSet};
-use twinsite_protocol::config::{Config, Roster};
-use twinsite_protocol::ids::{NodeId, WitnessId};
+use twinsite_protocol::ids::NodeId;
+use twinsite_protocol::status::Rule;
 
-use crate::action::{self, Action, Pace, Sequel};
+use crate::action::{self, Action, Pace};
 use crate::check::{self, Landmark, Violation};
 use crate::node::NodeDisk;
-use crate::scenario::{Bounds, Scenario, Start};
-use crate::witness::Wait;
+use crate::scenario::{Bounds, Scenario};
+use crate::script::Script;
+use crate::trace;
 use crate::world::World;
 
 #[derive(Default)]
@@ -27,21 +26,13 @@ pub(crate) struct Findings {
 /// Each state, with the index of the state and of the action that first led to it.
 type Visited = IndexMap<World, (u32, u32), FxBuildHasher>;
 
-/// Runs on a thread of its own, to which the interned values and any planted bug belong.
 pub(crate) fn explore(scenario: Scenario) -> Findings {
-    let search = move || {
-        #[cfg(debug_assertions)]
-        if scenario.flaw == Some(crate::scenario::Flaw::SkipOaths) {
-            twinsite_protocol::sabotage::plant(Some(twinsite_protocol::sabotage::Bug::SkipOaths));
-        }
-        search(&scenario)
-    };
-    std::thread::spawn(search).join().expect("the search panicked")
+    scenario.run(|| search(&scenario))
 }
 
 fn search(scenario: &Scenario) -> Findings {
     let actions = action::all(scenario);
-    let mut visited = Visited::from_iter([(start(scenario), (0, 0))]);
+    let mut visited = Visited::from_iter([(Script::start(scenario).world, (0, 0))]);
     let mut findings = Findings::default();
     let mut next = 0;
     while let Some(world) = visited.get_index(next).map(|(world, _)| world.clone()) {
@@ -51,13 +42,8 @@ fn search(scenario: &Scenario) -> Findings {
             break;
         }
         for (number, action) in (0..).zip(&actions) {
-            if scenario.spares_lone_member && robs_lone_member(&world, *action) {
-                continue;
-            }
-            let mut after = world.clone();
-            let Some(enacted) = after.apply(*action) else { continue };
-            if after != world && !visited.contains_key(&after) && is_within(&after, scenario.bounds)
-            {
+            let Some((after, enacted)) = step(&world, *action, scenario) else { continue };
+            if after != world && !visited.contains_key(&after) {
                 findings.landmarks.extend(check::landmarks(&world, *action, &after, enacted));
                 visited.insert(after, (next as u32, number));
             }
@@ -65,6 +51,32 @@ fn search(scenario: &Scenario) -> Findings {
         next += 1;
     }
     Findings { states: visited.len(), depth: path(&visited, next - 1).len(), ..findings }
+}
+
+/// Takes `action` if the scenario allows it. Also returns why a configuration came into force, if one did.
+pub(crate) fn step(
+    world: &World,
+    action: Action,
+    scenario: &Scenario,
+) -> Option<(World, Option<Rule>)> {
+    let suspects_of = |node: NodeId| Some(scenario.restriction?.suspects[node.0 as usize]);
+    let is_ruled_out = match action {
+        Action::Report { from, suspects, .. } => suspects_of(from).is_some_and(|it| it != suspects),
+        Action::Write { omits: Some(node) } | Action::Readmit(node) => {
+            scenario.restriction.is_some_and(|it| it.omittable != node)
+        }
+        Action::SetQuorum { .. } => scenario.restriction.is_some(),
+        _ => scenario.spares_lone_member && robs_lone_member(world, action),
+    };
+    let mut after = (!is_ruled_out).then(|| world.clone())?;
+    let mut enacted = after.apply(action)?;
+    if let Action::Rule { from: witness, to: node, .. } = action
+        && let Some(suspects) = suspects_of(node)
+    {
+        let answer = Action::Report { from: node, to: witness, suspects, pace: Pace::Prompt };
+        enacted = enacted.or(after.apply(answer)?);
+    }
+    is_within(&after, scenario.bounds).then_some((after, enacted))
 }
 
 fn is_within(world: &World, bounds: Bounds) -> bool {
@@ -88,38 +100,6 @@ fn robs_lone_member(world: &World, action: Action) -> bool {
     configs.any(|config| config.members.iter().all(|seat| seat.node == node))
 }
 
-/// Gets to the scenario's start by the model's own actions.
-fn start(scenario: &Scenario) -> World {
-    let nodes: Vec<_> = scenario.seats().iter().map(|seat| seat.node).collect();
-    let first = WitnessId(0);
-    let report = |from, suspects| Action::Report { from, to: first, suspects, pace: Pace::Prompt };
-    let round = |nodes: &[NodeId], suspects, then| -> Vec<_> {
-        let reports = nodes.iter().map(|node| report(*node, suspects));
-        reports.chain(nodes.iter().map(|to| Action::Rule { from: first, to: *to, then })).collect()
-    };
-    let mut script = Vec::new();
-    if scenario.start != Start::Founded {
-        script.extend(round(&nodes, 0, Sequel::Nothing).repeat(2));
-        let standings = action::all(scenario).into_iter();
-        script.extend(standings.filter(|action| matches!(action, Action::Standing { .. })));
-        script.extend(round(&nodes, 0, Sequel::Nothing));
-    }
-    if let Start::Without(count) = scenario.start {
-        let (survivors, lost) = nodes.split_at(nodes.len() - count);
-        let lost = lost.iter().map(|node| 1 << node.0).sum();
-        script.extend(round(survivors, lost, Sequel::Nothing).repeat(2));
-        script.push(Action::Deliberate(first, Wait::TooLong));
-        script.extend(round(survivors, lost, Sequel::Adopt));
-        script.extend(round(survivors, 0, Sequel::Nothing).repeat(2));
-        script.push(Action::Write);
-    }
-    let mut world = World::founded(scenario);
-    for action in script {
-        world.apply(action).unwrap_or_else(|| panic!("the start cannot be reached: {action:?}"));
-    }
-    world
-}
-
 /// The states after the start, up to `end`.
 fn path(visited: &Visited, end: usize) -> Vec<usize> {
     let parent = |state: &usize| Some(visited[*state].0 as usize);
@@ -128,37 +108,6 @@ fn path(visited: &Visited, end: usize) -> Vec<usize> {
 }
 
 fn trace(visited: &Visited, actions: &[Action], end: usize) -> String {
-    let mut trace = String::new();
-    for (world, (_, action)) in
-        path(visited, end).into_iter().filter_map(|it| visited.get_index(it))
-    {
-        _ = writeln!(trace, "{:?}\n        {}", actions[*action as usize], describe(world));
-    }
-    trace
-}
-
-/// A configuration is shown as term.epoch[members], and a term as its counter and witness.
-fn describe(world: &World) -> String {
-    let name = |config: Option<&Config>| {
-        config.map_or("-".to_owned(), |config| {
-            let Roster { id, members, .. } = &**config;
-            let members: Vec<_> = members.iter().map(|seat| seat.node.0).collect();
-            format!("{}w{}.{}{members:?}", id.term.counter, id.term.witness.0, id.epoch)
-        })
-    };
-    let nodes = world.nodes().map(|node| {
-        let it = node.allegiance();
-        let sworn = it.sworn.unwrap_or_default();
-        let (in_force, adopted) = (name(it.in_force.as_ref()), name(it.adopted.as_ref()));
-        let (id, term, witness) = (node.id().0, sworn.counter, sworn.witness.0);
-        let trust = if node.is_trusted() { " trusted" } else { "" };
-        let data = if node.is_complete() { "" } else { " incomplete" };
-        format!("n{id} sworn {term}w{witness} in {in_force} adopted {adopted}{trust}{data}")
-    });
-    let witnesses = world.witnesses.iter().filter_map(|it| it.ruling(NodeId(0))).map(|ruling| {
-        let (in_force, grant) = (name(ruling.in_force.as_ref()), name(ruling.grant.as_ref()));
-        let (term, witness) = (ruling.term.counter, ruling.term.witness.0);
-        format!("{term}w{witness} has {in_force} grants {grant}")
-    });
-    nodes.chain(witnesses).collect::<Vec<_>>().join(" | ")
+    let states = path(visited, end).into_iter().filter_map(|it| visited.get_index(it));
+    states.map(|(world, (_, action))| trace::show(actions[*action as usize], world)).collect()
 }

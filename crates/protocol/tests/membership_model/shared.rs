@@ -2,7 +2,7 @@
 //! and each of its steps is worked out once.
 
 use std::any::{Any, TypeId};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::hash::{Hash, Hasher};
 use std::ops::Deref;
 use std::rc::Rc;
@@ -12,6 +12,13 @@ use rustc_hash::FxHashMap;
 thread_local! {
     /// One table for each call of [`memo`] in the source.
     static TABLES: RefCell<FxHashMap<TypeId, Box<dyn Any>>> = RefCell::default();
+    static IS_INTERNING: Cell<bool> = const { Cell::new(true) };
+}
+
+/// A random walk seldom meets a value twice, so the tables would only grow. After this call, equal
+/// values on this thread no longer compare as equal.
+pub(crate) fn stop_interning() {
+    IS_INTERNING.set(false);
 }
 
 /// Calls `compute` once for each key on this thread. It must depend on nothing else.
@@ -22,6 +29,9 @@ where
     F: Fn(&K) -> V + 'static,
 {
     const { assert!(size_of::<F>() == 0, "whatever it captures belongs in the key") };
+    if !IS_INTERNING.get() {
+        return compute(&key);
+    }
     with_table::<K, V, F, _>(|table| table.get(&key).cloned()).unwrap_or_else(|| {
         let value = compute(&key);
         with_table::<K, V, F, _>(|table| table.insert(key, value.clone()));
@@ -51,7 +61,7 @@ impl<T: Clone + Eq + Hash + 'static> Shared<T> {
     pub(crate) fn with(&self, change: impl FnOnce(&mut T)) -> Shared<T> {
         let mut value = T::clone(self);
         change(&mut value);
-        Shared::new(value)
+        if value == **self { self.clone() } else { Shared::new(value) }
     }
 }
 

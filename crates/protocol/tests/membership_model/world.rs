@@ -4,14 +4,16 @@ use twinsite_protocol::config::{Config, Seal};
 use twinsite_protocol::ids::{GroupId, NodeId, Site, WitnessId};
 use twinsite_protocol::layout::{Layout, Resume, WhenStale};
 use twinsite_protocol::membership::{Case, Ruling};
+use twinsite_protocol::sabotage::Bug;
 use twinsite_protocol::status::Rule;
 
 use crate::action::{Action, Pace, Sequel, WitnessDisk};
 use crate::check::History;
 use crate::in_flight::InFlight;
 use crate::node::{Input, Node, NodeDisk};
-use crate::scenario::{Budget, NODES_MAX, Scenario};
+use crate::scenario::{Budget, Flaw, NODES_MAX, Scenario};
 use crate::shared::{Shared, memo};
+use crate::view::View;
 use crate::witness::{Link, Wait, Witness};
 
 /// The nonce of each witness's first run. Later runs lie on either side of it.
@@ -24,7 +26,7 @@ pub(crate) struct World {
     in_flight: Shared<InFlight>,
     /// Known only to the checks.
     pub(crate) history: Shared<History>,
-    budget: Budget,
+    pub(crate) budget: Budget,
 }
 
 /// `None` if the action is not possible. Otherwise why a configuration came into force, if one did.
@@ -50,7 +52,7 @@ impl World {
             vacating: Vec::new(),
             resync: Default::default(),
         });
-        let founder = |seat: &_| Shared::new(Node::founder(*seat, &first, scenario.flaw));
+        let founder = |seat: &_| Shared::new(Node::founder(*seat, &first, scenario));
         World {
             nodes: std::array::from_fn(|index| seats.get(index).map(founder)),
             witnesses: [0, 1].map(|id| Witness::new(WitnessId(id), FIRST_NONCE, Case::default())),
@@ -75,22 +77,8 @@ impl World {
         config.members.iter().map(|seat| self.node(seat.node))
     }
 
-    /// The configurations whose members could open a view, each once for each member.
-    fn viable(&self) -> impl Iterator<Item = &Config> {
-        self.nodes().filter_map(|node| node.stance()).filter(|config| {
-            let members = self.members(config);
-            let has_met_all = |node: &Node| members.clone().all(|mate| node.has_met(mate));
-            members.clone().all(|node| node.is_ready_in(config) && has_met_all(node))
-        })
-    }
-
-    /// Those of them that could acknowledge a write. A view has made their logs the same.
-    pub(crate) fn serving(&self) -> impl Iterator<Item = &Config> {
-        self.viable().filter(|config| {
-            let complete = self.members(config).filter(|node| node.is_complete()).count();
-            self.members(config).any(|node| node.is_trusted())
-                && (complete == 0 || complete == config.members.len())
-        })
+    pub(crate) fn keep_past_disks(&mut self) {
+        self.nodes = self.nodes.each_ref().map(|it| Some(it.as_ref()?.after(Input::KeepPastDisks)));
     }
 
     /// If it returns `None`, the world is no longer of any use.
@@ -109,12 +97,17 @@ impl World {
                 self.restart_witness(witness, disk, higher_nonce)?;
             }
             Action::Standing { from, to } => {
-                self.tell(to, Input::Standing(self.node(from).clone()))
+                self.connect(from, to);
+                self.tell(to, Input::Standing(self.node(from).clone()));
             }
             Action::OpenView { with, resigns } => self.open_view(with, resigns)?,
-            Action::Trust(node) => self.trust_unrivalled(node)?,
+            Action::Trust(node) => self.trust(node)?,
+            Action::Confirm(node) => self.confirm(node)?,
+            Action::Readmit(node) => self.readmit(node)?,
+            Action::SetQuorum { may_omit } => self.set_quorum(may_omit)?,
+            Action::Recall(node, age) => self.tell(node, Input::Recall(age)),
             Action::Thaw(node) => self.tell(node, Input::Thaw),
-            Action::Write => self.write()?,
+            Action::Write { omits } => _ = self.write(omits)?,
             Action::Depart(node) => {
                 spend(&mut self.budget.departures)?;
                 self.tell(node, Input::Depart);
@@ -157,7 +150,6 @@ impl World {
         }
         require(self.in_flight.report(to, from).is_none())?;
         let report = self.node(from).report(suspects);
-        require(report.suspects.len() == suspects.count_ones() as usize)?;
         if pace == Pace::Delayed {
             require(*self.link(to, from) == Link::Up)?;
             self.in_flight = self.in_flight.with_report(to, from, Some(report));
@@ -232,16 +224,49 @@ impl World {
         }
     }
 
-    /// As `Replica::seek_trust` with `Evidence::Unrivalled`.
-    fn trust_unrivalled(&mut self, id: NodeId) -> Option<()> {
+    /// As `Replica::seek_trust`, where one mate is not enough.
+    fn trust(&mut self, id: NodeId) -> Option<()> {
         let node = self.node(id);
         let config = node.stance().filter(|_| !node.is_trusted() && !node.is_doubtful())?;
-        require(self.members(config).all(|mate| {
-            let behind = mate.is_member_of(config) && node.has_met(mate) && node.may_match(mate);
-            let heard = mate.allegiance().sworn <= node.allegiance().sworn;
-            heard && (behind || mate.is_out_of(config))
-        }))?;
+        let mates = self.members(config).filter(|mate| mate.id() != id);
+        let heard = mates.filter(|mate| mate.allegiance().sworn <= node.allegiance().sworn);
+        let is_behind =
+            |it: &Node| it.is_member_of(config) && node.has_met(it) && node.may_match(it);
+        let behind = heard.clone().filter(|mate| is_behind(mate)).count();
+        let out = heard.filter(|mate| mate.is_out_of(config)).count();
+        let is_unrivalled = behind + out + 1 == config.members.len();
+        require(match node.may_be_omitted() {
+            true => behind >= 2 || (behind == 1 && is_unrivalled),
+            false => behind >= 2 || is_unrivalled || node.has(Flaw::Planted(Bug::TrustLoneDisk)),
+        })?;
         self.tell(id, Input::Trust);
+        Some(())
+    }
+
+    /// What a standing from one node to another means for omission, which takes four nodes.
+    fn connect(&mut self, from: NodeId, to: NodeId) {
+        let is_unbound = self.node(from).allegiance().adopted.is_none();
+        if self.nodes().count() == NODES_MAX && is_unbound && !self.node(to).has_heard_unbound(from)
+        {
+            self.tell(from, Input::Reconnected(to));
+            self.tell(to, Input::HeardUnbound(from));
+        }
+    }
+
+    /// As `Replica::seek_confirmation`. The mates need not have heard the node's standing.
+    fn confirm(&mut self, id: NodeId) -> Option<()> {
+        let node = self.node(id).clone();
+        let config = node.allegiance().membership().filter(|_| node.stance().is_none())?;
+        let is_hasty = node.has(Flaw::Planted(Bug::ConfirmByOnePeer));
+        let confirms = |mate: &&Shared<Node>| {
+            let is_heard = mate.allegiance().sworn <= node.allegiance().sworn;
+            let consents = mate.is_ready_in(config) && config.members.len() == NODES_MAX;
+            is_heard && (consents || (is_hasty && mate.is_member_of(config)))
+        };
+        let mates: Vec<_> = self.members(config).filter(confirms).map(|mate| mate.id()).collect();
+        require(mates.len() >= if is_hasty { 1 } else { 3 })?;
+        mates.into_iter().for_each(|mate| self.connect(mate, id));
+        self.tell(id, Input::Confirm);
         Some(())
     }
 
@@ -258,17 +283,43 @@ impl World {
     }
 
     fn open_view(&mut self, id: NodeId, resigns: bool) -> Option<()> {
-        let config = self.node(id).stance().filter(|_| !self.node(id).is_complete())?;
-        require(self.viable().any(|viable| viable.id == config.id))?;
-        require(self.members(config).any(|mate| mate.is_complete()))?;
-        self.tell(id, if resigns { Input::Resign } else { Input::CatchUp });
+        require(!self.node(id).is_complete())?;
+        let views = View::possible(self).filter(|view| view.has(id));
+        let newest = views.flat_map(|view| view.members(self)).find(|it| it.is_complete())?.clone();
+        self.tell(id, if resigns { Input::Resign } else { Input::CatchUp(newest) });
         Some(())
     }
 
-    fn write(&mut self) -> Option<()> {
-        let config = self.serving().next()?;
-        let write = |node: &Shared<Node>| node.after(Input::Write(config.has(node.id())));
-        self.nodes = self.nodes.each_ref().map(|node| node.as_ref().map(write));
+    /// Returns the members that have the write.
+    fn write(&mut self, omits: Option<NodeId>) -> Option<Vec<NodeId>> {
+        let view = View::serving(self).find(|view| view.omits == omits)?;
+        let members: Vec<_> = view.members(self).map(|node| node.id()).collect();
+        for node in self.nodes.iter_mut().flatten() {
+            let is_included = members.contains(&node.id());
+            if let Some(omitted) = omits.filter(|_| is_included) {
+                *node = node.after(Input::Omit(omitted));
+            }
+            *node = node.after(Input::Write(is_included));
+        }
+        Some(members)
+    }
+
+    fn set_quorum(&mut self, may_omit: bool) -> Option<()> {
+        let view = View::serving(self).find(|view| view.members(self).count() == NODES_MAX)?;
+        require(view.members(self).all(|node| node.may_be_omitted() != may_omit))?;
+        for node in self.nodes.iter_mut().flatten() {
+            *node = node.after(Input::SetQuorum { may_omit });
+        }
+        // The entry makes the log longer than any earlier one.
+        self.write(None).map(drop)
+    }
+
+    fn readmit(&mut self, id: NodeId) -> Option<()> {
+        let source = self.write(Some(id))?[0];
+        let (source, node) = (self.node(source).clone(), self.node(id));
+        require(node.is_out_of(source.stance()?) && node.allegiance().adopted.is_none())?;
+        self.tell(id, Input::Standing(source.clone()));
+        self.tell(id, Input::Readmit(source));
         Some(())
     }
 

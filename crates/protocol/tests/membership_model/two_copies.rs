@@ -1,0 +1,280 @@
+//! Two copies a site: nodes 0 and 1 are in site a, and 2 and 3 in site b. journal/two-faults.md
+//! explains the rules and names the counterexamples.
+
+use twinsite_protocol::ids::NodeId;
+use twinsite_protocol::sabotage::Bug;
+
+use super::*;
+use crate::action::{Sequel, WitnessDisk};
+use crate::node::NodeDisk;
+use crate::scenario::Restriction;
+use crate::scenario::Start::{self, After};
+use crate::script::{STANDBY, Script, WITNESS};
+
+const ALL: &[u32] = &[0, 1, 2, 3];
+const SITE_A: &[u32] = &[0, 1];
+const SITE_B: &[u32] = &[2, 3];
+
+/// The voucher lags, so the disk of the only member is spared.
+fn four(witnesses: u8, start: Start, bounds: &str) -> Scenario {
+    let scenario = Scenario::new(&[A, A, B, B], witnesses, start, bounds);
+    Scenario { voucher_lags: true, spares_lone_member: true, ..scenario }
+}
+
+/// Searches that run to the end. Node 1 complains of site b, and nobody else of anybody. Any other
+/// node can still be left out, by staying silent.
+mod every_interleaving {
+    use super::*;
+
+    const MAY_OMIT: Start = After(|it| _ = it.allow_omission());
+
+    fn reduced(start: Start, bounds: &str) -> Scenario {
+        let bounds = format!("polls=1 grants=1 {bounds}");
+        let restriction = Some(Restriction { suspects: [0, 0b1100, 0, 0], omittable: NodeId(0) });
+        Scenario { restriction, ..four(1, start, &bounds) }
+    }
+
+    #[test]
+    fn the_members_omit_one_while_the_witness_decides() {
+        is_safe(reduced(MAY_OMIT, "terms=1"), &[Omission, Readmission, OmittedRemoved]);
+    }
+
+    #[test]
+    fn the_witness_forgets_a_grant_that_it_has_put_in_force() {
+        let start = After(|it| {
+            it.allow_omission().complain(WITNESS, SITE_A).adopt(WITNESS, SITE_A);
+            it.restart_witness(WitnessDisk::Old { index: 0, familiar: true });
+        });
+        is_safe(reduced(start, "terms=2"), &[Enacted(Inherited)]);
+    }
+}
+
+/// Any number of restarts, cuts and delays, and one old or empty disk.
+mod random_walks {
+    use super::*;
+
+    fn with(witnesses: u8, disk: &str) -> Scenario {
+        let ample = "terms=99 polls=99 grants=99 seals=99 delays=99 cuts=99 reboots=50 restarts=99";
+        four(witnesses, Serving, &format!("{ample} {disk}"))
+    }
+
+    #[track_caller]
+    fn find_nothing(scenario: Scenario) {
+        let landmarks = [Omission, OmittedRemoved, JoinerServes, GrantVoided];
+        found_nothing(walk::explore(scenario.overridden(), 0..3), &landmarks);
+    }
+
+    #[test]
+    fn a_node_has_an_old_disk() {
+        find_nothing(with(1, "rollbacks=1"));
+    }
+
+    #[test]
+    fn even_the_only_member_has_an_old_disk_but_the_voucher_is_exact() {
+        let scenario = with(1, "rollbacks=1");
+        find_nothing(Scenario { voucher_lags: false, spares_lone_member: false, ..scenario });
+    }
+
+    #[test]
+    fn a_node_has_an_empty_disk() {
+        find_nothing(Scenario { spares_lone_member: false, ..with(1, "wipes=1") });
+    }
+
+    #[test]
+    fn the_witness_has_an_old_or_empty_disk() {
+        find_nothing(with(1, "amnesias=1"));
+    }
+
+    #[test]
+    fn a_standby_takes_part() {
+        find_nothing(with(2, ""));
+    }
+
+    #[test]
+    #[cfg(debug_assertions)]
+    fn find_planted_bugs() {
+        for (bug, scenario) in [
+            (Bug::KeepOmitted, with(1, "")),
+            (Bug::LoneSurvivorOfFour, with(1, "amnesias=1")),
+            (Bug::TrustOmitted, with(1, "rollbacks=1")),
+        ] {
+            let scenario = Scenario { flaw: Some(Flaw::Planted(bug)), ..scenario };
+            assert!(walk::explore(scenario, 0..20).violation.is_some(), "no walk found {bug:?}");
+        }
+    }
+}
+
+/// Each history ends with the given nodes serving.
+mod goes_on {
+    use super::*;
+
+    #[track_caller]
+    fn ends_with(nodes: &[u32], history: fn(&mut Script)) {
+        let scenario = four(1, After(history), "");
+        let outcome = scenario.run(|| {
+            let script = Script::start(&scenario);
+            (script.violation, script.is_serving(nodes))
+        });
+        assert_eq!(outcome, (None, true));
+    }
+
+    #[test]
+    fn a_node_dies_as_the_witness_restarts() {
+        ends_with(&[0, 1, 2], |it| {
+            it.restart_witness(WitnessDisk::Intact).talk(WITNESS, &[0, 1, 2]);
+            it.go_on_with(WITNESS, &[0, 1, 2]);
+        });
+    }
+
+    #[test]
+    fn a_node_restarts_and_another_dies_while_there_is_no_witness() {
+        ends_with(&[0, 1, 2], |it| {
+            it.allow_omission().write_without(0).restart(&[0], NodeDisk::Intact);
+            it.confirm(0).meet(ALL).write_without(3);
+        });
+    }
+
+    #[test]
+    fn one_site_returns_after_both_lost_power() {
+        ends_with(SITE_B, |it| {
+            it.restart(ALL, NodeDisk::Intact).talk(WITNESS, SITE_B).meet(SITE_B);
+            it.go_on_with(WITNESS, SITE_B);
+        });
+    }
+
+    #[test]
+    fn a_site_is_lost_before_the_witness_returns() {
+        ends_with(SITE_A, |it| _ = it.allow_omission().go_on_with(WITNESS, SITE_A));
+    }
+}
+
+/// A known defect. Only the first witness knows that its grant is in force, and one old disk makes
+/// the standby take the grant for void. Each then goes on with members of its own.
+#[test]
+fn two_witnesses_disagree_about_a_forgotten_grant() {
+    let history = After(|it| {
+        it.back_up(0).complain(WITNESS, SITE_A).adopt(WITNESS, SITE_A).restart(&[0], NodeDisk::Old);
+        it.talk(STANDBY, ALL).complain(STANDBY, SITE_B).adopt(STANDBY, SITE_B);
+        it.talk(STANDBY, SITE_B).talk(WITNESS, SITE_A);
+        it.go_on_with(WITNESS, &[1]);
+    });
+    let scenario = four(2, history, "");
+    assert!(scenario.run(|| {
+        let script = Script::start(&scenario);
+        script.is_serving(&[1]) && script.is_serving(SITE_B)
+    }));
+}
+
+/// Each history is safe, and gives a wrong answer if one rule is dropped.
+mod counterexamples {
+    use super::*;
+
+    #[track_caller]
+    fn is_safe_but_for(bug: Bug, witnesses: u8, history: fn(&mut Script)) {
+        let violation = |flaw| {
+            let scenario = Scenario { flaw, ..four(witnesses, After(history), "") };
+            scenario.run(|| Script::start(&scenario).violation)
+        };
+        assert_eq!(violation(None), None);
+        let is_caught = violation(Some(Flaw::Planted(bug))).is_some();
+        assert!(is_caught || !cfg!(debug_assertions), "the history does not show {bug:?}");
+    }
+
+    /// Counterexample A.
+    #[test]
+    fn the_witness_forgets_a_lone_survivor() {
+        is_safe_but_for(Bug::LoneSurvivorOfFour, 1, |it| {
+            it.go_on_with(WITNESS, &[2]).write();
+            it.restart_witness(WitnessDisk::Old { index: 0, familiar: true });
+            it.talk(WITNESS, &[0, 1, 3]).go_on_with(WITNESS, &[0, 1, 3]);
+        });
+    }
+
+    /// Counterexample B.
+    #[test]
+    fn a_node_returns_alone_on_an_old_disk() {
+        is_safe_but_for(Bug::TrustLoneDisk, 1, |it| {
+            it.back_up(0).write().restart(&[0], NodeDisk::Old).talk(WITNESS, &[0]).meet(&[0]);
+        });
+    }
+
+    /// Counterexample C.
+    #[test]
+    fn a_site_returns_with_an_omitted_member_and_an_old_disk() {
+        is_safe_but_for(Bug::OmitWithoutConsent, 1, |it| {
+            it.back_up(1).write_without(0).restart(&[0], NodeDisk::Intact);
+            it.restart(&[1], NodeDisk::Old).talk(WITNESS, SITE_A).meet(SITE_A);
+            it.go_on_with(WITNESS, SITE_A);
+        });
+    }
+
+    /// Counterexample C, with a standby in the place of the three members.
+    #[test]
+    fn the_witness_returns_to_the_member_that_a_standby_did_without() {
+        is_safe_but_for(Bug::StandbySkipsMember, 2, |it| {
+            it.back_up(1).talk(STANDBY, &[1, 2, 3]).go_on_with(STANDBY, &[1, 2, 3]).write();
+            it.restart(&[1], NodeDisk::Old).talk(WITNESS, SITE_A).meet(SITE_A);
+            it.go_on_with(WITNESS, SITE_A);
+        });
+    }
+
+    #[test]
+    fn the_witness_keeps_an_omitted_member_and_an_old_disk() {
+        is_safe_but_for(Bug::KeepOmitted, 1, |it| {
+            it.allow_omission().back_up(1).write_without(0).restart(&[1], NodeDisk::Old);
+            it.talk(WITNESS, SITE_A).go_on_with(WITNESS, SITE_A);
+        });
+    }
+
+    #[test]
+    fn an_omitted_member_vouches_for_an_old_disk() {
+        is_safe_but_for(Bug::TrustOmitted, 1, |it| {
+            it.allow_omission().back_up(1).write_without(0).restart(&[1], NodeDisk::Old);
+            it.talk(WITNESS, SITE_A).meet(SITE_A).go_on_with(WITNESS, SITE_A);
+        });
+    }
+
+    #[test]
+    fn the_loser_confirms_a_winners_old_disk() {
+        is_safe_but_for(Bug::ConfirmByOnePeer, 1, |it| {
+            it.go_on_with(WITNESS, SITE_A).back_up(0).go_on_with(WITNESS, &[0]).write();
+            it.restart(&[0], NodeDisk::Old).confirm(0).meet(SITE_A);
+        });
+    }
+
+    #[test]
+    fn a_replaced_witness_confirms_a_winners_old_disk() {
+        is_safe_but_for(Bug::OmitUnheard, 2, |it| {
+            it.allow_omission().back_up(0).talk(STANDBY, ALL).go_on_with(STANDBY, SITE_A).write();
+            it.restart(&[0], NodeDisk::Old).talk(WITNESS, &[0]).meet(&[0, 2, 3]);
+        });
+    }
+
+    /// Only the first witness knows that its grant is in force, and it may yet say so.
+    #[test]
+    fn a_standby_voids_a_grant_that_one_winner_has_forgotten() {
+        is_safe_but_for(Bug::OmitUnheard, 2, |it| {
+            it.allow_omission().back_up(0).complain(WITNESS, SITE_A).adopt(WITNESS, SITE_A);
+            it.restart(&[0], NodeDisk::Old).talk(STANDBY, ALL).meet(ALL);
+        });
+    }
+
+    #[test]
+    fn a_grant_reaches_one_winner_after_the_other_has_forgotten_it() {
+        is_safe_but_for(Bug::AdoptForgottenGrant, 1, |it| {
+            it.allow_omission().back_up(0).complain(WITNESS, SITE_A).adopt(WITNESS, &[0]);
+            it.restart(&[0], NodeDisk::Old).confirm(0).meet(&[0, 2, 3]).adopt(WITNESS, &[1]);
+        });
+    }
+
+    /// Node 0 answers the poll while it cannot be omitted. It is omitted before node 1 answers.
+    #[test]
+    fn an_answer_is_older_than_the_rollback_of_the_other_winner() {
+        is_safe_but_for(Bug::PollAcrossRestart, 1, |it| {
+            it.report(WITNESS, &[0], 0b1100).rule(WITNESS, &[0], Sequel::Nothing);
+            it.report(WITNESS, &[0], 0b1100).back_up(1).allow_omission().write_without(0);
+            it.restart(&[1], NodeDisk::Old).talk(WITNESS, &[1]).stop_waiting(WITNESS);
+            it.adopt(WITNESS, SITE_A).talk(WITNESS, SITE_A);
+        });
+    }
+}
