@@ -38,8 +38,10 @@ record that is expected. We did not chain each batch to the one before: within o
 
 A review then tried pairs of files on a lab. None gave stale data, but two did harm. With both copies of another node's checkpoint, a node took that node's
 seats for its own and never rejoined. Such copies now count as rotten. With an old journal and one copy that was as old, recovery wrote that copy over the
-current one, whose blocks were the only ones left in the store. It now takes a later copy of the same run, and reports damage. If the node has restarted
-between the two, the later copy cannot be told from one of an earlier life, and the folder still counts as an old disk.
+current one, whose blocks were the only ones left in the store. It now takes the later copy, and reports damage. At first that worked only within one
+run, because a copy of a later run could not be told from one that was written before the folder was restored. A number for the folder would not help, as
+a restore keeps it. So each checkpoint lists the salts of the 32 runs that led to it. If the journal is older than those, or names a run whose recovery
+was interrupted, the folder still counts as an old disk.
 
 **What remains.** A journal that is rolled back to a moment after the last checkpoint began leaves the folder as it really was at that moment.
 Nothing in the folder can show that, short of writing every batch to a second file. It is the same as an old disk, which the witness and the other

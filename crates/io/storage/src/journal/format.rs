@@ -22,6 +22,9 @@ use crate::geometry::Geometry;
 pub(super) const HEADER_LEN: usize = 56;
 pub(super) const LENGTH_LEN: usize = 4;
 
+/// Over how many restarts a checkpoint can show that a journal is older than itself.
+const EARLIER_RUNS: usize = 32;
+
 /// The bytes that this run has written to each file. Later cursors compare greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Cursor {
@@ -46,6 +49,9 @@ pub(super) struct Run {
 /// The journal's part of a checkpoint: the records after `lsn` are found from `cursor` on.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Mark {
+    /// The salts of the runs that led to this one, the latest first. The folder's first run also fills
+    /// the places that are left. A copy from before the folder was restored or formatted has others.
+    pub(super) earlier_runs: [[u8; 8]; EARLIER_RUNS],
     pub(super) run: Run,
     pub(super) cursor: Cursor,
     pub(crate) lsn: Lsn,
@@ -66,7 +72,8 @@ pub(super) struct Header {
 impl Mark {
     pub(crate) fn first(geometry: Geometry, node: NodeId, salt: u64) -> Mark {
         let run = Run { geometry, salt };
-        Mark { run, cursor: Cursor::default(), lsn: Lsn(0), sequence: 0, node }
+        let earlier_runs = [salt.to_le_bytes(); EARLIER_RUNS];
+        Mark { earlier_runs, run, cursor: Cursor::default(), lsn: Lsn(0), sequence: 0, node }
     }
 
     /// Whether replay can start here without its counters overflowing.
@@ -81,7 +88,18 @@ impl Mark {
             true => self.run.salt.wrapping_add(1),
             false => checksum::of_bytes(seed, &self.run.salt.to_le_bytes()),
         };
-        Mark { lsn, sequence: self.sequence + 1, ..Mark::first(geometry, self.node, salt) }
+        let mut earlier_runs = self.earlier_runs;
+        earlier_runs.rotate_right(1);
+        earlier_runs[0] = self.run.salt.to_le_bytes();
+        let sequence = self.sequence + 1;
+        Mark { earlier_runs, lsn, sequence, ..Mark::first(geometry, self.node, salt) }
+    }
+
+    /// Whether this checkpoint came after the one with that stamp, in its run or in a run that followed.
+    pub(super) fn follows(&self, earlier: Stamp) -> bool {
+        earlier.count < self.sequence
+            && (earlier.salt == self.run.salt
+                || self.earlier_runs.contains(&earlier.salt.to_le_bytes()))
     }
 
     /// Tells this checkpoint from every other, in this folder or elsewhere.

@@ -47,11 +47,9 @@ impl Superblock {
         [Slot::Begun, Slot::Completed].iter().any(|it| self.0[*it as usize] == Some(mark.stamp()))
     }
 
-    /// Whether this checkpoint began later in the same run than the last that the journal knows of.
-    /// The journal is then old.
+    /// Whether this checkpoint follows the last that the journal knows of. The journal is then old.
     pub(crate) fn precedes(&self, mark: &Mark) -> bool {
-        let (begun, later) = (self.0[Slot::Begun as usize], mark.stamp());
-        begun.is_some_and(|begun| begun.salt == later.salt && begun.count < later.count)
+        self.0[Slot::Begun as usize].is_some_and(|begun| mark.follows(begun))
     }
 
     /// How many bytes a run is known to have made durable in the spill file.

@@ -51,6 +51,19 @@ fn a_copy_from_before_the_folder_was_formatted_loses_despite_its_higher_number()
     }
 }
 
+#[test]
+fn a_copy_from_before_the_folder_was_restored_loses_despite_its_higher_number() {
+    for file in CHECKPOINTS {
+        let mut former = Rig::new(Geometry::TINY);
+        let mut backup = former.disk.clone();
+        (0..9).for_each(|_| former.checkpoint());
+        let mut rig = Rig::recover(&mut backup, Geometry::TINY).unwrap();
+        rig.run([filler(1)]);
+        roll_back(&mut rig, &[file], &former.disk);
+        assert_eq!(restart(rig).ops, [filler(1)]);
+    }
+}
+
 /// The forgotten run's second batch lies just where the new run's first one ends.
 #[test]
 fn two_old_checkpoints_are_damage_and_the_run_that_they_forget_is_never_replayed() {
@@ -85,10 +98,11 @@ fn a_journal_from_before_the_last_checkpoint_or_restart_is_damage() {
 #[test]
 fn an_old_journal_does_not_bring_back_the_old_copy_of_the_checkpoint_that_it_names() {
     let write = |byte| Op::Write { volume: 0, sectors: 0..64, value: Sector::Data(byte) };
-    for file in CHECKPOINTS {
+    for (file, restarts) in CHECKPOINTS.into_iter().flat_map(|it| [0, 1, 8].map(|n| (it, n))) {
         let mut rig = Rig::new(Geometry::TINY);
         let mut disks = Vec::new();
         for byte in 1..=3 {
+            rig = (0..restarts).fold(rig, |rig, _| restart(rig));
             rig.run([write(byte)]);
             rig.checkpoint();
             disks.push(rig.disk.clone());

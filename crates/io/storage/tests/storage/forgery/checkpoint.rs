@@ -10,6 +10,8 @@ use twinsite_storage::{
 const GEOMETRY: Geometry = Geometry { journal_bytes: 4096, ..Geometry::TINY };
 /// The version of the disk format, which seeds the checksum.
 const FORMAT: u64 = 8;
+/// A checkpoint begins with the salts of earlier runs. Any bytes will do for those, so none is edited.
+const SALTS_LEN: usize = 32 * 8;
 const GROUP: GroupId = GroupId(1);
 const VOLUME: VolumeId = VolumeId(2);
 
@@ -74,7 +76,7 @@ fn forge(disk: &mut SimDisk, mut edits: &[u8]) {
     while let [at, cut, len, rest @ ..] = edits {
         let inserted;
         (inserted, edits) = rest.split_at(rest.len().min(usize::from(len % 16)));
-        let at = usize::from(*at) % (body.len() + 1);
+        let at = SALTS_LEN + usize::from(*at) % (body.len() - SALTS_LEN + 1);
         body.splice(at..body.len().min(at + usize::from(cut % 4)), inserted.iter().copied());
     }
     body.extend(twox_hash::XxHash3_64::oneshot_with_seed(FORMAT, &body).to_le_bytes());
