@@ -33,6 +33,8 @@ fn a_node_that_fills_up_leaves_with_room_to_restart_and_returns_after_a_deletion
     }
     lab.wait_for_resync_state("g", "no-room");
     assert_eq!(lab.group("g")["serving_sites"], json!(["a"]));
+    lab.expect_status_says(&["Free space on b-node-0: no copy there is in sync"]);
+    assert!(!lab.admin("status").succeeds().contains("trim"));
     let more = lab.fill("b", "v", 64 * MIB, MIB);
 
     lab.control("kill b-node-0").succeeds();

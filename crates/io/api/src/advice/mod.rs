@@ -52,7 +52,7 @@ pub fn of(status: &Status, surroundings: Surroundings) -> Vec<Advice> {
     let lesser = troubled.split_off(&Trouble::NoRoom);
     let advise = |(trouble, groups): (_, Vec<_>)| advise(trouble, &groups);
     let mut advice: Vec<_> = troubled.into_iter().map(advise).collect();
-    advice.extend(full_nodes(&status.full_nodes));
+    advice.extend(full_nodes(status));
     advice.extend(silences(status));
     if status.roles.catalog == CatalogState::Down {
         advice.push(Advice::lesser("The catalog is down", CATALOG_DOWN));

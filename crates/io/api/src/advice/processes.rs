@@ -3,7 +3,7 @@
 use twinsite_protocol::ids::Site;
 
 use super::Advice;
-use crate::admin::{GroupState, GroupView, RoleView, Status};
+use crate::admin::{Condition, CopyView, GroupState, GroupView, RoleView, Status};
 use crate::words::some_of;
 
 const NO_WITNESS: &str = "Start the witness, or mend the network to it, and restart nothing else: \
@@ -12,12 +12,32 @@ const NO_WITNESS: &str = "Start the witness, or mend the network to it, and rest
 const NO_WITNESS_WITH_SPARE_COPIES: &str = "Start the witness, or mend the network to it: without \
     it no group survives a cut link or a lost site. One node at a time may fail or be restarted.";
 
-pub(super) fn full_nodes(names: &[String]) -> Option<Advice> {
-    let text = format!(
-        "Free space on {}: writes there get ENOSPC. Delete a volume, trim, or enlarge the disk.",
-        some_of(names.iter().map(String::as_str))
-    );
-    (!names.is_empty()).then(|| Advice::urgent("Writes are refused for lack of space", text))
+/// A trim reaches only the copies that are members, so it is no remedy for a node that has none.
+pub(super) fn full_nodes(status: &Status) -> impl Iterator<Item = Advice> {
+    let is_out = |copy: &CopyView| {
+        matches!(copy.condition, Condition::CatchingUp | Condition::CutOff | Condition::Behind)
+    };
+    let (out, members): (Vec<_>, Vec<_>) =
+        status.full_nodes.iter().map(String::as_str).partition(|name| {
+            let copies = status.groups.iter().flat_map(|group| &group.copies);
+            copies.filter(|copy| copy.node == *name).all(is_out)
+        });
+    let members = (!members.is_empty()).then(|| {
+        let text = format!(
+            "Free space on {}: writes there get ENOSPC. Delete a volume, trim one that is in sync \
+             there, or enlarge the disk.",
+            some_of(members.iter().copied())
+        );
+        Advice::urgent("Writes are refused for lack of space", text)
+    });
+    let out = (!out.is_empty()).then(|| {
+        let text = format!(
+            "Free space on {}: no copy there is in sync. Delete a volume, or enlarge the disk.",
+            some_of(out.iter().copied())
+        );
+        Advice::urgent("A node is out of space", text)
+    });
+    members.into_iter().chain(out)
 }
 
 /// Processes that do not report. If that is all of a site, the site is named instead.
