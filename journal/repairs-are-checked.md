@@ -33,3 +33,6 @@ pace, and so repaired a small volume within seconds.
 We could have refused such a copy until a resync by comparison. But a copy may have kept nearly everything, and it is worth more as a member than outside
 for the hours that a comparison can take. So the copy has an entry logged that restarts the pass at full speed. It remembers in its ledger that it is owed a
 pass until it has seen one end, and asks again if it was out for a part of it. `status` does not yet show that such a pass is running.
+
+In the simulator, every storm with bad files ends with one node losing its data file. Nothing reads that copy or asks for a comparison, and its store must be
+readable again within 30 s. That catches the planted bug `SkipRescrub`.

@@ -112,7 +112,7 @@ wrongly](milestones.md). On `40a1227`, which mends that, 80,000 fresh seeds pass
 all the time, but those passed before the fix too, and so show nothing about it.
 
 **Full disks.** At first, any seed in which a disk had ever been full excused every `NoSpace`, and every clean exit of that node's site. Now `NoSpace` needs
-a write, and a member of its shard that was full at most two leases before it. A clean exit needs a member that was full at most two leases before the
+a write that carries data, and a member of its shard that was full at most two leases before it. A clean exit needs a member that was full at most two leases before the
 change was granted. The time of the grant is used because a cut can keep a grant from coming into force for any length of time.
 
 A later review found that this still excused `NoSpace` for a trim, which is how a host makes room. Only a request with data may now get it.

@@ -75,6 +75,8 @@ pub enum Bug {
     IgnoreSuperblock,
     /// Blocks and index pages are guarded by CRC-32C.
     LinearChecksum,
+    /// A copy whose recovery reported damage does not ask for a pass of the scrub.
+    SkipRescrub,
     /// One of four members goes on alone, although a new term may do without any one of them.
     LoneSurvivorOfFour,
     /// A standby witness does without a member that is still in the other witness's term.
@@ -144,6 +146,7 @@ impl Bug {
         Bug::TrustFirstCheckpoint,
         Bug::IgnoreSuperblock,
         Bug::LinearChecksum,
+        Bug::SkipRescrub,
         Bug::LoneSurvivorOfFour,
         Bug::StandbySkipsMember,
         Bug::TrustLoneDisk,

@@ -82,7 +82,25 @@ impl Simulation {
             p9_recovery::at_end(&mut self.world, &self.evidence, group)?;
         }
         p9_recovery::after_deletions(&mut self.world, &self.evidence)?;
-        p6_short_stall::at_end(&self.evidence)
+        p6_short_stall::at_end(&self.evidence)?;
+        self.lose_data_file()
+    }
+
+    /// Nothing reads the node's blocks or asks for a comparison, so it must have them repaired itself.
+    fn lose_data_file(&mut self) -> Verdict {
+        let Simulation { world, evidence, nemesis, .. } = self;
+        if !world.topology.nodes().all(|node| p9_recovery::is_readable(world, evidence, node)) {
+            return Ok(());
+        }
+        let Some(node) = nemesis.lose_data_file(world, evidence) else { return Ok(()) };
+        self.take_notices()?;
+        self.world.start(Peer::Node(node));
+        let repaired = self
+            .wait_for(CONVERGENCE_TIME, |Simulation { world, evidence, .. }| {
+                p9_recovery::is_readable(world, evidence, node)
+            })?;
+        require!(repaired, "P9 a lost data file was not repaired", "{}", Name::from(node));
+        Ok(())
     }
 
     fn converge(&mut self) -> Verdict {
@@ -138,7 +156,7 @@ impl Simulation {
     fn wait_for(
         &mut self,
         patience: Duration,
-        mut holds: impl FnMut(&Simulation) -> bool,
+        mut holds: impl FnMut(&mut Simulation) -> bool,
     ) -> Result<bool, Violation> {
         let deadline = self.world.now + patience;
         while self.world.now < deadline {

@@ -116,7 +116,7 @@ fn every_deliberate_bug_is_caught() {
     let is_caught = |bug: &Bug| {
         let sound = only(match bug {
             Bug::SealInDoubt | Bug::DropRepairs => Family::Decay,
-            Bug::PredictableSalt | Bug::LinearChecksum => Family::BadFiles,
+            Bug::PredictableSalt | Bug::LinearChecksum | Bug::SkipRescrub => Family::BadFiles,
             Bug::LoneSurvivorOfFour | Bug::StandbySkipsMember | Bug::TrustLoneDisk => {
                 Family::Counterexamples
             }

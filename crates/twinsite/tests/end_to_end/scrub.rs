@@ -18,6 +18,11 @@ fn harm_site_b(lab: &Lab, harm: impl FnOnce(&Path)) {
     lab.wait_in_sync();
 }
 
+fn overwrite(path: &Path) {
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&vec![1; file.metadata().unwrap().len() as usize], 0).unwrap();
+}
+
 /// A page of the index takes the holes between its blocks with it, so this is a repair of 1 GiB.
 #[test]
 fn verify_repairs_all_that_a_rotten_index_has_lost() {
@@ -25,10 +30,7 @@ fn verify_repairs_all_that_a_rotten_index_has_lost() {
     let offsets = || (0..250).map(|block| block * 1021 * 4096);
     let mut host = lab.connect("a", "v");
     offsets().for_each(|offset| host.write(offset, &noise(offset, 4096)).unwrap());
-    harm_site_b(&lab, |folder| {
-        let index = fs::File::options().write(true).open(folder.join("index.0")).unwrap();
-        index.write_all_at(&vec![1; index.metadata().unwrap().len() as usize], 0).unwrap();
-    });
+    harm_site_b(&lab, |folder| overwrite(&folder.join("index.0")));
 
     let found = lab.report("group verify g");
     assert!(found["blocks_repaired"].as_u64().unwrap() > 1 << 17, "{found}");
@@ -65,7 +67,8 @@ fn the_scrub_follows_its_period_and_keeps_its_place_when_its_node_is_lost() {
     assert!(scrub("scrubbed_bytes") > kept);
     lab.admin("group set g --scrub-period 5years").succeeds();
 
-    harm_site_b(&lab, |folder| fs::remove_file(folder.join("data.0")).unwrap());
+    // Recovery does not notice this rot, so only a background pass can repair it.
+    harm_site_b(&lab, |folder| overwrite(&folder.join("data.0")));
     lab.admin("group set g --scrub-period 2s").succeeds();
     eventually("a whole pass has ended", || scrub("passes") > passes + 1);
     assert!(lab.admin("group show g").succeeds().contains("every 2s"));

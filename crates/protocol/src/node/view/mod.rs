@@ -298,7 +298,7 @@ impl OpenView {
                 false => self.send(cx, self.sequencer, ViewNote::Deleted(volume)),
             }
         }
-        if cx.copy.rescrub == Rescrub::Wanted {
+        if cx.copy.rescrub == Rescrub::Wanted && !sabotage::active(Bug::SkipRescrub) {
             match self.sequencer == cx.host.id {
                 true => self.rescrub(cx, cx.host.id),
                 false => self.send(cx, self.sequencer, ViewNote::Rescrub),

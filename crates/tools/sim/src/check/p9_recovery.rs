@@ -108,7 +108,7 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
     let promoted = !evidence.membership(request.address.group).era_began().is_zero();
     let possible = match failure {
         Failure::Unavailable => true,
-        Failure::NoSpace => request.is_write() && met_a_full_member(evidence, request),
+        Failure::NoSpace => request.has_payload && met_a_full_member(evidence, request),
         Failure::TooManySessions => false,
         Failure::Fenced(fenced) => return super::p10_fences::on_refusal(evidence, request, fenced),
         Failure::Lost => !evidence.rot.is_empty(),
@@ -264,6 +264,16 @@ pub(crate) fn at_end(world: &mut World, evidence: &Evidence, group: GroupId) -> 
         }
     }
     Ok(())
+}
+
+/// Whether a node runs, has a copy of every group, and can read all their volumes from its own store.
+pub(crate) fn is_readable(world: &mut World, evidence: &Evidence, node: NodeId) -> bool {
+    evidence.groups().all(|group| {
+        evidence.copy(group, node).is_some_and(|copy| {
+            let mut volumes = copy.volumes.iter();
+            volumes.all(|&(volume, len)| world.is_readable(node, volume, Extent { offset: 0, len }))
+        })
+    })
 }
 
 /// A deleted volume, or one of a deleted group, takes no space anywhere.

@@ -9,6 +9,7 @@ use super::budget::Harm;
 use super::{Blow, Nemesis};
 use crate::agenda::Time;
 use crate::evidence::Evidence;
+use crate::scenario::{Fault, Weather};
 use crate::world::{Death, FileDamage, World};
 
 /// What a node cannot lose without harm. For the checkpoint, that takes both copies.
@@ -42,6 +43,23 @@ impl Nemesis {
             evidence.harmed.extend(evidence.groups().map(|group| (node, group)));
         }
         true
+    }
+
+    /// After the storm, restarts a node without its first data file if the storm had bad files.
+    pub(crate) fn lose_data_file(
+        &self,
+        world: &mut World,
+        evidence: &mut Evidence,
+    ) -> Option<NodeId> {
+        let Weather::Stormy { faults, .. } = &self.scenario.weather else { return None };
+        let nodes = world.topology.nodes().filter(|_| faults.contains(&Fault::BadFile));
+        let node = world.dice.pick(nodes)?;
+        world.stop(Peer::Node(node), Death::Kill);
+        let damage = FileDamage { fault: FileFault::Lost, old: SimDisk::new(), taken: world.now };
+        world.damage_file(node, FileId::Data(0), &damage);
+        evidence.rot.push((world.now, node));
+        evidence.harmed.extend(evidence.groups().map(|group| (node, group)));
+        Some(node)
     }
 
     /// This takes nothing from the budget and excuses nothing, so it strikes lone survivors too.
