@@ -80,11 +80,20 @@ pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) ->
             old.members.iter().any(|seat| copies(seat.shard).all(is_harmed))
         };
         // With two members a site, the other site may need this one's word that it was not omitted.
-        let may_omit = |old: &Config| old.members.iter().any(|it| old.has_two_a_site(it.shard));
+        // It may stay for that only if it keeps such a shard, and a shard that it lacks is one that it lost.
+        let may_help = |old: &Config| {
+            let here = || config.members.iter().filter(|seat| seat.site == site);
+            let is_lost = |shard| {
+                here().all(|seat| seat.shard != shard)
+                    && old.members_of(shard).filter(|seat| seat.site == site).all(is_harmed)
+            };
+            here().any(|seat| old.has_two_a_site(seat.shard))
+                && old.members.iter().any(|seat| is_lost(seat.shard))
+        };
         require!(
             config.is_crossed()
                 || last_in.is_some_and(|old| !old.is_whole_at(site))
-                || last_in.is_some_and(|old| (was_out || may_omit(old)) && lost_a_shard(old)),
+                || last_in.is_some_and(|old| was_out && lost_a_shard(old) || may_help(old)),
             "P5 a site has only part of a group",
             "{group:?} {config:?}"
         );
