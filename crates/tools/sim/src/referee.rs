@@ -1,8 +1,6 @@
 //! Takes what the world shows into the evidence, and calls on the checkers.
 
-use std::collections::BTreeMap;
-
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use twinsite_protocol::config::Config;
 use twinsite_protocol::gateway::{Failure, Outcome, Tag};
@@ -179,7 +177,7 @@ impl Referee {
                 for group in evidence.groups() {
                     let seat = evidence.seat(group, node);
                     let image = Image::of(&mut salvage, group, seat, &evidence.history);
-                    p1_durable::on_image(evidence, &image)?;
+                    p1_durable::on_image(world, evidence, &image)?;
                     p4_write_order::on_image(evidence, &image)?;
                 }
             }

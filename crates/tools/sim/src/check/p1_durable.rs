@@ -1,38 +1,49 @@
 //! P1: an acknowledged write is on durable storage at both sites, or at the one arbitrated survivor.
 
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::ids::{GroupId, ShardIndex};
 
 use super::{Verdict, unless};
 use crate::agenda::NEVER;
 use crate::evidence::{Evidence, Image, Request};
 use crate::world::World;
 
-/// Were every member to lose power at the moment of the acknowledgement, each would have the write.
-/// Where each site has two members, one that the others say they have omitted may lack it.
 pub(crate) fn on_acknowledgement(
     world: &mut World,
     evidence: &Evidence,
     write: &Request,
 ) -> Verdict {
-    let (group, shard) = (write.address.group, write.address.shard);
+    check_shard(world, evidence, write.address.group, write.address.shard)
+}
+
+/// The image of a node that has stopped. It may have a gap only if the other members' disks have none.
+pub(crate) fn on_image(world: &mut World, evidence: &Evidence, image: &Image) -> Verdict {
+    is_complete(evidence, image).or_else(|violation| {
+        let config = evidence.membership(image.group).newest();
+        match evidence.is_omitted(image.group, config, image.seat) {
+            true => check_shard(world, evidence, image.group, image.seat.shard),
+            false => Err(violation),
+        }
+    })
+}
+
+/// Were every member to lose power now, each would have every acknowledged write. One omitted member
+/// may lack some, which leaves them at both sites.
+fn check_shard(
+    world: &mut World,
+    evidence: &Evidence,
+    group: GroupId,
+    shard: ShardIndex,
+) -> Verdict {
     let config = evidence.membership(group).newest();
-    let has_two = |site| config.members_of(shard).filter(|seat| seat.site == site).count() >= 2;
-    let mut may_omit = Site::BOTH.into_iter().all(has_two);
+    let mut is_first_gap = true;
     for seat in config.members_of(shard) {
-        let verdict = is_complete(evidence, &evidence.image(world, group, seat.node));
-        let is_omitted = evidence.omitted.contains(&(seat.node, group));
-        if verdict.is_err() && !(is_omitted && std::mem::take(&mut may_omit)) {
-            return verdict;
+        if let Err(violation) = is_complete(evidence, &evidence.image(world, group, seat.node))
+            && !(std::mem::take(&mut is_first_gap) && evidence.is_omitted(group, config, seat))
+        {
+            return Err(violation);
         }
     }
     Ok(())
-}
-
-pub(crate) fn on_image(evidence: &Evidence, image: &Image) -> Verdict {
-    match evidence.omitted.contains(&(image.seat.node, image.group)) {
-        true => Ok(()),
-        false => is_complete(evidence, image),
-    }
 }
 
 /// A member's disk holds everything that was ever acknowledged or read.

@@ -65,28 +65,27 @@ pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) ->
     let mut seats = earlier().flat_map(|reign| &reign.config.members);
     require!(seats.all(|seat| config.has_shard(seat.shard)), "P5 a shard is gone", "{config:?}");
     // A site holds part of a group only if neither could hold all of it, or if it had no ordered
-    // image to lose: it held only part before, or every image of one shard that it left with is harmed
-    // or was omitted.
+    // image to lose: it held only part before, or every image of one shard that it left with is harmed,
+    // apart from one that was omitted.
     let before = || earlier().map(|reign| &reign.config).rev();
     for site in Site::BOTH.into_iter().filter(|it| config.has_site(*it) && !config.is_whole_at(*it))
     {
         let last_in = before().find(|old| old.has_site(site));
         let was_out = before().next().is_some_and(|old| !old.has_site(site));
-        let is_harmed = |seat: Seat| {
-            [&evidence.harmed, &evidence.omitted].iter().any(|it| it.contains(&(seat.node, group)))
+        let is_sound = |seat: &Seat| !evidence.harmed.contains(&(seat.node, group));
+        let has_no_image = |old: &Config, shard| {
+            let copies = old.members_of(shard).filter(|seat| seat.site == site);
+            let mut sound = copies.filter(is_sound).peekable();
+            sound.next_if(|seat| evidence.omitted.contains(&(seat.node, group)));
+            sound.next().is_none()
         };
-        let lost_a_shard = |old: &Config| {
-            let copies = |shard| old.members_of(shard).filter(|seat| seat.site == site);
-            old.members.iter().any(|seat| copies(seat.shard).all(is_harmed))
-        };
+        let lost_a_shard = |old: &Config| old.members.iter().any(|it| has_no_image(old, it.shard));
         // With two members a site, the other site may need this one's word that it was not omitted.
         // It may stay for that only if it keeps such a shard, and a shard that it lacks is one that it lost.
         let may_help = |old: &Config| {
             let here = || config.members.iter().filter(|seat| seat.site == site);
-            let is_lost = |shard| {
-                here().all(|seat| seat.shard != shard)
-                    && old.members_of(shard).filter(|seat| seat.site == site).all(is_harmed)
-            };
+            let is_lost =
+                |shard| here().all(|seat| seat.shard != shard) && has_no_image(old, shard);
             here().any(|seat| old.has_two_a_site(seat.shard))
                 && old.members.iter().any(|seat| is_lost(seat.shard))
         };

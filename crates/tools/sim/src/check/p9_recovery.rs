@@ -129,16 +129,22 @@ fn met_a_full_member(evidence: &Evidence, request: &Request) -> bool {
 }
 
 /// A member that is full is sent no more data, once the leases that it gave before have run out.
+/// The write may have gone on without one such member, if that one was omitted.
 pub(crate) fn on_data_written(evidence: &Evidence, request: &Request) -> Verdict {
-    let membership = evidence.membership(request.address.group);
+    let group = request.address.group;
+    let membership = evidence.membership(group);
     let was_full = |seat: &Seat| {
         let since = evidence.full.since(seat.node);
         since.is_some_and(|since| since + 2 * LEASE < request.issued)
             && membership.since(request.issued).all(|config| config.has(seat.node))
-            && !evidence.omitted.contains(&(seat.node, request.address.group))
     };
-    let full = membership.newest().members_of(request.address.shard).find(was_full);
-    unless("P9 a full node took data", full.map(|seat| format!("{seat:?}: {request}")))
+    let was_omitted = |seat: &Seat| {
+        membership.since(request.issued).any(|config| evidence.is_omitted(group, config, *seat))
+    };
+    let mut full =
+        membership.newest().members_of(request.address.shard).filter(was_full).peekable();
+    full.next_if(was_omitted);
+    unless("P9 a full node took data", full.next().map(|seat| format!("{seat:?}: {request}")))
 }
 
 /// A comparison raises no false alarms.

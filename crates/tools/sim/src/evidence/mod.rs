@@ -12,8 +12,8 @@ pub(crate) mod sector;
 
 use std::collections::BTreeSet;
 
-use twinsite_protocol::config::Era;
-use twinsite_protocol::ids::{GroupId, NodeId, WitnessId};
+use twinsite_protocol::config::{Config, Era};
+use twinsite_protocol::ids::{GroupId, NodeId, Site, WitnessId};
 use twinsite_protocol::layout::{Layout, Seat};
 use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus};
 
@@ -42,7 +42,8 @@ pub(crate) struct Evidence {
     pub(crate) verdicts: Vec<Vec<GroupStatus>>,
     /// Copies whose disk was harmed, and which have not claimed to be serving since.
     pub(crate) harmed: BTreeSet<(NodeId, GroupId)>,
-    /// Members that another copy has gone on without, and which have not claimed to be serving since.
+    /// Members that another copy says it has gone on without, and which have not claimed to be serving
+    /// since. The system decides who is in this set, so a checker may excuse at most one for each shard.
     pub(crate) omitted: BTreeSet<(NodeId, GroupId)>,
     /// Copies that are out, and have been rolled back by more than a witness could fail to see.
     pub(crate) old_heirs: BTreeSet<(NodeId, GroupId)>,
@@ -117,6 +118,13 @@ impl Evidence {
 
     pub(crate) fn verdict(&self, group: GroupId, witness: WitnessId) -> Option<&GroupStatus> {
         self.verdicts[usize::from(witness.0)].iter().find(|status| status.group == group)
+    }
+
+    /// Whether the member is said to be omitted, from a configuration that has enough members for that.
+    pub(crate) fn is_omitted(&self, group: GroupId, config: &Config, seat: Seat) -> bool {
+        let has_two =
+            |site| config.members_of(seat.shard).filter(|it| it.site == site).count() >= 2;
+        self.omitted.contains(&(seat.node, group)) && Site::BOTH.into_iter().all(has_two)
     }
 
     /// Whether every seat is a member, knows it, and serves.
