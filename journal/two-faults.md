@@ -90,5 +90,6 @@ would stop groups that have no old disk. Making the standby keep a1 is the likel
   that was sound. A name is now dropped as soon as that member shows a log from the same view or a later one.
 - **We expected a whole site always to be a possible winner.** If its only member of a shard may have been omitted, it needs a member from the other site. With that site's
   other shard gone, the witness found no configuration, in 7 of 4,000 seeds of `--scenario counterexamples`. The partial site now stays, since it has no ordered image to lose.
+  At first only a member that was out counted as a lost image. One that was omitted and rolled back to before it had consented could neither join a view nor be chosen, and kept the group down in 1 of 42,000 seeds.
 - **We let a standby do without one member, as a restarted witness does.** On a lab we paused W, and paused a0 0.65 s later. The standby went on with the other three. Then a1 was
   rolled back, W gave the group to a0 and a1, and they served old data.

@@ -38,7 +38,11 @@ pub(super) fn choose<'a>(
     let choice = handover
         .flatten()
         .or_else(|| possible_winners(config, &able, lesser_rule).find_map(quorum));
-    choice.or_else(|| quorum(cross_sites(config, &able, is_out, lesser_rule)?))
+    // A member is omitted only with its log's consent, so one whose log lacks that was rolled back.
+    let is_rolled_back =
+        |node| is_omitted(node) && answer(node).is_some_and(|it| !it.omissions.may_be_omitted);
+    let is_behind = |node| is_out(node) || is_rolled_back(node);
+    choice.or_else(|| quorum(cross_sites(config, &able, is_behind, lesser_rule)?))
 }
 
 /// If one member of a shard is too few, a second stays for now. The next change can then remove it. In a
@@ -105,7 +109,7 @@ fn possible_winners(
 fn cross_sites(
     config: &Config,
     able: &[(Seat, &Report)],
-    is_out: impl Fn(NodeId) -> bool,
+    is_behind: impl Fn(NodeId) -> bool,
     lesser_rule: Rule,
 ) -> Option<Choice> {
     let (members, dispute) = settle_disputes(able, config.prefer);
@@ -116,7 +120,7 @@ fn cross_sites(
     };
     let is_whole = |site| config.is_covered_by(&members, |seat| seat.site == site);
     let has_ordered_image = |site| {
-        config.is_covered_by(&config.members, |seat| seat.site == site && !is_out(seat.node))
+        config.is_covered_by(&config.members, |seat| seat.site == site && !is_behind(seat.node))
     };
     let is_trusted = |node| report_of(able, node).is_some_and(|it| it.fitness == Fitness::Trusted);
     let may_be_helped = |site: Site| {
