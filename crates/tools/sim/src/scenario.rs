@@ -298,7 +298,7 @@ impl Scenario {
         Scenario::of_one_group(topology, layout, Weather::Benign(Fault::Blip), ms(3000)..ms(7000))
     }
 
-    /// The witness is away for much of the time, so that the members often take over from it.
+    /// The witness is away for much of the time, so that views often omit a member.
     fn witness_storm(dice: &mut Dice) -> Scenario {
         use Fault::*;
         let shards = dice.one_of(&[1, 1, 2]);

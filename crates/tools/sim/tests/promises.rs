@@ -97,6 +97,15 @@ fn two_ordinary_faults_cost_only_a_stall() {
 }
 
 #[test]
+fn an_omitted_member_never_causes_a_wrong_answer() {
+    let summary = sweep(0..SEEDS / 6, only(Family::Counterexamples), cores(), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    for state in ["record Step.Omit", "record Step.PromiseView", "script NodeDiskReplaced"] {
+        assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
+    }
+}
+
+#[test]
 fn crossed_shards_never_give_a_wrong_answer() {
     let summary = sweep(0..SEEDS / 6, only(Family::CrossedShards), cores(), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
@@ -117,9 +126,14 @@ fn every_deliberate_bug_is_caught() {
         let sound = only(match bug {
             Bug::SealInDoubt | Bug::DropRepairs => Family::Decay,
             Bug::PredictableSalt | Bug::LinearChecksum | Bug::SkipRescrub => Family::BadFiles,
-            Bug::LoneSurvivorOfFour | Bug::StandbySkipsMember | Bug::TrustLoneDisk => {
-                Family::Counterexamples
-            }
+            Bug::LoneSurvivorOfFour
+            | Bug::StandbySkipsMember
+            | Bug::TrustLoneDisk
+            | Bug::OmitWithoutConsent
+            | Bug::OmitWithoutLeaseWait
+            | Bug::ReuseViewNumber
+            | Bug::KeepOmitted
+            | Bug::TrustOmitted => Family::Counterexamples,
             Bug::ServeCrossedInSplit | Bug::ServeCrossedAfterPromotion | Bug::AdmitPartOfSite => {
                 Family::CrossedShards
             }

@@ -21,6 +21,9 @@ impl Nemesis {
         match action {
             Action::Begin(outage) => self.begin_outage(world, evidence, outage),
             Action::End(outage) => self.end_outage(world, outage),
+            Action::Reset(from, to) => {
+                world.reset(Route { from: Peer::Node(from), to: Peer::Node(to) });
+            }
             Action::Snapshot => self.take_snapshot(world),
             Action::ReplaceSpareDisk(node, disk) => {
                 if evidence.groups().all(|group| is_spare(world, evidence, group, node)) {
@@ -98,6 +101,7 @@ fn routes_cut_by(topology: Topology, outage: Outage) -> Vec<Route> {
             topology.peers().filter(|to| *to != from).map(|to| Route { from, to }).collect()
         }
         Outage::PairCut(from, to) => vec![Route { from, to }],
+        Outage::OneWayCut(from, to) => return vec![Route { from, to }],
         Outage::LinkCut => network::between(topology, Some(Site::A), Some(Site::B)),
         Outage::WitnessCut(site) => network::between(topology, Some(site), None),
         Outage::Stopped(..) | Outage::Departed(_) | Outage::Paused(_) => Vec::new(),

@@ -9,7 +9,6 @@ use super::{Action, Disk, Outage, WITNESS, Writer};
 use crate::agenda::ms;
 use crate::dice::Dice;
 use crate::scenario::Scenario;
-use crate::world::Death;
 
 /// The target for one lost node, which also holds for these faults.
 const STALL: Duration = ms(2000);
@@ -37,9 +36,9 @@ fn witness_then_nodes(dice: &mut Dice) -> Scenario {
     let mut script = Writer::with_two_copies(dice);
     let since = script.now;
     script.act(Action::Snapshot);
-    script.lose_witness_and_await_takeover();
+    script.lose_witness_until_noticed();
     for _ in 0..script.dice.within(1..=2) {
-        // The first node is the one that acts as the proposer.
+        // The first node opens a view when the logs are level.
         let node = if script.dice.chance(0.4) { NodeId(0) } else { script.any_node() };
         let outage = script.lose(Peer::Node(node));
         let length = script.dice.one_of(&[1..=300, 300..=2000, 3000..=4000].each_ref()).clone();
@@ -60,7 +59,7 @@ fn witness_then_nodes(dice: &mut Dice) -> Scenario {
 fn witness_then_node_loses_the_link(dice: &mut Dice) -> Scenario {
     let mut script = Writer::new(dice, 1, 2);
     let (since, site) = (script.now, script.any_site());
-    script.lose_witness_and_await_takeover();
+    script.lose_witness_until_noticed();
     let nodes = script.nodes_of(0, site);
     let node = Peer::Node(script.dice.one_of(&nodes));
     for other in script.nodes_of(0, site.other()) {
@@ -84,7 +83,7 @@ fn node_then_witness(dice: &mut Dice) -> Scenario {
     script.end(witness);
     script.wait(5000..=6000);
     script.demand_all_members();
-    script.lose_witness_and_await_takeover();
+    script.lose_witness_until_noticed();
     script.lose(Peer::Node(second));
     script.wait(2000..=3000);
     script.demand_service(since, STALL);
@@ -162,7 +161,7 @@ fn witness_returns_to_one_site(dice: &mut Dice) -> Scenario {
     let mut script = Writer::with_two_copies(dice);
     let outage = script.dice.one_of(&[Outage::Isolated(WITNESS), Outage::Paused(WITNESS)]);
     script.begin(outage);
-    // The members take over within the shorter span.
+    // The members log the smaller quorum within the shorter span.
     let delay = script.dice.one_of(&[0..=3000, 650..=800].each_ref()).clone();
     script.wait(delay);
     let site = script.any_site();
@@ -256,14 +255,6 @@ fn shards_cross_during_rebuild(dice: &mut Dice) -> Scenario {
 }
 
 impl Writer<'_> {
-    /// The members learn at once of a process that has ended, and of silence only after a lease.
-    fn lose_witness_and_await_takeover(&mut self) {
-        match self.lose(WITNESS) {
-            Outage::Stopped(_, Death::Kill) => self.wait(400..=2000),
-            _ => self.wait(1300..=3000),
-        }
-    }
-
     fn demand_service_after(&mut self, millis: u64) {
         let since = self.now + ms(millis);
         self.now = since + ms(2000);

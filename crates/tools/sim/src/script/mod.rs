@@ -34,6 +34,8 @@ pub(crate) struct Script {
 pub(crate) enum Action {
     Begin(Outage),
     End(Outage),
+    /// Resets the connection between two nodes.
+    Reset(NodeId, NodeId),
     /// Copies every disk, for a later action to roll one back to.
     Snapshot,
     /// Stops a node and gives it another disk, unless it holds a shard's only current copy.
@@ -60,6 +62,8 @@ pub(crate) enum Outage {
     /// The process reaches no other.
     Isolated(Peer),
     PairCut(Peer, Peer),
+    /// Nothing passes from the first to the second.
+    OneWayCut(Peer, Peer),
     LinkCut,
     /// The site does not reach the witness.
     WitnessCut(Site),
@@ -161,6 +165,17 @@ impl<'a> Writer<'a> {
             (2, Peer::Node(node)) => self.begin(Outage::Departed(node)),
             _ => self.stop(peer),
         }
+    }
+
+    /// Loses the witness, and waits until the members have logged that three of them may commit. They
+    /// learn at once of a process that has ended, and of silence only after a lease.
+    fn lose_witness_until_noticed(&mut self) -> Outage {
+        let outage = self.lose(WITNESS);
+        match outage {
+            Outage::Stopped(_, Death::Kill) => self.wait(400..=2000),
+            _ => self.wait(1300..=3000),
+        }
+        outage
     }
 
     fn cut_power(&mut self, site: Site) -> Vec<Outage> {

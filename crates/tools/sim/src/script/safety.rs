@@ -1,6 +1,6 @@
 //! Faults that may stop a group, but must never make it give a wrong answer.
 
-use twinsite_protocol::ids::{Peer, Site, WitnessId};
+use twinsite_protocol::ids::{NodeId, Peer, Site, WitnessId};
 
 use super::{Action, Disk, Outage, WITNESS, Writer};
 use crate::agenda::ms;
@@ -9,12 +9,17 @@ use crate::scenario::Scenario;
 
 /// The second histories of the counterexamples in `journal/two-faults.md`, and their neighbours.
 pub(crate) fn counterexample(dice: &mut Dice) -> Scenario {
-    let scripts: [fn(&mut Dice) -> Scenario; 5] = [
+    let scripts: [fn(&mut Dice) -> Scenario; 10] = [
         witness_forgets_a_survivor,
         witness_forgets_a_split,
         site_returns_with_an_old_disk,
         witness_returns_after_a_standby,
         witness_returns_to_a_split,
+        omitted_member_meets_an_old_disk,
+        omitted_member_is_left_alone,
+        removed_site_meets_an_old_disk,
+        view_is_opened_unheard,
+        member_is_suspected_while_it_serves,
     ];
     dice.one_of(&scripts)(dice)
 }
@@ -103,7 +108,7 @@ fn witness_returns_after_a_standby(dice: &mut Dice) -> Scenario {
     script.finish()
 }
 
-/// The link is cut while a member acts as the proposer, and the witness returns to one site.
+/// The link is cut while the members have no witness, and the witness returns to one site.
 fn witness_returns_to_a_split(dice: &mut Dice) -> Scenario {
     let mut script = Writer::with_two_copies(dice);
     let cuts = Site::BOTH.map(|site| script.begin(Outage::WitnessCut(site)));
@@ -113,6 +118,101 @@ fn witness_returns_to_a_split(dice: &mut Dice) -> Scenario {
     let cut = script.dice.one_of(&cuts);
     script.end(cut);
     script.wait(3000..=5000);
+    script.finish()
+}
+
+/// A member is cut off with the witness, or after it, and keeps running. It and the witness then return
+/// to nobody but its sibling, whose disk has been rolled back to before the cut.
+fn omitted_member_meets_an_old_disk(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::new(dice, 1, 2);
+    let site = script.any_site();
+    let [omitted, old] = script.shuffled(script.nodes_of(0, site));
+    let witness = match script.dice.chance(0.5) {
+        true => script.lose_witness_until_noticed(),
+        false => script.begin(Outage::Isolated(WITNESS)),
+    };
+    let cut = script.begin(Outage::Isolated(Peer::Node(omitted)));
+    script.act(Action::Snapshot);
+    script.wait(2500..=4000);
+    script.cut_power(site.other());
+    let outage = script.stop(Peer::Node(old));
+    script.act(Action::ReplaceSpareDisk(old, Disk::Old));
+    script.wait(10..=1000);
+    script.end_each(vec![witness, cut, outage]);
+    script.wait(4000..=6000);
+    script.finish()
+}
+
+/// An omitted member and the witness return, and the other members of its shard are lost. A second
+/// shard gives the witness enough members to go on with.
+fn omitted_member_is_left_alone(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::new(dice, 2, 2);
+    let [omitted, others @ ..] = script.four_members();
+    let witness = script.lose_witness_until_noticed();
+    let cut = script.begin(Outage::Isolated(Peer::Node(omitted)));
+    script.wait(2500..=4000);
+    others.into_iter().for_each(|node| _ = script.lose(Peer::Node(node)));
+    script.wait(0..=1000);
+    script.end_each(vec![witness, cut]);
+    script.wait(4000..=6000);
+    script.finish()
+}
+
+/// A site is removed while its logs let three members commit. With the witness away, it then meets one
+/// of the survivors, whose disk has been rolled back to before the removal.
+fn removed_site_meets_an_old_disk(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::new(dice, 1, 2);
+    let loser = script.any_site();
+    let [old, other] = script.shuffled(script.nodes_of(0, loser.other()));
+    script.begin(Outage::WitnessCut(loser));
+    script.wait(1300..=2000);
+    let cut = script.begin(Outage::LinkCut);
+    script.act(Action::Snapshot);
+    script.wait(2500..=4000);
+    script.lose(WITNESS);
+    script.stop(Peer::Node(other));
+    let outage = script.stop(Peer::Node(old));
+    script.act(Action::ReplaceSpareDisk(old, Disk::Old));
+    script.wait(10..=1000);
+    script.end_each(vec![cut, outage]);
+    script.wait(4000..=6000);
+    script.finish()
+}
+
+/// A member that hears the others, but is not heard, opens a view that only it enters. The others then
+/// open one that omits it, and it returns.
+fn view_is_opened_unheard(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::new(dice, 1, 2);
+    let [opener, others @ ..] = script.four_members();
+    script.lose_witness_until_noticed();
+    let cuts = others.map(|to| script.begin(Outage::OneWayCut(Peer::Node(opener), Peer::Node(to))));
+    script.act(Action::Reset(others[0], others[1]));
+    script.wait(2000..=3000);
+    script.end_each(cuts.into());
+    script.wait(2000..=3000);
+    script.finish()
+}
+
+/// A member restarts and waits to be confirmed. One peer never hears that it was, so it suspects the
+/// member just after giving it a lease. The member is cut off before it hears that the view has ended.
+fn member_is_suspected_while_it_serves(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::new(dice, 1, 2);
+    let [member, others @ ..] = script.four_members().map(Peer::Node);
+    let [suspecting, late, _] = others;
+    script.lose_witness_until_noticed();
+    let stopped = script.now;
+    let outage = script.stop(member);
+    let delay = script.begin(Outage::PairCut(member, late));
+    script.wait(1..=50);
+    script.end(outage);
+    script.now = stopped;
+    script.wait(650..=800);
+    script.begin(Outage::OneWayCut(member, suspecting));
+    script.end(delay);
+    script.now = stopped;
+    script.wait(850..=950);
+    others.into_iter().for_each(|other| _ = script.begin(Outage::PairCut(member, other)));
+    script.wait(2000..=3000);
     script.finish()
 }
 
@@ -196,6 +296,15 @@ fn promotion_over_a_running_shard(dice: &mut Dice) -> Scenario {
 }
 
 impl Writer<'_> {
+    /// The members of the first shard, in a random order.
+    fn four_members(&mut self) -> [NodeId; 4] {
+        self.shuffled(Site::BOTH.map(|site| self.nodes_of(0, site)).concat())
+    }
+
+    fn shuffled<const N: usize>(&mut self, mut nodes: Vec<NodeId>) -> [NodeId; N] {
+        std::array::from_fn(|_| nodes.swap_remove(self.dice.within(0..=nodes.len() - 1)))
+    }
+
     /// Waits for a few messages, for about a lease, or until everything has settled.
     fn wait_any_time(&mut self) {
         match self.dice.within(0..=2) {
