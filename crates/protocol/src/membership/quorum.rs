@@ -59,20 +59,31 @@ impl Config {
         self.members_of(shard).filter(|seat| kept(seat.node)).count() >= needed
     }
 
-    /// Whether the reports show that `kept` hold every acknowledged write. Each shard needs one trusted
-    /// member that cannot have been omitted, or else two trusted members.
+    /// Whether the reports show that `kept` hold every acknowledged write. Each shard needs a trusted
+    /// member that was not omitted. If it may have been, it needs a second member to stay with it, and
+    /// the word of a trusted member or of two others, since only one of those can have an old disk.
     pub(super) fn is_current_in<'a>(
         &self,
         kept: &[Seat],
         report: impl Fn(NodeId) -> Option<&'a Report>,
     ) -> bool {
         self.members.iter().all(|member| {
-            let reports = kept.iter().filter(|it| it.shard == member.shard);
-            let reports = reports.filter_map(|seat| report(seat.node));
+            let kept = || kept.iter().filter(|it| it.shard == member.shard);
+            let reports = kept().filter_map(|seat| report(seat.node));
             let trusted: Few<_, 4> = reports.filter(|it| it.fitness == Fitness::Trusted).collect();
+            let is_cleared_by_two = |node| {
+                let others = self.members_of(member.shard).filter(|seat| seat.node != node);
+                let reports = others.filter_map(|seat| report(seat.node));
+                let clearing: Few<_, 4> = reports
+                    .filter(|it| !it.is_out() && !it.omissions.omitted.contains(&node))
+                    .collect();
+                clearing.len() >= 2 && clearing.iter().any(|it| !it.damaged)
+            };
             trusted.len() >= 2
                 || trusted.iter().any(|report| {
-                    !report.omissions.may_be_omitted || sabotage::active(Bug::KeepOmitted)
+                    !report.omissions.may_be_omitted
+                        || (kept().count() >= 2 && is_cleared_by_two(report.seat.node))
+                        || sabotage::active(Bug::KeepOmitted)
                 })
         })
     }

@@ -34,15 +34,15 @@ pub(super) fn choose<'a>(
     let is_out = |node| answer(node).is_some_and(Report::is_out);
     let quorum = |choice| with_quorum(config, choice, &able, is_out);
     let handover = (staying.len() < able.len())
-        .then(|| possible_winners(config, &staying, Rule::Handover).find_map(quorum));
+        .then(|| possible_winners(config, &staying, &answer, Rule::Handover).find_map(quorum));
     let choice = handover
         .flatten()
-        .or_else(|| possible_winners(config, &able, lesser_rule).find_map(quorum));
+        .or_else(|| possible_winners(config, &able, &answer, lesser_rule).find_map(quorum));
     // A member is omitted only with its log's consent, so one whose log lacks that was rolled back.
     let is_rolled_back =
         |node| is_omitted(node) && answer(node).is_some_and(|it| !it.omissions.may_be_omitted);
     let is_behind = |node| is_out(node) || is_rolled_back(node);
-    choice.or_else(|| quorum(cross_sites(config, &able, is_behind, lesser_rule)?))
+    choice.or_else(|| quorum(cross_sites(config, &able, is_behind, &answer, lesser_rule)?))
 }
 
 /// If one member of a shard is too few, a second stays for now. The next change can then remove it. In a
@@ -71,9 +71,10 @@ fn with_quorum(
 }
 
 /// What each site could go on with if it won every dispute, the preferred site first.
-fn possible_winners(
+fn possible_winners<'a>(
     config: &Config,
     able: &[(Seat, &Report)],
+    answer: impl Fn(NodeId) -> Option<&'a Report>,
     lesser_rule: Rule,
 ) -> impl Iterator<Item = Choice> {
     [config.prefer, config.prefer.other()].into_iter().filter_map(move |winner| {
@@ -88,7 +89,7 @@ fn possible_winners(
                 && dispute != Some(Rule::Preference)
         };
         members.retain(|seat| whole[seat.site.index()] || may_stay_partial(seat.site));
-        if !config.is_current_in(&members, |node| report_of(able, node)) {
+        if !config.is_current_in(&members, &answer) {
             return None;
         }
         // The other site wins a dispute only when the preferred one could not carry on alone.
@@ -106,10 +107,11 @@ fn possible_winners(
 ///
 /// A whole site also needs the other's help if its only member of a shard may have been omitted. It
 /// gets that help only if the other site has no ordered image left to lose.
-fn cross_sites(
+fn cross_sites<'a>(
     config: &Config,
     able: &[(Seat, &Report)],
     is_behind: impl Fn(NodeId) -> bool,
+    answer: impl Fn(NodeId) -> Option<&'a Report>,
     lesser_rule: Rule,
 ) -> Option<Choice> {
     let (members, dispute) = settle_disputes(able, config.prefer);
@@ -128,7 +130,7 @@ fn cross_sites(
             && !has_ordered_image(site.other())
     };
     let is_viable = Site::BOTH.into_iter().all(|site| !is_whole(site) || may_be_helped(site))
-        && config.is_current_in(&members, |node| report_of(able, node))
+        && config.is_current_in(&members, &answer)
         && able.iter().all(could_serve);
     let is_newly_crossed = !config.is_crossed() && !Site::BOTH.into_iter().any(is_whole);
     let rule = if is_newly_crossed { Rule::Crossed } else { dispute.unwrap_or(lesser_rule) };
