@@ -81,6 +81,8 @@ pub enum Bug {
     LoneSurvivorOfFour,
     /// A standby witness does without a member that is still in the other witness's term.
     StandbySkipsMember,
+    /// A standby takes the other witness's grant for void on the word of one node that has restarted.
+    StandbyVoidsOnOneWord,
     /// A restarted member with no sibling believes its own disk while the other site is silent.
     TrustLoneDisk,
     /// Three members go on without the fourth, although its log does not say that they may.

@@ -76,6 +76,11 @@ mod random_walks {
     }
 
     #[test]
+    fn a_node_has_an_old_disk_and_there_is_a_standby() {
+        find_nothing(with(2, "rollbacks=1"));
+    }
+
+    #[test]
     fn a_node_has_an_empty_disk() {
         find_nothing(Scenario { spares_lone_member: false, ..with(1, "wipes=1") });
     }
@@ -148,23 +153,6 @@ mod goes_on {
     }
 }
 
-/// A known defect. Only the first witness knows that its grant is in force, and one old disk makes
-/// the standby take the grant for void. Each then goes on with members of its own.
-#[test]
-fn two_witnesses_disagree_about_a_forgotten_grant() {
-    let history = After(|it| {
-        it.back_up(0).complain(WITNESS, SITE_A).adopt(WITNESS, SITE_A).restart(&[0], NodeDisk::Old);
-        it.talk(STANDBY, ALL).complain(STANDBY, SITE_B).adopt(STANDBY, SITE_B);
-        it.talk(STANDBY, SITE_B).talk(WITNESS, SITE_A);
-        it.go_on_with(WITNESS, &[1]);
-    });
-    let scenario = four(2, history, "");
-    assert!(scenario.run(|| {
-        let script = Script::start(&scenario);
-        script.is_serving(&[1]) && script.is_serving(SITE_B)
-    }));
-}
-
 /// Each history is safe, and gives a wrong answer if one rule is dropped.
 mod counterexamples {
     use super::*;
@@ -187,6 +175,20 @@ mod counterexamples {
             it.go_on_with(WITNESS, &[2]).write();
             it.restart_witness(WitnessDisk::Old { index: 0, familiar: true });
             it.talk(WITNESS, &[0, 1, 3]).go_on_with(WITNESS, &[0, 1, 3]);
+        });
+    }
+
+    /// Only the first witness knows that its grant is in force, and one of its members has forgotten it.
+    #[test]
+    fn two_witnesses_disagree_about_a_forgotten_grant() {
+        is_safe_but_for(Bug::StandbyVoidsOnOneWord, 2, |it| {
+            it.back_up(0)
+                .complain(WITNESS, SITE_A)
+                .adopt(WITNESS, SITE_A)
+                .restart(&[0], NodeDisk::Old);
+            it.talk(STANDBY, ALL).complain(STANDBY, SITE_B).adopt(STANDBY, SITE_B);
+            it.talk(STANDBY, SITE_B).talk(WITNESS, SITE_A);
+            it.go_on_with(WITNESS, &[1]);
         });
     }
 
@@ -252,10 +254,11 @@ mod counterexamples {
 
     /// Only the first witness knows that its grant is in force, and it may yet say so.
     #[test]
-    fn a_standby_voids_a_grant_that_one_winner_has_forgotten() {
+    fn a_replaced_witness_confirms_a_winner_that_has_forgotten() {
         is_safe_but_for(Bug::OmitUnheard, 2, |it| {
-            it.allow_omission().back_up(0).complain(WITNESS, SITE_A).adopt(WITNESS, SITE_A);
-            it.restart(&[0], NodeDisk::Old).talk(STANDBY, ALL).meet(ALL);
+            it.allow_omission().back_up(0).talk(STANDBY, ALL);
+            it.complain(STANDBY, SITE_A).adopt(STANDBY, SITE_A).talk(STANDBY, &[1]);
+            it.restart(&[0], NodeDisk::Old).talk(WITNESS, &[0]).meet(&[0, 2, 3]);
         });
     }
 

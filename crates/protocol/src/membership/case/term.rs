@@ -103,9 +103,21 @@ impl Case {
     }
 
     /// Whether one of its members has sworn without adopting `grant`, and so never will.
+    ///
+    /// A copy that is not trusted may have adopted it and been rolled back. If the grant is another
+    /// witness's, that witness may be running with it in force, so that copy's word alone is not enough.
     fn is_void(&self, grant: &Config) -> bool {
-        let mut oaths = grant.members.iter().filter_map(|seat| self.oath(seat.node));
-        oaths.any(|report| report.adopted_id() != Some(grant.id))
+        let oaths = grant.members.iter().filter_map(|seat| self.oath(seat.node));
+        let denials: Vec<_> = oaths.filter(|it| it.adopted_id() != Some(grant.id)).collect();
+        let is_ours = self.term.is_some_and(|term| term.witness == grant.id.term.witness);
+        let may_have_forgotten = |report: &Report| {
+            report.fitness != Fitness::Trusted && !sabotage::active(Bug::StandbyVoidsOnOneWord)
+        };
+        match denials[..] {
+            [] => false,
+            [only] => is_ours || !may_have_forgotten(only),
+            _ => true,
+        }
     }
 
     pub(super) fn is_adopted_by_all(&self, config: &Config) -> bool {
