@@ -46,7 +46,8 @@ pub(super) fn choose<'a>(
 }
 
 /// If one member of a shard is too few, a second stays for now. The next change can then remove it. In a
-/// group of several shards it must be at a site that stays, since the other leaves as a whole.
+/// group of several shards it must not cost a site its ordered image, so it comes from the same site if the
+/// other is whole.
 fn with_quorum(
     config: &Config,
     mut choice: Choice,
@@ -61,7 +62,9 @@ fn with_quorum(
     };
     for first in chosen.iter().filter(is_short) {
         let may_stay = |seat: &Seat| {
-            chosen.iter().any(|it| it.site == seat.site) || chosen.iter().all(|it| it == first)
+            let stays_partial =
+                !config.is_whole_at(seat.site) && chosen.iter().any(|it| it.site == seat.site);
+            seat.site == first.site || stays_partial || chosen.iter().all(|it| it == first)
         };
         let others = able.iter().map(|(seat, _)| *seat).filter(may_stay);
         let others = others.filter(|seat| seat.shard == first.shard && seat != first);
