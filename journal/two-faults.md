@@ -72,10 +72,13 @@ So we asked what design could not fork, and the answer was one in which the memb
 - Each group logs one entry when the witness goes and one when it returns.
 
 ## What is still wrong
-**A standby and one old disk can fork a group.** W puts a grant to a0 and a1 in force. a1's last word to the standby is that it has adopted that grant, and a0 is rolled back to before it did. The standby
-sees just what it would see if a0 had never adopted, so it takes the grant for void and goes on with site b. If W is still running and reaches a1, it lets a1 go on too. It takes two running witnesses
-that do not hear of each other's decision, and a rollback while the standby takes over. It does not need omission. The model keeps it on record. Waiting whenever a restarted node is the only one to deny a grant
-would stop groups that have no old disk. Making the standby keep a1 is the likely cure, but the design that we built first needed several more rules to make that safe.
+**Two witnesses that take a group from each other twice, and one old disk, can fork it.** The simple form is cured. In it, W puts a grant to a0 and a1 in force, and a0 is rolled back to before it adopted that.
+The standby saw just what it would see if a0 had never adopted, took the grant for void and went on with site b, while W went on with a1. Version 0.2 has the same rule. A witness now waits if another witness's
+grant is denied only by one copy that is not trusted. The witness that made the grant can still void it, so its return, or a replacement with its id, ends the wait.
+
+That exception is what remains. The standby may have inherited W's grant and put it in force, with no member yet told. If a0 is then rolled back and W takes the group again, W voids its own grant, and both witnesses
+have a configuration in force. The model's walk `a_node_has_an_old_disk_and_there_is_a_standby` finds this, and is marked as ignored. It needs a listed standby, and cannot happen without one.
+Dropping the exception would leave groups with no old disk waiting for a promotion. The likely cure is the one that Paxos has: a witness that inherits a grant proposes it again in its own term before it uses it.
 
 ## Wrong guesses
 - **We thought that one of two winners is always there to stop the other three.** It is, unless it is rolled back. a0 and a1 win, a0 forgets that, and a0, b0 and b1 omit a1. A witness that had been
