@@ -66,6 +66,20 @@ Connections from before a volume became exclusive have no place in the log's ord
 gateway's look newest. They count as equally old, and the first to write wins. Their gateway registers them when it hears of the change,
 so that the log notices if they are lost.
 
+### Numbering takeovers
+Takeovers were first numbered by counting them. The simulator then found a fenced write that was acknowledged, in two seeds of a long run. A copy that
+is cut off may have a write in its uncommitted tail that takes over. If that copy is promoted, it commits the write and gives the takeover the number
+that the survivor gave to another. It then ignored the survivor's takeover in its layout.
+
+| Option | Why not, or why |
+|---|---|
+| Let the layout win a tie | A tail can hold several takeovers. |
+| Always repeat the layout's takeover at a promotion | The tail may hold a later takeover that was acknowledged, which this would undo. |
+| **Number them by view, and then by count** | A survivor goes on in a later view than any in the tail that it left behind. |
+
+A promoted log may repeat a takeover from a view that it has not reached itself. It then adds the difference to its own views, so that the order still
+holds at the next promotion.
+
 ### For NVMe
 A controller is a session whose host is its NQN, and a reservation is one more field of the policy that `Fences::check` consults. Paths
 need one further rule, that a write through another controller of the *same* host takes over from that host's other sessions, on shared

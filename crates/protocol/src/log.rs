@@ -333,7 +333,7 @@ impl Log {
                 None
             }
             Entry::Fence { volume, policy } => {
-                self.fences.entry(volume).or_default().follow(&policy);
+                self.fences.entry(volume).or_default().follow(view, &policy);
                 None
             }
             Entry::Resize { volume, size } => {
@@ -377,7 +377,7 @@ impl Log {
             return None;
         }
         if let Some(fences) = fences {
-            fences.note_write(origin, token);
+            fences.note_write(view, origin, token);
         }
         Some(Settled::Write(view, write))
     }

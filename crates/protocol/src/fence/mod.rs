@@ -24,7 +24,7 @@ use self::sessions::{Rank, SessionTable};
 pub(crate) use self::wanted::WantedFences;
 use crate::gateway::Failure;
 use crate::ids::GatewayId;
-use crate::log::Origin;
+use crate::log::{Origin, View};
 use crate::sabotage::{self, Bug};
 
 /// Says on what authority a write is made. It is fixed when the host connects.
@@ -76,6 +76,9 @@ pub struct FenceStatus {
 pub(crate) struct Fences {
     policy: FencePolicy,
     sessions: SessionTable,
+    /// Added to a view's number in the numbers of takeovers. A promoted log raises it if it takes
+    /// over a takeover from a history that had gone through more views than it has.
+    view_offset: u32,
 }
 
 impl Fences {
@@ -92,7 +95,7 @@ impl Fences {
     }
 
     /// Takes in whatever `wanted` has that is new. It undoes nothing, however old `wanted` is.
-    pub(crate) fn follow(&mut self, wanted: &FencePolicy) {
+    pub(crate) fn follow(&mut self, view: View, wanted: &FencePolicy) {
         if wanted.unfence_requests > self.policy.unfence_requests {
             self.sessions.forget_fenced_and_lost();
         }
@@ -104,6 +107,7 @@ impl Fences {
             && !sabotage::active(Bug::ForgetLostTakeover)
         {
             self.sessions.fence_all_but(&takeover.spared);
+            self.view_offset = self.view_offset.max(takeover.view().saturating_sub(view.number));
         }
         self.policy.merge(wanted);
         if sabotage::active(Bug::ReviveAttachment) {
@@ -131,7 +135,7 @@ impl Fences {
 
     /// Makes the gateway of an accepted write the volume's writer, and fences the connections
     /// through other gateways that are no newer. Those include every earlier writer.
-    pub(crate) fn note_write(&mut self, origin: Origin, token: FencingToken) {
+    pub(crate) fn note_write(&mut self, view: View, origin: Origin, token: FencingToken) {
         let (gateway, access) = (origin.gateway, self.policy.access);
         let rank = match token.connection {
             _ if access.access() == Access::Shared => return,
@@ -146,8 +150,9 @@ impl Fences {
         {
             return;
         }
+        let view = view.number.saturating_add(self.view_offset);
         let takeover = Takeover {
-            number: self.policy.takeover.as_ref().map_or(0, |last| last.number).saturating_add(1),
+            number: Takeover::next_number(self.policy.takeover.as_ref(), view),
             gateway,
             access,
             sessionless_floor: self.policy.sessionless_floor(gateway),

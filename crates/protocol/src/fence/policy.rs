@@ -83,7 +83,9 @@ impl Revocations {
 /// The latest write that fenced others. It says enough to repeat that in a log that missed it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Takeover {
-    /// Counts the volume's takeovers.
+    /// Orders the volume's takeovers. The upper half is the view of the write, and the lower half
+    /// counts within that view. So a survivor's takeover comes after those in the uncommitted tail of a
+    /// copy that it left behind, which that copy commits if it is promoted.
     pub number: u64,
     pub gateway: GatewayId,
     /// When it happened. Other gateways' sessionless connections from earlier epochs are fenced.
@@ -92,6 +94,17 @@ pub struct Takeover {
     pub sessionless_floor: AccessEpoch,
     /// The sessions that it left able to write, each with the name in its client's certificate.
     pub spared: Vec<(SessionId, Option<String>)>,
+}
+
+impl Takeover {
+    /// The number of the takeover that follows `last`, by a write in `view`.
+    pub(super) fn next_number(last: Option<&Takeover>, view: u32) -> u64 {
+        last.map_or(0, |last| last.number).max(u64::from(view) << u32::BITS).saturating_add(1)
+    }
+
+    pub(super) fn view(&self) -> u32 {
+        (self.number >> u32::BITS) as u32
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

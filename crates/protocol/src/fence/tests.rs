@@ -4,7 +4,7 @@ use super::sessions::GATEWAY_SESSIONS_MAX;
 use super::*;
 use crate::extent::{Content, Piece};
 use crate::ids::{Boot, VolumeId};
-use crate::log::{Entry, Log, RequestId, SessionUpdate, Settled, Write};
+use crate::log::{Entry, Log, RequestId, SessionUpdate, Settled, View, Write};
 
 const VOLUME: VolumeId = VolumeId(1);
 const A: usize = 0;
@@ -44,6 +44,11 @@ impl Scene {
         } else {
             Ok(())
         }
+    }
+
+    fn change_views(&mut self, count: u32) {
+        let view = View { number: self.log.end().view.number + count, nonce: 0 };
+        self.log.enter(view, &self.log.tail().clone());
     }
 
     fn policy(&self) -> FencePolicy {
@@ -254,6 +259,24 @@ fn a_promoted_log_repeats_the_takeover_that_it_missed() {
     promoted.requests = survivor.requests;
     promoted.order(survivor.policy());
     assert_eq!([old, unknown, new].map(|host| promoted.write(host)), [REPLACED, REPLACED, Ok(())]);
+}
+
+/// The second round starts from a takeover whose view the promoted log has not reached.
+#[test]
+fn a_takeover_in_a_promoted_tail_does_not_hide_the_survivors() {
+    let mut promoted = Scene::new(Access::Exclusive);
+    for views in [5, 1] {
+        let (old, new) = (promoted.open(A), promoted.open(B));
+        let mut survivor = promoted.clone();
+        // This write never reached the survivor, and commits only after the promotion.
+        promoted.write(old).unwrap();
+        survivor.change_views(views);
+        survivor.write(new).unwrap();
+        promoted.requests = survivor.requests;
+        promoted.change_views(1);
+        promoted.order(survivor.policy());
+        assert_eq!([old, new].map(|host| promoted.write(host)), [REPLACED, Ok(())]);
+    }
 }
 
 #[test]
