@@ -72,6 +72,11 @@ the rule that a new connection's first write waits for its host's older ones, wh
 
 A sweep also used to end early when the host paused to copy its next 32 MiB. Twelve such writes at once now fail within 9.2 s, not 17.5. Of thirty, two still took 18 s.
 
+That allowed the host 0.1 s in all, and credited 2 ms for each MiB, but never more than 0.1 s for one pause. On a core shared with three to six busy processes, a host
+paused for 0.12 to 0.25 s before each write of 32 MiB. The sweep ended, the next write seemed new, and it was answered after 17 s, in six runs of six.
+A sweep now ends after one pause of 0.5 s, or when its second is over. The cost is that a blind connection's errors come up to 0.4 s later, and that a host
+that keeps sending has its new requests failed for the whole second.
+
 ## What it costs
 Nothing that shows. Four alternating runs of 5 s on a quiet machine, with the disks in memory, of writes of 4 KiB. None had an error.
 

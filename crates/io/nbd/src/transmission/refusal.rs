@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::io::AsyncRead;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::inbox::Inbox;
 use super::outbox::Outbox;
@@ -18,11 +18,9 @@ use crate::handshake::Terms;
 use crate::wire::command;
 use crate::{Answer, Backend, ConnectionError, Failure};
 
-/// A client that has kept a sweep waiting this long in all has no queue left.
-const QUIET: Duration = Duration::from_millis(100);
-
-/// It is allowed this much more for each MiB that it sends, since it may have to copy that first.
-const QUIET_PER_MIB: Duration = Duration::from_millis(2);
+/// A client that sends no request for this long has no queue left. A shorter pause may only mean
+/// that it is copying its next payload, or waiting for a CPU.
+const QUIET: Duration = Duration::from_millis(500);
 
 /// How long errors are held back, and how many.
 const HOLD: Duration = Duration::from_secs(1);
@@ -41,7 +39,7 @@ pub(super) async fn refuse(
         answer(first);
         return Ok(());
     }
-    let (end, mut quiet) = (Instant::now() + HOLD, Duration::ZERO);
+    let end = Instant::now() + HOLD;
     let (mut swept, mut next) = (Vec::new(), Some((first, unread)));
     while let Some((request, unread)) = next.take() {
         {
@@ -54,14 +52,12 @@ pub(super) async fn refuse(
             }
         }
         swept.push(request);
-        quiet = quiet.saturating_sub(QUIET_PER_MIB * (unread >> 20) as u32);
         let began = Instant::now();
         if began < end
             && swept.len() < SWEEP_MAX
-            && let Ok(header) = timeout(QUIET.saturating_sub(quiet), inbox.peek_header()).await
+            && let Ok(header) = timeout_at(end.min(began + QUIET), inbox.peek_header()).await
             && header?.command != command::DISCONNECT
         {
-            quiet += began.elapsed();
             let (header, arrived) = inbox.header().await?;
             next = Some((Request::check(&header, arrived, terms), header.payload()));
         }

@@ -131,6 +131,23 @@ fn those_that_could_not_be_seen_fail_with_the_one_before_them() {
     });
 }
 
+/// A client on a busy machine pauses between the requests that it has queued.
+#[test]
+fn a_client_that_pauses_between_queued_requests_has_them_all_answered_in_time() {
+    run(async {
+        let (_, mut client) = connect(3600 * SECOND, BLIND).await;
+        let (write, start) = (header(WRITE, 0, LEN), Instant::now());
+        for _ in 0..5 {
+            client.send(write, 0).await;
+            sleep(SECOND / 4).await;
+        }
+        for error in [0, errno::EIO, errno::EIO, errno::EIO, errno::EIO] {
+            assert_eq!(client.receive(write).await.error, error);
+        }
+        assert!(start.elapsed() < 10 * SECOND, "{:?}", start.elapsed());
+    });
+}
+
 #[test]
 fn a_request_that_follows_an_error_has_its_own_time() {
     for lookahead in [SIGHTED, BLIND] {
