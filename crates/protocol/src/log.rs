@@ -231,6 +231,33 @@ impl Log {
         self.tail.contains(position)
     }
 
+    pub(crate) fn last_entry(&self) -> Position {
+        self.unsettled().next_back().map_or(self.tail.base, |(position, _)| position)
+    }
+
+    /// Our tail, without the entries that a log which ends with `last_entry` is known to have.
+    pub(crate) fn suffix_after(&self, last_entry: Position) -> Tail {
+        let is_shared = last_entry.index > self.tail.base.index && self.contains(last_entry);
+        let base = if is_shared { last_entry } else { self.tail.base };
+        let shared = (base.index.0 - self.tail.base.index.0) as usize;
+        Tail { base, entries: self.tail.entries.iter().skip(shared).cloned().collect() }
+    }
+
+    /// Undoes [`Log::suffix_after`] with our own entries, for a log that is `committed` so far. It fails
+    /// if this log has changed, so that it lacks the entries that were left out.
+    pub(crate) fn complete_tail(&self, committed: Position, suffix: Tail) -> Option<Tail> {
+        if suffix.base == committed {
+            return Some(suffix);
+        }
+        let base = std::cmp::max_by_key(self.tail.base, committed, |position| position.index);
+        if suffix.base.index < base.index || !self.contains(suffix.base) {
+            return None;
+        }
+        let offset = |position: Position| (position.index.0 - self.tail.base.index.0) as usize;
+        let shared = self.tail.entries.range(offset(base)..offset(suffix.base)).cloned();
+        Some(Tail { base, entries: shared.chain(suffix.entries).collect() })
+    }
+
     /// Whether `tail` keeps everything that is committed here.
     pub(crate) fn is_kept_by(&self, tail: &Tail) -> bool {
         tail.contains(self.committed())

@@ -194,6 +194,8 @@ pub enum Stance {
         readiness: Readiness,
         credit: Credit,
         log_end: Position,
+        /// The last entry of that log, so that the next view's opener need not send what it has.
+        last_entry: Position,
         quorum: QuorumState,
         /// The only member that it cannot work with, if the quorum allows it to go on without one.
         suspect: Option<NodeId>,
@@ -239,7 +241,10 @@ pub struct Opening {
     pub tickets: Vec<(NodeId, Ticket)>,
     /// The members that may lack some of this log's committed entries, or will miss this view's.
     pub omitted: Few<NodeId>,
-    pub tail: Tail,
+    /// The opener's last committed entry.
+    pub committed: Position,
+    /// The opener's log after that entry, or after the recipient's last one if the opener has it too.
+    pub suffix: Tail,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

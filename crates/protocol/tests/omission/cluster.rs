@@ -7,7 +7,7 @@ use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{Lsn, NodeId, Peer, ShardIndex, Site, WitnessId};
 use twinsite_protocol::layout::{Layout, Seat};
 use twinsite_protocol::membership::Pledge;
-use twinsite_protocol::message::{Message, Note};
+use twinsite_protocol::message::{Message, Note, Opening};
 use twinsite_protocol::node::{Ledger, Node, NodeInput, NodeOptions, NodeOutput, Record, Step};
 use twinsite_protocol::status::CopyState;
 use twinsite_protocol::time::{Instant, TICK};
@@ -104,6 +104,15 @@ impl Cluster {
         self.in_flight[&(node, WITNESS)].iter().any(|message| {
             matches!(message, Message::Note(_, Note::Report(_, report)) if report.answered.0 > 0)
         })
+    }
+
+    /// The openings of views that are on their way.
+    pub(crate) fn openings(&self) -> Vec<&Opening> {
+        let openings = self.in_flight.values().flatten().filter_map(|message| match message {
+            Message::Note(_, Note::Open(opening)) => Some(&**opening),
+            _ => None,
+        });
+        openings.collect()
     }
 
     /// Those of the first shard.

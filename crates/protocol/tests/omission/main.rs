@@ -118,3 +118,30 @@ fn a_member_refuses_a_grant_that_its_peer_may_have_forgotten() {
 fn a_change_keeps_two_members_of_each_shard() {
     is_safe_but_for(Bug::LoneSurvivorOfFour, the_only_member_of_one_shard_returns_on_an_old_disk);
 }
+
+/// Whole tails can fill a narrow link faster than it drains, and no view then ever opens.
+#[test]
+fn an_opening_carries_no_entry_that_its_recipient_has() {
+    use twinsite_protocol::log::Entry;
+    use twinsite_protocol::node::{Record, Step};
+
+    let mut cluster = Cluster::serving(1);
+    cluster.run_for(1000);
+    // The members log a new quorum when they lose the witnesses, and A0 cannot learn of its commit.
+    let known = NODES.map(|node| cluster.disk(node).len());
+    let is_quorum = |it: &Record| matches!(it, Record::Step(_, Step::Append(Entry::Quorum(_))));
+    cluster.cut(&NODES, &[WITNESS, STANDBY]);
+    let has_entry = |it: &Cluster, at: usize| it.disk(NODES[at])[known[at]..].iter().any(is_quorum);
+    cluster.run_until("A0 logs the quorum", |it| has_entry(it, 0));
+    [A1, B0, B1].into_iter().for_each(|node| cluster.hold_notes(node, A0));
+    cluster.run_until("all log the quorum", |it| (0..4).all(|at| has_entry(it, at)));
+    cluster.restart(A0, cluster.disk(A0));
+    [A1, B0, B1].into_iter().for_each(|node| cluster.release_notes(node, A0));
+
+    cluster.run_until("a view is opened", |it| !it.openings().is_empty());
+    for opening in cluster.openings() {
+        assert!(opening.suffix.entries.is_empty(), "{opening:?}");
+        assert!(opening.suffix.base.index > opening.committed.index, "{opening:?}");
+    }
+    cluster.run_until("the group serves", |it| it.serving_nodes() == NODES);
+}

@@ -4,6 +4,9 @@
 //! opens a view with those tickets and sends its tail round. Each member journals that as one
 //! record, so it has either its old log or the whole new one. Whoever leaves a view, or cannot
 //! enter it, hands out a new ticket, which ends the view for the others.
+//!
+//! A member is sent only the entries that it lacks. If every opening carried the whole tail, a few in
+//! a row could fill a narrow link, so that each later one arrived too late and caused another.
 
 use super::Replica;
 use crate::config::Config;
@@ -70,6 +73,7 @@ impl Replica {
         let ours = cx.copy.log.end();
         let mut numbers = Vec::from_iter(self.omission.promise.map(|(number, _)| number));
         let mut tickets = vec![(cx.host.id, self.ticket)];
+        let mut last_entries = Vec::new();
         // Without a member that is out the view cannot serve. But it levels the others' logs, so
         // that they can be vouched for and have that member removed.
         for mate in self.fit_participants(config) {
@@ -78,8 +82,9 @@ impl Replica {
                 return None;
             }
             tickets.push((mate.seat.node, mate.fresh_ticket()?));
-            if let Some(Stance::Member { next_view, .. }) = mate.stance(config) {
+            if let Some(Stance::Member { next_view, last_entry, .. }) = mate.stance(config) {
                 numbers.extend(next_view);
+                last_entries.push((mate.seat.node, last_entry));
             }
         }
         let number = numbers.first().copied().unwrap_or(ours.view.number + 1);
@@ -88,9 +93,11 @@ impl Replica {
         }
         let view = View { number, nonce: cx.host.dice.narrow() };
         let omitted = cx.copy.omitted.iter().copied().chain(self.omission.member).collect();
-        let opening = Opening { view, tickets, omitted, tail: cx.copy.log.tail().clone() };
-        for (node, _) in &opening.tickets[1..] {
-            cx.send(*node, Note::Open(Box::new(opening.clone())));
+        let (committed, suffix) = (cx.copy.log.committed(), cx.copy.log.tail().clone());
+        let opening = Opening { view, tickets, omitted, committed, suffix };
+        for (node, last_entry) in last_entries {
+            let suffix = cx.copy.log.suffix_after(last_entry);
+            cx.send(node, Note::Open(Box::new(Opening { suffix, ..opening.clone() })));
         }
         self.handle_opening(cx, opening);
         Some(())
@@ -103,15 +110,18 @@ impl Replica {
         if self.view.is_some() || opening.view <= cx.copy.log.end().view {
             return self.leave_view(cx);
         }
+        let Some(tail) = cx.copy.log.complete_tail(opening.committed, opening.suffix) else {
+            return self.leave_view(cx);
+        };
         // Copies that are promoted together need not have left at quite the same point.
-        let outdone = self.promotion.is_some() && !cx.copy.log.is_kept_by(&opening.tail);
-        if outdone || !cx.copy.log.contains(opening.tail.base) {
+        let outdone = self.promotion.is_some() && !cx.copy.log.is_kept_by(&tail);
+        if outdone || !cx.copy.log.contains(tail.base) {
             self.leave_view(cx);
             self.sources.stop(cx);
             return self.petition.pledge(cx, Pledge::Resign);
         }
         // This takes two old disks. Neither log can be believed, so the shard stays shut.
-        if !cx.copy.log.is_kept_by(&opening.tail) {
+        if !cx.copy.log.is_kept_by(&tail) {
             return;
         }
         for (node, ticket) in &opening.tickets {
@@ -128,7 +138,7 @@ impl Replica {
         if omitted != cx.copy.omitted {
             cx.record(Step::Omit(omitted));
         }
-        self.view = OpenView::enter(cx, opening.view, opening.tail, self.omission.member);
+        self.view = OpenView::enter(cx, opening.view, tail, self.omission.member);
         self.stir();
     }
 }

@@ -137,13 +137,13 @@ impl Replica {
         // Inside a view the log's end never stops moving. The mates need at most to know that this
         // copy has entered the view, in case they had omitted it.
         let (quorum, end) = (cx.copy.quorum(), cx.copy.log.end());
-        let log_end = match self.standing.as_ref().filter(|_| self.view.is_some()) {
-            Some(&Standing { stance: Stance::Member { log_end, .. }, .. })
+        let (log_end, last_entry) = match self.standing.as_ref().filter(|_| self.view.is_some()) {
+            Some(&Standing { stance: Stance::Member { log_end, last_entry, .. }, .. })
                 if log_end.view == end.view || quorum == QuorumState::All =>
             {
-                log_end
+                (log_end, last_entry)
             }
-            _ => end,
+            _ => (end, cx.copy.log.last_entry()),
         };
         let credit = match self.trust {
             Fitness::Trusted => Credit::Trusted,
@@ -151,7 +151,7 @@ impl Replica {
             _ => Credit::Unvouched,
         };
         let next_view = promise.map(|(number, _)| number);
-        Stance::Member { readiness, credit, log_end, quorum, suspect, omits, next_view }
+        Stance::Member { readiness, credit, log_end, last_entry, quorum, suspect, omits, next_view }
     }
 
     pub(super) fn publish_standing(&mut self, cx: &mut Cx) {
