@@ -37,6 +37,9 @@ The witness also took any report of an empty copy as proof that an image was gon
 something changes. One such copy had a slow disk when the link was cut, so its last report still said that it was empty, and the witness admitted the site's other shard alone. That gave up an ordered image
 although no disk was lost. It happened in 1 of 8,000 seeds with two shards, two copies a site and moves, and in none of 40,000 default seeds. A report now counts only if it was made under the configuration in force.
 
+A copy that was being moved away lost its seat as soon as such a group went on without it, although it was its site's last image of its shard. When the other
+site then failed, there was nothing to promote. The manager now keeps that seat until its site has a member for the shard again.
+
 ## What the operator sees
 - **No new state.** Such a group is `single-site` or `resyncing`, because its newest writes exist at one site only, and scripts know those names. A field, `needs_both_sites`, tells it apart.
 - **The witness reports the images that each site's promotion would take**, where it used to report only the older ones. The preview, the refusal, the event and the advice are all

@@ -193,6 +193,14 @@ impl Config {
         !Site::BOTH.into_iter().any(|site| self.is_whole_at(site))
     }
 
+    /// Whether `seat` may have its site's last image of its shard, in a group that needs both sites.
+    /// Such a copy is no [fallback](Roster::fallback), but a promotion of its site would need it.
+    pub fn may_need_for_promotion(&self, seat: Seat) -> bool {
+        self.is_crossed()
+            && self.absent.contains(&seat)
+            && self.lead(seat.shard, seat.site).is_none()
+    }
+
     pub fn exposure_of(&self, shard: ShardIndex) -> Option<&ExposedShard> {
         self.exposed.iter().find(|exposed| exposed.shard == shard)
     }

@@ -45,7 +45,7 @@ pub(crate) fn placer(state: &State) -> Placer {
 pub(crate) fn follow(group: &Group, config: &Config) -> Option<Group> {
     let mut seats = group.seats.clone();
     adopt_strangers(&mut seats, group, config);
-    let vacating = vacating(&seats, config);
+    let vacating = vacating(&seats, &group.vacating, config);
     let in_force = config.members.iter().map(|seat| seat.shard.0 + 1).max();
     let mut options = group.options;
     options.shards = options.shards.max(in_force.unwrap_or_default());
@@ -56,7 +56,9 @@ pub(crate) fn follow(group: &Group, config: &Config) -> Option<Group> {
 /// A copy may be admitted just as its move is cancelled. If the copy that it replaced has then been
 /// retired, the new one keeps the seat.
 fn adopt_strangers(seats: &mut [Seat], group: &Group, config: &Config) {
-    for stranger in vacating(seats, config).into_iter().filter(|it| !group.vacating.contains(it)) {
+    for stranger in
+        vacating(seats, &[], config).into_iter().filter(|it| !group.vacating.contains(it))
+    {
         let is_outdated = |seat: &&mut Seat| is_beside(seat, &stranger) && !is_needed(config, seat);
         if let Some(seat) = seats.iter_mut().find(is_outdated) {
             *seat = stranger;
@@ -69,9 +71,12 @@ fn is_needed(config: &Config, seat: &Seat) -> bool {
     config.has(seat.node) || config.fallback.contains(&seat.node)
 }
 
-/// The copies that the group still has a use for, though they are not among `seats`.
-fn vacating(seats: &[Seat], config: &Config) -> Vec<Seat> {
-    let needed = |seat: &Seat| is_needed(config, seat);
+/// The copies that the group still has a use for, though they are not among `seats`. One that was
+/// vacating `before` also stays while it may be its site's last image of its shard.
+fn vacating(seats: &[Seat], before: &[Seat], config: &Config) -> Vec<Seat> {
+    let needed = |seat: &Seat| {
+        is_needed(config, seat) || before.contains(seat) && config.may_need_for_promotion(*seat)
+    };
     let unwanted = |seat: &Seat| seats.iter().all(|wanted| wanted.node != seat.node);
     let mut vacating: Vec<_> = config.seats().filter(needed).filter(unwanted).collect();
     vacating.sort();
@@ -103,7 +108,7 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
             moved.entry(original.id).or_insert((revisions::raised(original), Vec::new()));
         group.reseat(step.from, step.to);
         let config = state.config(group.id).expect("only a group with members has wishes");
-        group.vacating = vacating(&group.seats, config);
+        group.vacating = vacating(&group.seats, &group.vacating, config);
         steps.push(step);
     }
     moved.into_values().collect()
@@ -119,7 +124,7 @@ pub(crate) fn cancel_move(state: &State, group: &Group, node: NodeId) -> Option<
     let replacement = unfilled.min_by_key(|seat| config.seats().any(|known| known == **seat))?;
     let mut group = revisions::is_current(state, group).then(|| revisions::raised(group))?;
     group.reseat(*replacement, node);
-    group.vacating = vacating(&group.seats, config);
+    group.vacating = vacating(&group.seats, &group.vacating, config);
     Some(group)
 }
 
@@ -155,7 +160,7 @@ pub(crate) fn reseat_lost_shard(
     let (mut placer, former) = (placer(state), Vec::from_iter(state.reports.former(&group)));
     let step = seats.iter().find_map(|it| placer.relocate(&group, *it, Motive::Repair, &former))?;
     group.reseat(step.from, step.to);
-    group.vacating = vacating(&group.seats, state.config(group.id)?);
+    group.vacating = vacating(&group.seats, &group.vacating, state.config(group.id)?);
     Some(group)
 }
 
@@ -208,4 +213,28 @@ fn compulsion(state: &State, config: &Config, evidence: &Evidence, seat: Seat) -
 /// from before the site dropped out never counts, or two full nodes would swap the seat for ever.
 fn blocks_its_site(config: &Config, evidence: &Evidence, seat: Seat) -> bool {
     is_site_out(config, seat) && !is_needed(config, &seat) && evidence.has_no_room(seat.node)
+}
+
+#[cfg(test)]
+mod tests {
+    use twinsite_api::admin::GroupOptions;
+
+    use super::*;
+
+    #[test]
+    fn a_vacating_copy_stays_while_it_is_the_last_of_its_shard_at_its_site() {
+        let seat = |shard, site, node| Seat { shard: ShardIndex(shard), site, node: NodeId(node) };
+        let (a0, a1) = (seat(0, Site::A, 0), seat(1, Site::A, 1));
+        let (old, new, b1) = (seat(0, Site::B, 2), seat(0, Site::B, 3), seat(1, Site::B, 4));
+        let options = GroupOptions { shards: 2, ..GroupOptions::default() };
+        let mut group = Group::new("g".parse().unwrap(), Site::A, options, vec![a0, new, a1, b1]);
+        group.vacating = vec![old];
+        let mut config = Config::first(&group.layout());
+        config.absent = [old, a1].into_iter().collect();
+        config.members = [a0, b1].into_iter().collect();
+        assert!(follow(&group, &config).is_none());
+
+        config.members.insert(1, new);
+        assert_eq!(follow(&group, &config).unwrap().vacating, []);
+    }
 }

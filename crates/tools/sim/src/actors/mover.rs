@@ -32,7 +32,11 @@ pub(super) fn want(layout: &mut Layout, seats: Vec<Seat>) {
 /// Forgets the vacated seats that the group has no more use for. Says whether there were any.
 pub(super) fn tidy(layout: &mut Layout, config: &Config) -> bool {
     let before = layout.vacating.len();
-    layout.vacating.retain(|seat| config.has(seat.node) || config.fallback.contains(&seat.node));
+    layout.vacating.retain(|seat| {
+        config.has(seat.node)
+            || config.fallback.contains(&seat.node)
+            || config.may_need_for_promotion(*seat)
+    });
     layout.vacating.len() < before
 }
 
