@@ -125,6 +125,12 @@ impl World {
         if let Some(index) = obstacles.iter().position(|other| *other == obstacle) {
             obstacles.remove(index);
         }
+        // Only the packet of a handshake that is already on its way stays slow.
+        if let Obstacle::Lag(lag) = obstacle
+            && self.network.path(route).dialling
+        {
+            self.after(lag, Happening::Handshake(route));
+        }
         for lane in LANES {
             let pipe = &mut self.network.path(route).lanes[lane as usize];
             if !pipe.moving && !pipe.packets.is_empty() {
