@@ -26,6 +26,15 @@ The four members of a shard are a0, a1, b0 and b1, and W is the witness. Only a 
 
 The code is in `node/replica/omission.rs` and `membership/quorum.rs`.
 
+## Promotion
+A promotion must not say that an omitted copy has every write from before the split. The simulator found that it did, once in a long run.
+
+- **A configuration records which of the copies that it removes had been omitted.** Comparing the log's length with the witness's watermark was not enough: the
+  watermark lags, and an omitted log may end in entries that never committed. An omission can begin after the members have answered the poll, so a member refuses a grant
+  that lacks one, and the witness polls again. We could instead have marked every copy that leaves while three may commit, but most of those lack nothing.
+- **A member that may have been omitted is current only if one trusted peer, or two with whole logs, know of no such omission.** One sibling used to be enough, though it may have been rolled back.
+- **One sound member cannot restart a shard while three may commit.** The three harmed disks may have held writes that it lacks, so the operator must accept an older image.
+
 ## What cannot be had
 In each pair below, the two histories look the same to everybody who is within reach. Going on in the first gives a wrong answer in the second, so the group waits.
 

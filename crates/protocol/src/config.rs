@@ -63,8 +63,11 @@ pub struct Reach {
 pub struct Leaver {
     pub node: NodeId,
     pub at: WallTime,
-    /// A lower bound. A log that is shorter has been rolled back.
+    /// A lower bound. A log that is shorter has been rolled back, or omitted.
     pub reach: Reach,
+    /// Whether the other members had already committed without it. It may then lack writes from
+    /// before `at`, however long its log is.
+    pub omitted: bool,
     /// Whether an older image has since been promoted, so that this one has writes to give up.
     pub passed_over: bool,
 }

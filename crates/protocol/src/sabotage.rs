@@ -61,6 +61,8 @@ pub enum Bug {
     UnsavedProgress,
     /// A promotion takes an image that has been rolled back without saying so.
     TrustOldHeir,
+    /// A promotion overlooks that a copy had been omitted before it was removed.
+    PromoteOmitted,
     /// A member has room to repair only one block in each step of the scrub, and drops the rest.
     DropRepairs,
     /// A copy that is out frees a deleted volume, and goes on listing it.
@@ -141,6 +143,7 @@ impl Bug {
         Bug::SealInDoubt,
         Bug::UnsavedProgress,
         Bug::TrustOldHeir,
+        Bug::PromoteOmitted,
         Bug::DropRepairs,
         Bug::DropUnmarked,
         Bug::FillReserve,

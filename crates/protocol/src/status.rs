@@ -82,7 +82,7 @@ pub enum Wait {
     OtherSite,
     /// For these members to open a view.
     Members(Vec<NodeId>),
-    /// For the operator: the disk is older than what the witness last heard, and nobody has more.
+    /// For the operator: the log may lack writes, and no other copy can vouch for it.
     Promotion,
     /// For its own disk.
     Disk,
@@ -183,7 +183,8 @@ pub enum ImageAge {
     LeftWithSite(WallTime),
     /// It is from this moment, and is an [`OlderImage`].
     LeftEarlier(WallTime),
-    /// Its disk has been rolled back or damaged, so it is an [`OlderImage`] too.
+    /// Its disk has been rolled back or damaged, or the other members may have committed without it.
+    /// It is an [`OlderImage`] too.
     Unknown,
 }
 
@@ -191,7 +192,7 @@ pub enum ImageAge {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OlderImage {
     pub seat: Seat,
-    /// When it left, with all that had been acknowledged. None if its disk has lost some of that.
+    /// When it left, with all that had been acknowledged. None if it may lack some of that.
     pub left: Option<WallTime>,
 }
 

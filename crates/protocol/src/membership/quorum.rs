@@ -40,6 +40,12 @@ impl Omissions {
         };
         (keeps_enough && !keeps_any_of(&self.omitted)) || sabotage::active(Bug::KeepOmitted)
     }
+
+    /// Whether `next` records each of these omissions for the copies that it removes. A promotion
+    /// could otherwise take such a copy for one that has every write from before it left.
+    pub fn are_recorded_in(&self, next: &Config) -> bool {
+        self.omitted.iter().filter_map(|node| next.leaver(*node)).all(|leaver| leaver.omitted)
+    }
 }
 
 impl Config {

@@ -18,6 +18,7 @@ use crate::layout::{Layout, ResyncLimit, Seat};
 use crate::log::{Entry, Index, Log, Settled, Tail, View, Write};
 use crate::membership::{Allegiance, Image, Pledge};
 use crate::message::Basis;
+use crate::message::QuorumState;
 use crate::scrub::Rescrub;
 use crate::status::Exposure;
 use crate::store::{Change, Unencoded};
@@ -148,6 +149,11 @@ impl Ledger {
 
     pub fn log_end(&self, group: GroupId) -> Option<Index> {
         self.copy(group).map(|copy| copy.log.end().index)
+    }
+
+    /// Whether a copy's log lets the other members commit without it.
+    pub fn may_be_omitted(&self, group: GroupId) -> bool {
+        self.copy(group).is_some_and(|copy| copy.quorum() != QuorumState::All)
     }
 
     /// The policy that a copy would put into its log, from all the layouts that it has had.

@@ -1,6 +1,6 @@
 //! Takes what the world shows into the evidence, and calls on the checkers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use twinsite_protocol::config::Config;
 use twinsite_protocol::gateway::{Failure, Outcome, Tag};
@@ -90,9 +90,9 @@ impl Referee {
         copy: &CopyStatus,
     ) -> Verdict {
         let (node, group) = (copy.seat.node, copy.group);
-        let returned = |set: &mut BTreeSet<_>| set.remove(&(node, group));
         if copy.state == CopyState::Serving
-            && (returned(&mut evidence.harmed) | returned(&mut evidence.omitted))
+            && (evidence.harmed.remove(&(node, group))
+                | evidence.omitted.remove(&(node, group)).is_some())
         {
             p9_recovery::on_return(evidence, &evidence.image(world, group, node))?;
         }
@@ -217,6 +217,7 @@ impl Referee {
         config: Config,
     ) -> Verdict {
         let left_early = p2_exposure::on_heirs(evidence, group, &config)?;
+        let accepted_older = evidence.accepted_older(group, config.id.era);
         evidence.older_accepted.retain(|(of, after)| *of != group || *after >= config.id.era);
         evidence.old_heirs.retain(|(_, of)| *of != group);
         let membership = evidence.membership(group);
@@ -226,9 +227,18 @@ impl Referee {
             evidence.harmed.contains(&(seat.node, group))
                 || forked && !membership.newest().has(seat.node)
         };
+        // Only with the operator's consent may a copy lack what was committed while it was omitted.
+        let omitted = |seat: &Seat| {
+            evidence.omitted.get(&(seat.node, group)).copied().filter(|_| accepted_older)
+        };
+        let left_early = left_early || config.members.iter().any(|seat| omitted(seat).is_some());
         let left = |seat: Seat| match is_unknown(&seat) {
             true => Time::ZERO,
-            false => membership.absent_since(seat.node).unwrap_or(world.now),
+            false => membership
+                .absent_since(seat.node)
+                .into_iter()
+                .chain(omitted(&seat))
+                .fold(world.now, Ord::min),
         };
         let split = |shard| Some((shard, config.members_of(shard).map(left).min()?));
         let splits: BTreeMap<_, _> =

@@ -241,7 +241,7 @@ impl Simulation {
             Notice::Promotion(witness, group, result) => {
                 if let Some(refusal) = result.as_ref().err().filter(|_| !evidence.is_deleted(group))
                 {
-                    p2_exposure::on_refusal(evidence, group, refusal)?;
+                    p2_exposure::on_refusal(world, evidence, group, refusal)?;
                     if let PromotionRefused::ShardsWithoutImage(shards) = refusal {
                         self.manager.give_up_lost_shards(world, evidence, group, shards);
                     }
@@ -270,7 +270,7 @@ impl Simulation {
             let old = before.iter().find(|old| old.group == copy.group);
             let is_news = |node: &&NodeId| old.is_some_and(|old| !old.omitted.contains(node));
             for omitted in copy.omitted.iter().filter(is_news) {
-                self.evidence.omitted.insert((*omitted, copy.group));
+                self.evidence.omitted.entry((*omitted, copy.group)).or_insert(self.world.now);
             }
             for mark in coverage::news(old, copy) {
                 self.mark(Peer::Node(node), mark);

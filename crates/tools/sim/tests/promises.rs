@@ -128,6 +128,7 @@ fn every_deliberate_bug_is_caught() {
             Bug::PredictableSalt | Bug::LinearChecksum | Bug::SkipRescrub => Family::BadFiles,
             Bug::LoneSurvivorOfFour
             | Bug::StandbySkipsMember
+            | Bug::PromoteOmitted
             | Bug::TrustLoneDisk
             | Bug::OmitWithoutConsent
             | Bug::OmitWithoutLeaseWait

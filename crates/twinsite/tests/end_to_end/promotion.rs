@@ -236,6 +236,6 @@ fn a_disk_from_before_the_split_is_promoted_only_with_the_operator_s_knowledge()
     lab.run("cp", "-aT old lab/b-node-0").succeeds();
     lab.control("start b-node-0").succeeds();
 
-    promote_older_image(&lab, "the image on b-node-0 is old or damaged");
+    promote_older_image(&lab, "the image on b-node-0 is of unknown age");
     lab.expect_contents("b", "v", &old);
 }

@@ -57,7 +57,7 @@ impl std::fmt::Display for Image {
         match (self.kind, &self.as_of) {
             (ImageKind::Current, _) => f.write_str("current"),
             (_, Some(time)) => write!(f, "from {time}"),
-            (_, None) => f.write_str("old or damaged, and of unknown age"),
+            (_, None) => f.write_str("of unknown age, and may lack writes"),
         }
     }
 }

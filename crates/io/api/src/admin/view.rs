@@ -185,7 +185,7 @@ pub enum Condition {
     Stalled,
     /// Current, and waiting for the witness or for other copies.
     Waiting,
-    /// Its disk is older than the witness remembers, and nobody has more.
+    /// Its disk is old or damaged, or it may have been omitted, and no other copy can vouch for it.
     OldDisk,
     /// Behind, and in touch with a current copy.
     CatchingUp,

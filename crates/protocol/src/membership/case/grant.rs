@@ -47,6 +47,7 @@ impl Case {
         report.adopted_id() != Some(grant.id)
             && ((base.has(node) && report.is_out())
                 || !report.omissions.allow(base, grant, report.seat.shard)
+                || !report.omissions.are_recorded_in(grant)
                 || joiners.any(|j| !report.joiners.contains(&(j, grant.admission_of(j)))))
     }
 }

@@ -1,8 +1,9 @@
 //! Which images a promotion would go on from, and which of them are older than they should be.
 //!
 //! The group's own figures say what is lost if the heirs have all that was written while their site
-//! was in. Two kinds of image have less: that of a copy which left before the rest of its site, and
-//! one whose disk has been rolled back. The configuration's [`Leaver`]s tell both from a sound one.
+//! was in. Three kinds of image have less: that of a copy which left before the rest of its site, one
+//! whose disk has been rolled back, and one that the other members omitted. The configuration's
+//! [`Leaver`]s tell these from a sound one.
 //!
 //! Where the site has no image of a shard, the other site's is taken. The shards then stand at different
 //! moments, so every image that is not current counts as an older one.
@@ -23,6 +24,8 @@ pub(super) struct Heir {
     pub(super) seat: Seat,
     pub(super) reach: Reach,
     damaged: bool,
+    /// Whether another image at its site is known to have writes that were committed without it.
+    behind_sibling: bool,
     age: Age,
 }
 
@@ -32,6 +35,8 @@ enum Age {
     Latest,
     LeftEarlier(WallTime),
     RolledBack,
+    /// The other members committed without it, or may have.
+    Omitted,
 }
 
 impl Heir {
@@ -39,8 +44,13 @@ impl Heir {
         match self.age {
             Age::Latest => None,
             Age::LeftEarlier(at) => Some(OlderImage { seat: self.seat, left: Some(at) }),
-            Age::RolledBack => Some(OlderImage { seat: self.seat, left: None }),
+            Age::RolledBack | Age::Omitted => Some(OlderImage { seat: self.seat, left: None }),
         }
+    }
+
+    /// Whether the copy that left as `leaver` may have writes that this image lacks.
+    pub(super) fn may_be_behind(&self, leaver: &Leaver) -> bool {
+        self.reach < leaver.reach || self.age == Age::Omitted
     }
 }
 
@@ -73,7 +83,8 @@ impl Case {
         let at_site = base.seats().filter(|seat| seat.site == site);
         let mut heirs: Vec<_> = at_site.filter_map(|it| self.heir(base, it, vouchers)).collect();
         heirs.sort_by_key(|heir| {
-            let older = (heir.age != Age::Latest).then_some(Reverse(heir.reach));
+            let older =
+                (heir.age != Age::Latest).then_some((heir.behind_sibling, Reverse(heir.reach)));
             (heir.seat.shard, older, heir.damaged)
         });
         // An image that is older, or is known to have lost records, is taken alone or not at all.
@@ -95,14 +106,21 @@ impl Case {
         empty.map(|report| report.seat).min_by_key(|seat| seat.site != site)
     }
 
-    /// Whether a member may lack writes that its shard committed, with no sibling at hand to have them.
+    /// The reports of the other members of `seat`'s shard.
+    fn peer_reports(&self, base: &Config, seat: Seat) -> impl Iterator<Item = &Report> {
+        let peers = base.members_of(seat.shard).filter(move |it| it.node != seat.node);
+        peers.filter_map(|it| self.live(it.node))
+    }
+
+    /// Whether a member may lack writes that its shard committed. Each of the other three would have
+    /// recorded that. One of them may have been rolled back since, so it takes one trusted log to rule
+    /// it out, or two whole ones.
     fn may_have_been_omitted(&self, base: &Config, report: &Report) -> bool {
-        let Seat { shard, site, node } = report.seat;
-        let mut others = base.members_of(shard).filter_map(|seat| self.live(seat.node));
-        let is_sibling = |it: &Report| it.seat.site == site && it.seat.node != node && !it.is_out();
-        let has_sibling = others.clone().any(|it| is_sibling(it) && !it.damaged);
-        others.any(|it| it.omissions.omitted.contains(&node))
-            || (report.omissions.may_be_omitted && !has_sibling)
+        let peers = || self.peer_reports(base, report.seat);
+        let is_ruled_out = peers().any(|it| it.fitness == Fitness::Trusted)
+            || peers().filter(|it| !it.is_out() && !it.damaged).count() >= 2;
+        peers().any(|it| it.omissions.omitted.contains(&report.seat.node))
+            || (report.omissions.may_be_omitted && !is_ruled_out)
     }
 
     fn heir(&self, base: &Config, seat: Seat, vouchers: Vouchers) -> Option<Heir> {
@@ -116,13 +134,20 @@ impl Case {
         };
         let among_last = !base.has_site(seat.site) && base.fallback.contains(&seat.node);
         let age = match leaver {
+            Some(leaver) if leaver.omitted && !sabotage::active(Bug::PromoteOmitted) => {
+                Age::Omitted
+            }
+            None if self.may_have_been_omitted(base, report) => Age::Omitted,
             _ if reach < owed && !sabotage::active(Bug::TrustOldHeir) => Age::RolledBack,
             // Nothing says how much a member should have beyond its voucher.
-            None if report.damaged || self.may_have_been_omitted(base, report) => Age::RolledBack,
+            None if report.damaged => Age::RolledBack,
             Some(leaver) if !among_last => Age::LeftEarlier(leaver.at),
             _ => Age::Latest,
         };
-        Some(Heir { seat, reach, damaged: report.damaged, age })
+        // An omitted log may end in entries that never committed, so its length proves nothing.
+        let mut siblings = self.peer_reports(base, seat).filter(|it| it.seat.site == seat.site);
+        let behind_sibling = siblings.any(|it| it.omissions.omitted.contains(&seat.node));
+        Some(Heir { seat, reach, damaged: report.damaged, behind_sibling, age })
     }
 
     /// The images that a promotion of each site would take now. There are none while every member
@@ -140,7 +165,7 @@ impl Case {
                 (Age::Latest, None) => ImageAge::Current,
                 (Age::Latest, Some(leaver)) => ImageAge::LeftWithSite(leaver.at),
                 (Age::LeftEarlier(at), _) => ImageAge::LeftEarlier(at),
-                (Age::RolledBack, _) => ImageAge::Unknown,
+                (Age::RolledBack | Age::Omitted, _) => ImageAge::Unknown,
             };
             PromotedImage { seat: heir.seat, age }
         };
@@ -148,7 +173,8 @@ impl Case {
     }
 
     /// Brings the leavers of `next` into line with its absent copies. Whatever any member has
-    /// committed is durable at those who now leave.
+    /// committed is durable at those who now leave, unless they were omitted. A member that learns of an
+    /// omission after its report refuses the grant.
     pub(super) fn note_leavers(&self, next: &mut Config, circumstances: &Circumstances) {
         let leaver = |seat: &Seat| {
             next.leaver(seat.node).copied().unwrap_or_else(|| {
@@ -158,7 +184,15 @@ impl Case {
                     self.members_present().filter(|(_, it)| knows(it)).map(|(_, it)| it.reach);
                 let reach =
                     told.chain((circumstances.vouchers)(seat.node)).max().unwrap_or_default();
-                Leaver { node: seat.node, at: circumstances.wall, reach, passed_over: false }
+                let mut kept = next.members_of(seat.shard).filter_map(|it| self.live(it.node));
+                let omitted = kept.any(|it| it.omissions.omitted.contains(&seat.node));
+                Leaver {
+                    node: seat.node,
+                    at: circumstances.wall,
+                    reach,
+                    omitted,
+                    passed_over: false,
+                }
             })
         };
         next.leavers = next.absent.iter().map(leaver).collect();

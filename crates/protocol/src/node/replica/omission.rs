@@ -51,7 +51,7 @@ pub(super) struct Omission {
 
 impl Copy {
     /// What the log says about the quorum. That counts only while each site has two members.
-    pub(super) fn quorum(&self) -> QuorumState {
+    pub(in crate::node) fn quorum(&self) -> QuorumState {
         let applies = |config: &Config| config.has_two_a_site(self.seat.shard);
         let mut quorums = self.log.quorums();
         match quorums.next().filter(|_| self.allegiance.membership().is_some_and(applies)) {

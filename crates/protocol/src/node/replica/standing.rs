@@ -82,6 +82,7 @@ impl Replica {
         let is_safe = || {
             grant.joiners_of(cx.host.id, base).all(sealed)
                 && self.omissions(cx).allow(base, grant, cx.copy.seat.shard)
+                && self.omissions(cx).are_recorded_in(grant)
         };
         (promotion || is_safe()).then_some(grant)
     }

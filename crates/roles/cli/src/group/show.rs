@@ -101,7 +101,7 @@ fn row(copy: &CopyView) -> [String; 4] {
         Condition::Silent => "not reporting",
         Condition::Stalled => "its disk does not answer",
         Condition::Waiting => "current, but waiting",
-        Condition::OldDisk => "its disk is old",
+        Condition::OldDisk => "may lack writes",
         Condition::CatchingUp => "catching up",
         Condition::CutOff => "behind, and cut off",
         Condition::Behind => "behind",

@@ -11,6 +11,7 @@ use twinsite_protocol::witness::PromotionRefused;
 use super::{Verdict, Violation, require, unless};
 use crate::agenda::{Time, ms};
 use crate::evidence::{Evidence, Inquest, Membership, Verb};
+use crate::world::World;
 
 /// How old the reported figures may be.
 const STALENESS: Duration = ms(5000);
@@ -121,8 +122,7 @@ pub(crate) fn on_heirs(
     });
     let rolled_back =
         heirs().any(|it| evidence.old_heirs.contains(&it) && evidence.harmed.contains(&it));
-    let mut consents = evidence.older_accepted.iter();
-    let accepted = consents.any(|(of, after)| *of == group && *after < promoted.id.era);
+    let accepted = evidence.accepted_older(group, promoted.id.era);
     require!(
         !(left_early || rolled_back) || accepted,
         "P2 an older image was promoted unannounced",
@@ -131,8 +131,9 @@ pub(crate) fn on_heirs(
     Ok(left_early)
 }
 
-/// No sound disk is called old.
+/// No sound disk is called old, unless it was omitted or is a member's that cannot rule that out.
 pub(crate) fn on_refusal(
+    world: &mut World,
     evidence: &Evidence,
     group: GroupId,
     refusal: &PromotionRefused,
@@ -140,7 +141,9 @@ pub(crate) fn on_refusal(
     let PromotionRefused::OlderImages(images) = refusal else { return Ok(()) };
     for node in images.iter().filter(|image| image.left.is_none()).map(|image| image.seat.node) {
         require!(
-            evidence.harmed.contains(&(node, group)),
+            evidence.harmed.contains(&(node, group))
+                || evidence.omitted.contains_key(&(node, group))
+                || world.salvage(node).may_be_omitted(group),
             "P2 a sound disk was called old",
             "{group:?} {node:?}"
         );

@@ -76,7 +76,7 @@ pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) ->
         let has_no_image = |old: &Config, shard| {
             let copies = old.members_of(shard).filter(|seat| seat.site == site);
             let mut sound = copies.filter(is_sound).peekable();
-            sound.next_if(|seat| evidence.omitted.contains(&(seat.node, group)));
+            sound.next_if(|seat| evidence.omitted.contains_key(&(seat.node, group)));
             sound.next().is_none()
         };
         let lost_a_shard = |old: &Config| old.members.iter().any(|it| has_no_image(old, it.shard));

@@ -10,7 +10,7 @@ mod membership;
 mod register;
 pub(crate) mod sector;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use twinsite_protocol::config::{Config, Era};
 use twinsite_protocol::ids::{GroupId, NodeId, Site, WitnessId};
@@ -44,7 +44,8 @@ pub(crate) struct Evidence {
     pub(crate) harmed: BTreeSet<(NodeId, GroupId)>,
     /// Members that another copy says it has gone on without, and which have not claimed to be serving
     /// since. The system decides who is in this set, so a checker may excuse at most one for each shard.
-    pub(crate) omitted: BTreeSet<(NodeId, GroupId)>,
+    /// Each has the time when it was first omitted.
+    pub(crate) omitted: BTreeMap<(NodeId, GroupId), Time>,
     /// Copies that are out, and have been rolled back by more than a witness could fail to see.
     pub(crate) old_heirs: BTreeSet<(NodeId, GroupId)>,
     /// Each time that the operator accepted an older image: the group, and the newest era that was
@@ -69,7 +70,7 @@ impl Evidence {
             copies: scenario.topology.nodes().map(|_| Vec::new()).collect(),
             verdicts: scenario.topology.witnesses().map(|_| Vec::new()).collect(),
             harmed: BTreeSet::new(),
-            omitted: BTreeSet::new(),
+            omitted: BTreeMap::new(),
             old_heirs: BTreeSet::new(),
             older_accepted: BTreeSet::new(),
             departures: Departures::default(),
@@ -79,6 +80,11 @@ impl Evidence {
             first_fault: None,
             scenario,
         }
+    }
+
+    /// Whether the operator accepted an older image for the promotion that began `era`.
+    pub(crate) fn accepted_older(&self, group: GroupId, era: Era) -> bool {
+        self.older_accepted.iter().any(|(of, after)| *of == group && *after < era)
     }
 
     pub(crate) fn groups(&self) -> impl Iterator<Item = GroupId> + use<> {
@@ -124,7 +130,7 @@ impl Evidence {
     pub(crate) fn is_omitted(&self, group: GroupId, config: &Config, seat: Seat) -> bool {
         let has_two =
             |site| config.members_of(seat.shard).filter(|it| it.site == site).count() >= 2;
-        self.omitted.contains(&(seat.node, group)) && Site::BOTH.into_iter().all(has_two)
+        self.omitted.contains_key(&(seat.node, group)) && Site::BOTH.into_iter().all(has_two)
     }
 
     /// Whether every seat is a member, knows it, and serves.

@@ -1,11 +1,13 @@
 //! More harm than any system could survive: several disks at once, perhaps all of them.
 //!
 //! Hosts may then get errors but never wrong data. A group whose every shard still has a sound
-//! member must recover by itself. For the others the operator promotes what is left, whatever that loses.
+//! member must recover by itself. It needs two if that member may have been omitted. For the other
+//! groups the operator promotes what is left, whatever that loses.
 
 use std::time::Duration;
 
 use twinsite_protocol::ids::{GroupId, NodeId, Peer, Site};
+use twinsite_protocol::status::CopyState;
 use twinsite_storage::{FileKind, SimDisk};
 
 use super::budget::{Harm, rollback_shows};
@@ -90,7 +92,8 @@ impl Nemesis {
     pub(super) fn rescue(&mut self, world: &mut World, evidence: &Evidence, site: Site) {
         let last_harm = evidence.calamity.unwrap_or(self.scenario.storm.end);
         let promoted = |group| evidence.membership(group).era_began() > last_harm;
-        let ruined = evidence.groups().filter(|it| !promoted(*it) && is_ruined(evidence, *it));
+        let ruined =
+            evidence.groups().filter(|it| !promoted(*it) && is_ruined(world, evidence, *it));
         let ruined: Vec<_> = ruined.collect();
         for group in &ruined {
             self.promotions.order(world, evidence, *group, site);
@@ -148,10 +151,23 @@ fn befall(
     true
 }
 
-/// Whether some shard has no member with a sound disk.
-fn is_ruined(evidence: &Evidence, group: GroupId) -> bool {
+/// Whether some shard has no member with a sound disk, or only one that may have been omitted. Nothing
+/// can then show whether the harmed disks had writes that it lacks.
+fn is_ruined(world: &mut World, evidence: &Evidence, group: GroupId) -> bool {
     let config = evidence.membership(group).newest();
+    // An omitted member that has begun a resync has no log that could count.
+    let is_resyncing = |node| {
+        evidence.omitted.contains_key(&(node, group))
+            && evidence.copy(group, node).is_some_and(|copy| copy.state == CopyState::Out)
+    };
+    let is_sound =
+        |node: &NodeId| !evidence.harmed.contains(&(*node, group)) && !is_resyncing(*node);
     config.members.iter().any(|member| {
-        config.members_of(member.shard).all(|seat| evidence.harmed.contains(&(seat.node, group)))
+        let members = config.members_of(member.shard).map(|seat| seat.node);
+        match members.filter(is_sound).collect::<Vec<_>>()[..] {
+            [] => true,
+            [only] => world.salvage(only).may_be_omitted(group),
+            _ => false,
+        }
     })
 }

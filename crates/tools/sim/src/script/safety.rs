@@ -9,7 +9,7 @@ use crate::scenario::Scenario;
 
 /// The second histories of the counterexamples in `journal/two-faults.md`, and their neighbours.
 pub(crate) fn counterexample(dice: &mut Dice) -> Scenario {
-    let scripts: [fn(&mut Dice) -> Scenario; 10] = [
+    let scripts: [fn(&mut Dice) -> Scenario; 11] = [
         witness_forgets_a_survivor,
         witness_forgets_a_split,
         site_returns_with_an_old_disk,
@@ -20,6 +20,7 @@ pub(crate) fn counterexample(dice: &mut Dice) -> Scenario {
         removed_site_meets_an_old_disk,
         view_is_opened_unheard,
         member_is_suspected_while_it_serves,
+        omitted_copy_is_promoted,
     ];
     dice.one_of(&scripts)(dice)
 }
@@ -213,6 +214,25 @@ fn member_is_suspected_while_it_serves(dice: &mut Dice) -> Scenario {
     script.wait(850..=950);
     others.into_iter().for_each(|other| _ = script.begin(Outage::PairCut(member, other)));
     script.wait(2000..=3000);
+    script.finish()
+}
+
+/// A node is omitted just before the witness removes its site. The other site is then lost, and
+/// the operator promotes that node.
+fn omitted_copy_is_promoted(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::new(dice, 1, 2);
+    let site = script.any_site();
+    let [omitted, sibling] = script.shuffled(script.nodes_of(0, site)).map(Peer::Node);
+    script.begin(Outage::PairCut(sibling, WITNESS));
+    script.wait(1500..=2500);
+    let outage = script.stop(omitted);
+    script.wait(2500..=3000);
+    script.stop(sibling);
+    script.cut_power(site.other());
+    script.end(outage);
+    script.wait(2000..=3000);
+    script.act(Action::Promote(site));
+    script.wait(3000..=4000);
     script.finish()
 }
 

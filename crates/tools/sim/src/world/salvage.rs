@@ -31,6 +31,10 @@ impl Salvage {
         self.recovered.ledger.log_end(group)
     }
 
+    pub(crate) fn may_be_omitted(&self, group: GroupId) -> bool {
+        self.recovered.ledger.may_be_omitted(group)
+    }
+
     /// The fences that a copy would put into its log.
     pub(crate) fn wanted_fences(&self, group: GroupId, volume: VolumeId) -> FencePolicy {
         self.recovered.ledger.wanted_fences(group, volume).cloned().unwrap_or_default()

@@ -96,7 +96,7 @@ impl Case {
         for (seat, leaver) in absent.iter().zip(leavers) {
             let mut older = heirs.iter().filter(|heir| heir.as_older().is_some());
             leaver.passed_over |=
-                older.any(|heir| heir.seat.shard == seat.shard && heir.reach < leaver.reach);
+                older.any(|heir| heir.seat.shard == seat.shard && heir.may_be_behind(leaver));
         }
         // However the site left, its hosts may have seen writes that its images lack.
         for site in Site::BOTH {

@@ -18,7 +18,13 @@ fn reach(index: u64) -> Reach {
 
 /// It left at the time that its log had got to.
 fn leaver(node: u32, index: u64) -> Leaver {
-    Leaver { node: NodeId(node), at: WallTime(index), reach: reach(index), passed_over: false }
+    Leaver {
+        node: NodeId(node),
+        at: WallTime(index),
+        reach: reach(index),
+        omitted: false,
+        passed_over: false,
+    }
 }
 
 /// Node 0 is the survivor, and has gone.
@@ -167,4 +173,67 @@ fn a_report_from_before_a_copy_joined_does_not_show_that_its_image_is_gone() {
         case.hear(NodeId(1), Report { in_force: Some(known), fitness: Fitness::Blank, ..stale });
         assert_eq!(case.has_ordered_image(&in_force), has_ordered_image);
     }
+}
+
+/// Nodes 1 and 2 are at site a, and nodes 0 and 3 at site b.
+fn four_members() -> Config {
+    let seats = [seat(1), seat(2), seat(0), Seat { node: NodeId(3), ..seat(0) }];
+    let mut config = base();
+    config.members = Few::from_slice(&seats);
+    (config.absent, config.leavers, config.fallback) = Default::default();
+    config
+}
+
+fn member_report(node: u32, fitness: Fitness, omitted: &[NodeId]) -> Report {
+    let config = four_members();
+    let seat = config.seats().find(|seat| seat.node == NodeId(node)).unwrap();
+    let mut report =
+        Report { seat, fitness, ..report(&Allegiance::founder(seat.node, config), 20) };
+    report.omissions.may_be_omitted = true;
+    report.omissions.omitted = Few::from_slice(omitted);
+    report
+}
+
+fn images_at_a(case: &Case) -> Vec<(u32, ImageAge)> {
+    let [at_a, _] = case.promoted_images(&|_| None);
+    at_a.iter().map(|image| (image.seat.node.0, image.age)).collect()
+}
+
+#[test]
+fn a_copy_that_was_omitted_before_its_site_left_is_an_older_image() {
+    let mut case = Case::remembered(four_members());
+    let winner = member_report(0, Fitness::Trusted, &[NodeId(1)]);
+    let mut next = four_members().keeping(four_members().members[2..].to_vec());
+    let mut unaware = next.clone();
+    case.note_leavers(&mut unaware, &circumstances(0, 0));
+    assert!(!winner.omissions.are_recorded_in(&unaware));
+    case.hear(NodeId(0), winner.clone());
+    case.note_leavers(&mut next, &circumstances(0, 0));
+    assert!(winner.omissions.are_recorded_in(&next));
+
+    let mut case = Case::remembered(next.clone());
+    let stale = |node| Report { in_force: Some(next.clone()), ..report(&left_behind(node), 20) };
+    case.hear(NodeId(1), stale(1));
+    assert_eq!(images_at_a(&case), [(1, ImageAge::Unknown)]);
+    case.hear(NodeId(2), stale(2));
+    assert_eq!(images_at_a(&case), [(2, ImageAge::LeftWithSite(WallTime::default()))]);
+}
+
+#[test]
+fn one_sibling_that_may_have_been_rolled_back_does_not_rule_out_an_omission() {
+    let mut case = Case::remembered(four_members());
+    for node in [1, 2] {
+        case.hear(NodeId(node), member_report(node, Fitness::Unvouched, &[]));
+    }
+    assert_eq!(images_at_a(&case), [(1, ImageAge::Unknown)]);
+    case.hear(NodeId(0), member_report(0, Fitness::Unvouched, &[]));
+    assert_eq!(images_at_a(&case), [(1, ImageAge::Current), (2, ImageAge::Current)]);
+}
+
+#[test]
+fn an_omitted_member_is_passed_over_however_long_its_log_is() {
+    let mut case = Case::remembered(four_members());
+    case.hear(NodeId(1), Report { reach: reach(30), ..member_report(1, Fitness::Unvouched, &[]) });
+    case.hear(NodeId(2), member_report(2, Fitness::Unvouched, &[NodeId(1)]));
+    assert_eq!(images_at_a(&case), [(2, ImageAge::Unknown)]);
 }

@@ -71,7 +71,7 @@ impl Evidence<'_> {
             }
             (Condition::Silent, _) => "is not reporting",
             (Condition::Stalled, _) => "waits for its disk",
-            (Condition::OldDisk, _) => "has an old disk, and waits for `group promote`",
+            (Condition::OldDisk, _) => "may lack writes, and waits for `group promote`",
             (Condition::CatchingUp, _) => self.progress_of(node).unwrap_or("is catching up"),
             (Condition::CutOff, _) => "is behind, and cut off from the current copy",
             (Condition::Behind, _) => "is not current",
