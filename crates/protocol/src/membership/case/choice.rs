@@ -32,17 +32,20 @@ pub(super) fn choose<'a>(
     };
     let staying: Vec<_> = able.iter().copied().filter(|(_, report)| !report.departing).collect();
     let is_out = |node| answer(node).is_some_and(Report::is_out);
-    let quorum = |choice| with_quorum(config, choice, &able, is_out);
+    let quorum = |choice| {
+        with_quorum(config, choice, &able, is_out)
+            .filter(|it| config.is_current_in(&it.members, &answer))
+    };
     let handover = (staying.len() < able.len())
-        .then(|| possible_winners(config, &staying, &answer, Rule::Handover).find_map(quorum));
+        .then(|| possible_winners(config, &staying, Rule::Handover).find_map(quorum));
     let choice = handover
         .flatten()
-        .or_else(|| possible_winners(config, &able, &answer, lesser_rule).find_map(quorum));
+        .or_else(|| possible_winners(config, &able, lesser_rule).find_map(quorum));
     // A member is omitted only with its log's consent, so one whose log lacks that was rolled back.
     let is_rolled_back =
         |node| is_omitted(node) && answer(node).is_some_and(|it| !it.omissions.may_be_omitted);
     let is_behind = |node| is_out(node) || is_rolled_back(node);
-    choice.or_else(|| quorum(cross_sites(config, &able, is_behind, &answer, lesser_rule)?))
+    choice.or_else(|| quorum(cross_sites(config, &able, is_behind, lesser_rule)?))
 }
 
 /// If one member of a shard is too few, a second stays for now. The next change can then remove it. In a
@@ -74,10 +77,9 @@ fn with_quorum(
 }
 
 /// What each site could go on with if it won every dispute, the preferred site first.
-fn possible_winners<'a>(
+fn possible_winners(
     config: &Config,
     able: &[(Seat, &Report)],
-    answer: impl Fn(NodeId) -> Option<&'a Report>,
     lesser_rule: Rule,
 ) -> impl Iterator<Item = Choice> {
     [config.prefer, config.prefer.other()].into_iter().filter_map(move |winner| {
@@ -92,7 +94,7 @@ fn possible_winners<'a>(
                 && dispute != Some(Rule::Preference)
         };
         members.retain(|seat| whole[seat.site.index()] || may_stay_partial(seat.site));
-        if !config.is_current_in(&members, &answer) {
+        if !config.is_covered_by(&members, |seat| is_trusted(able, seat.node)) {
             return None;
         }
         // The other site wins a dispute only when the preferred one could not carry on alone.
@@ -110,11 +112,10 @@ fn possible_winners<'a>(
 ///
 /// A whole site also needs the other's help if its only member of a shard may have been omitted. It
 /// gets that help only if the other site has no ordered image left to lose.
-fn cross_sites<'a>(
+fn cross_sites(
     config: &Config,
     able: &[(Seat, &Report)],
     is_behind: impl Fn(NodeId) -> bool,
-    answer: impl Fn(NodeId) -> Option<&'a Report>,
     lesser_rule: Rule,
 ) -> Option<Choice> {
     let (members, dispute) = settle_disputes(able, config.prefer);
@@ -127,28 +128,27 @@ fn cross_sites<'a>(
     let has_ordered_image = |site| {
         config.is_covered_by(&config.members, |seat| seat.site == site && !is_behind(seat.node))
     };
-    let is_trusted = |node| report_of(able, node).is_some_and(|it| it.fitness == Fitness::Trusted);
     let may_be_helped = |site: Site| {
-        config.is_covered_by(&members, |seat| seat.site == site && is_trusted(seat.node))
+        config.is_covered_by(&members, |seat| seat.site == site && is_trusted(able, seat.node))
             && !has_ordered_image(site.other())
     };
     let is_viable = Site::BOTH.into_iter().all(|site| !is_whole(site) || may_be_helped(site))
-        && config.is_current_in(&members, &answer)
+        && config.is_covered_by(&members, |seat| is_trusted(able, seat.node))
         && able.iter().all(could_serve);
     let is_newly_crossed = !config.is_crossed() && !Site::BOTH.into_iter().any(is_whole);
     let rule = if is_newly_crossed { Rule::Crossed } else { dispute.unwrap_or(lesser_rule) };
     is_viable.then_some(Choice { members, rule })
 }
 
-fn report_of<'a>(able: &[(Seat, &'a Report)], node: NodeId) -> Option<&'a Report> {
-    able.iter().find(|(seat, _)| seat.node == node).map(|(_, report)| *report)
+fn is_trusted(able: &[(Seat, &Report)], node: NodeId) -> bool {
+    able.iter().any(|(seat, report)| seat.node == node && report.fitness == Fitness::Trusted)
 }
 
 /// Drops one party to each complaint, sparing `winner`.
 fn settle_disputes(able: &[(Seat, &Report)], winner: Site) -> (Vec<Seat>, Option<Rule>) {
-    let is_trusted = |node| report_of(able, node).is_some_and(|it| it.fitness == Fitness::Trusted);
-    let merit =
-        |seat: &Seat| (seat.site == winner, is_trusted(seat.node), std::cmp::Reverse(seat.node));
+    let merit = |seat: &Seat| {
+        (seat.site == winner, is_trusted(able, seat.node), std::cmp::Reverse(seat.node))
+    };
     let mut kept: Vec<Seat> = able.iter().map(|(seat, _)| *seat).collect();
     let mut dispute = None;
     for (accuser, report) in able {

@@ -14,13 +14,15 @@ use crate::scenario::Scenario;
 const STALL: Duration = ms(2000);
 
 pub(crate) fn draw(dice: &mut Dice) -> Scenario {
-    let scripts: [fn(&mut Dice) -> Scenario; 12] = [
+    let scripts: [fn(&mut Dice) -> Scenario; 14] = [
         witness_then_nodes,
         witness_then_node_loses_the_link,
         node_then_witness,
         witness_partly_cut_then_node,
         node_dies_as_witness_restarts,
         both_fail_and_node_returns,
+        both_pause_and_return_to_a_split,
+        witness_returns_to_a_long_split,
         one_site_returns,
         witness_returns_to_one_site,
         witness_flaps_then_site,
@@ -137,6 +139,36 @@ fn both_fail_and_node_returns(dice: &mut Dice) -> Scenario {
     script.wait(0..=3000);
     script.end(outage);
     script.demand_service_after(3000);
+    script.finish()
+}
+
+/// The witness and a node pause at about the same time, and the link is cut before they resume.
+fn both_pause_and_return_to_a_split(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::with_two_copies(dice);
+    let node = script.any_node();
+    let witness = script.begin(Outage::Paused(WITNESS));
+    script.wait(0..=1200);
+    let node = script.begin(Outage::Paused(Peer::Node(node)));
+    script.wait(3000..=4000);
+    script.begin(Outage::LinkCut);
+    script.end(witness);
+    script.wait(0..=3000);
+    script.end(node);
+    script.wait(3000..=3000);
+    script.demand_a_winner();
+    script.finish()
+}
+
+/// The link is cut while the witness is away, for so long that every member suspects every other.
+fn witness_returns_to_a_long_split(dice: &mut Dice) -> Scenario {
+    let mut script = Writer::with_two_copies(dice);
+    let witness = script.lose(WITNESS);
+    script.wait(0..=3000);
+    script.begin(Outage::LinkCut);
+    script.wait(2000..=6000);
+    script.end(witness);
+    script.wait(3000..=3000);
+    script.demand_a_winner();
     script.finish()
 }
 

@@ -78,6 +78,8 @@ pub(crate) enum Disk {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Demand {
+    /// A request that is issued in this time succeeds, at either site.
+    OneSiteServes(Range<Time>),
     /// Every request that a running gateway takes in this time succeeds within `stall`.
     Serves { during: Range<Time>, stall: Duration },
     /// Every copy is a member at this time.
@@ -188,6 +190,12 @@ impl<'a> Writer<'a> {
     fn demand_service(&mut self, since: Time, stall: Duration) {
         self.script.demands.push(Demand::Serves { during: since..self.now, stall });
         self.now += stall;
+    }
+
+    fn demand_a_winner(&mut self) {
+        let since = self.now;
+        self.wait(6000..=6000);
+        self.script.demands.push(Demand::OneSiteServes(since..self.now - ms(2500)));
     }
 
     fn demand_all_members(&mut self) {
