@@ -66,9 +66,11 @@ impl Case {
         let serves_crossed = |seat: Seat| {
             trusted(seat) && self.present(seat.node).is_some_and(|it| it.reaches_other_site)
         };
+        let crossed: Vec<_> =
+            base.members.iter().copied().filter(|it| serves_crossed(*it)).collect();
         let needless = self.decides()
             && (Site::BOTH.into_iter().any(can_go_on)
-                || base.is_covered_by(&base.members, serves_crossed));
+                || base.is_current_in(&crossed, |node| self.live(node)));
         let wrong_site = !base.has_site(site) && base.is_covered_by(&base.members, current);
         if let Some(seat) = base.members.iter().find(|s| current(**s) && (needless || wrong_site)) {
             return Err(PromotionRefused::CurrentCopyReachable(seat.node));

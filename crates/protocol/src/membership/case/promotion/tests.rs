@@ -237,3 +237,17 @@ fn an_omitted_member_is_passed_over_however_long_its_log_is() {
     case.hear(NodeId(2), member_report(2, Fitness::Unvouched, &[NodeId(1)]));
     assert_eq!(images_at_a(&case), [(2, ImageAge::Unknown)]);
 }
+
+/// The witness would never leave the shard to that member, so only a promotion can restart it.
+#[test]
+fn one_trusted_member_that_may_have_been_omitted_does_not_prevent_a_promotion() {
+    let (mut case, circumstances) = (Case::remembered(four_members()), circumstances(0, 0));
+    case.start_term(&circumstances);
+    case.phase = crate::membership::case::Phase::Calm;
+    let trusted = member_report(1, Fitness::Trusted, &[]);
+    case.hear(NodeId(1), Report { sworn: case.term, reaches_other_site: true, ..trusted });
+    let order =
+        Promotion { site: Site::A, known: Era::default(), accept_older: true, emptied: Vec::new() };
+    assert!(case.decides());
+    assert_eq!(case.promote(order, &circumstances), Ok(()));
+}
