@@ -4,11 +4,11 @@
 mod round_trip;
 
 use twinsite_protocol::node::{Ledger, Record};
-use twinsite_protocol::witness::Docket;
+use twinsite_protocol::witness::GroupRecord;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| match input {
     [0, bytes @ ..] => round_trip::check::<Record>(bytes),
-    [1, bytes @ ..] => round_trip::check::<Docket>(bytes),
+    [1, bytes @ ..] => round_trip::check::<GroupRecord>(bytes),
     [_, bytes @ ..] => round_trip::check::<Ledger>(bytes),
     [] => {}
 });

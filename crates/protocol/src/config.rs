@@ -28,19 +28,19 @@ pub struct Term {
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct ConfigId {
-    pub era: Era,
+    pub timeline: Timeline,
     pub term: Term,
     pub epoch: u32,
 }
 
-/// The time between two promotions. Within an era the committed history never forks.
+/// The time between two promotions. Within a timeline the committed history never forks.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct Era {
+pub struct Timeline {
     pub promotions: u32,
     /// The term that granted the last. Two witnesses that are each told to promote may both put
-    /// their grant in force, and the later must win: it is the one that the copies went on with.
+    /// their proposal in force, and the later must win: it is the one that the copies went on with.
     pub term: Term,
 }
 
@@ -49,22 +49,22 @@ newtype! {
     Seal(u64)
 }
 
-/// How far a log has got. Each era numbers its own.
+/// How far a log has got. Each timeline numbers its own.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct Reach {
-    pub era: Era,
+pub struct LogPoint {
+    pub timeline: Timeline,
     pub index: Index,
 }
 
 /// What an absent copy had when it left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Leaver {
+pub struct RemovedReplica {
     pub node: NodeId,
     pub at: WallTime,
     /// A lower bound. A log that is shorter has been rolled back, or omitted.
-    pub reach: Reach,
+    pub log_point: LogPoint,
     /// Whether the other members had already committed without it. It may then lack writes from
     /// before `at`, however long its log is.
     pub omitted: bool,
@@ -82,25 +82,25 @@ pub struct ExposedShard {
     pub began: ConfigId,
 }
 
-/// Nearly every note and record about a group names one, so clones share their [`Roster`] until
+/// Nearly every note and record about a group names one, so clones share their [`ConfigInner`] until
 /// one of them is changed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Config(Arc<Roster>);
+pub struct Config(Arc<ConfigInner>);
 
 /// What a [`Config`] says.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Roster {
+pub struct ConfigInner {
     pub id: ConfigId,
     pub prefer: Site,
     /// Decides which of a site's members leads. It differs from group to group, and never changes.
-    pub lot: u32,
+    pub leader_seed: u32,
     /// The in-sync copies, sorted. A site normally has members for every shard or for none. It has
     /// some only where that gives up no ordered image of the group: see `journal/crossed-shards.md`.
     pub members: Few<Seat, 4>,
     /// Copies that have been members, sorted.
     pub absent: Few<Seat, 4>,
     /// One for each absent copy.
-    pub leavers: Few<Leaver, 1>,
+    pub removed_replicas: Few<RemovedReplica, 1>,
     /// While a site is out, the copies that it had when it dropped out. Only together do their
     /// images keep the order of writes.
     pub fallback: Few<NodeId>,
@@ -110,32 +110,32 @@ pub struct Roster {
     pub losses: [u32; 2],
     /// The last of each site's `losses` that may have left its hosts with stale caches. A clean
     /// handover does not, since they go on through the other site.
-    pub last_defeat: [u32; 2],
+    pub last_unclean_exit: [u32; 2],
     /// The shards whose members all lie in one site, sorted.
     pub exposed: Few<ExposedShard, 1>,
     /// The empty copies with which this very promotion restarts shards that had lost every image.
     pub started_empty: Few<NodeId>,
-    /// The era in which each such shard last started again. An image from an earlier era holds
+    /// The timeline in which each such shard last started again. An image from an earlier timeline holds
     /// volumes that the group no longer has anywhere.
-    pub restarts: Few<(ShardIndex, Era), 1>,
+    pub restarts: Few<(ShardIndex, Timeline), 1>,
 }
 
-impl From<Roster> for Config {
-    fn from(roster: Roster) -> Config {
+impl From<ConfigInner> for Config {
+    fn from(roster: ConfigInner) -> Config {
         Config(Arc::new(roster))
     }
 }
 
 impl Deref for Config {
-    type Target = Roster;
+    type Target = ConfigInner;
 
-    fn deref(&self) -> &Roster {
+    fn deref(&self) -> &ConfigInner {
         &self.0
     }
 }
 
 impl DerefMut for Config {
-    fn deref_mut(&mut self) -> &mut Roster {
+    fn deref_mut(&mut self) -> &mut ConfigInner {
         Arc::make_mut(&mut self.0)
     }
 }
@@ -145,17 +145,17 @@ impl Config {
     pub fn first(layout: &Layout) -> Config {
         let mut members = Few::from_slice(&layout.seats);
         members.sort();
-        Config::from(Roster {
+        Config::from(ConfigInner {
             id: ConfigId::default(),
             prefer: layout.prefer,
-            lot: Dice::new(layout.group.0).narrow(),
+            leader_seed: Dice::new(layout.group.0).narrow(),
             members,
             absent: Few::new(),
-            leavers: Few::new(),
+            removed_replicas: Few::new(),
             fallback: Few::new(),
             admissions: Few::new(),
             losses: [0; 2],
-            last_defeat: [0; 2],
+            last_unclean_exit: [0; 2],
             exposed: Few::new(),
             started_empty: Few::new(),
             restarts: Few::new(),
@@ -211,11 +211,11 @@ impl Config {
     /// Whether the members of `shard` have lain in one site ever since `earlier`, with no promotion
     /// between.
     pub fn continues_exposure_of(&self, earlier: &Config, shard: ShardIndex) -> bool {
-        self.id.era == earlier.id.era
+        self.id.timeline == earlier.id.timeline
             && self.exposure_of(shard).is_some_and(|it| earlier.exposure_of(shard) == Some(it))
     }
 
-    /// Brings [`Roster::exposed`] into line with the members, once the id is known.
+    /// Brings [`ConfigInner::exposed`] into line with the members, once the id is known.
     pub fn note_exposure(&mut self, now: WallTime) {
         let mut shards: Few<_, 4> = self.members.iter().map(|seat| seat.shard).collect();
         shards.dedup();
@@ -240,7 +240,8 @@ impl Config {
     /// The copy that a site's gateways use for a shard, if they can. It has most of the work, so it is drawn
     /// by lot, and every node leads about half of the groups in which it has a sibling.
     pub fn lead(&self, shard: ShardIndex, site: Site) -> Option<NodeId> {
-        let draw = |node: &NodeId| Dice::new(u64::from(self.lot) << 32 | u64::from(node.0)).wide();
+        let draw =
+            |node: &NodeId| Dice::new(u64::from(self.leader_seed) << 32 | u64::from(node.0)).wide();
         let at_site = self.members_of(shard).filter(|seat| seat.site == site);
         at_site.map(|seat| seat.node).min_by_key(draw)
     }
@@ -255,8 +256,8 @@ impl Config {
         self.lead_nearest(shard, self.prefer)
     }
 
-    pub fn leaver(&self, node: NodeId) -> Option<&Leaver> {
-        self.leavers.iter().find(|leaver| leaver.node == node)
+    pub fn removed_replica(&self, node: NodeId) -> Option<&RemovedReplica> {
+        self.removed_replicas.iter().find(|removed_replica| removed_replica.node == node)
     }
 
     pub fn admission_of(&self, node: NodeId) -> Option<Seal> {
@@ -295,18 +296,18 @@ impl Config {
             self.seats().filter(|seat| members.iter().all(|it| it.node != seat.node)).collect();
         absent.sort();
         let members = Few::from_slice(&members);
-        let mut next = Config::from(Roster {
+        let mut next = Config::from(ConfigInner {
             members,
             absent,
             started_empty: Few::new(),
-            ..Roster::clone(self)
+            ..ConfigInner::clone(self)
         });
         match next.sole_site().map(Site::other) {
             Some(lost) if self.has_site(lost) => {
                 next.losses[lost.index()] += 1;
-                next.defeat(lost);
-                let leavers = self.members.iter().filter(|seat| seat.site == lost);
-                next.fallback = leavers.map(|seat| seat.node).collect();
+                next.mark_unclean_exit(lost);
+                let removed_replicas = self.members.iter().filter(|seat| seat.site == lost);
+                next.fallback = removed_replicas.map(|seat| seat.node).collect();
             }
             Some(_) => {}
             None => next.fallback.clear(),
@@ -314,14 +315,14 @@ impl Config {
         next
     }
 
-    pub(crate) fn defeat(&mut self, site: Site) {
-        self.last_defeat[site.index()] = self.losses[site.index()];
+    pub(crate) fn mark_unclean_exit(&mut self, site: Site) {
+        self.last_unclean_exit[site.index()] = self.losses[site.index()];
     }
 
     /// Whether the hosts at `site` wait for the operator's word.
     pub fn holds(&self, site: Site, resume: Resume) -> bool {
         matches!(resume, Resume::Manual { acknowledged }
-            if self.last_defeat[site.index()] > acknowledged[site.index()])
+            if self.last_unclean_exit[site.index()] > acknowledged[site.index()])
     }
 
     /// The successor that adds these sealed copies.
@@ -343,27 +344,29 @@ mod tests {
     #[test]
     fn siblings_lead_about_as_many_groups_as_each_other() {
         let (shard, site) = (ShardIndex(0), Site::A);
-        let config = |lot| {
-            Config::from(Roster {
+        let config = |leader_seed| {
+            Config::from(ConfigInner {
                 id: ConfigId::default(),
                 prefer: site,
-                lot,
+                leader_seed,
                 members: [0, 1]
                     .map(|node| Seat { shard, site, node: NodeId(node) })
                     .into_iter()
                     .collect(),
                 absent: Few::new(),
-                leavers: Few::new(),
+                removed_replicas: Few::new(),
                 fallback: Few::new(),
                 admissions: Few::new(),
                 losses: [0; 2],
-                last_defeat: Default::default(),
+                last_unclean_exit: Default::default(),
                 exposed: Few::new(),
                 started_empty: Few::new(),
                 restarts: Few::new(),
             })
         };
-        let led = (0..1000).filter(|lot| config(*lot).lead(shard, site) == Some(NodeId(0))).count();
+        let led = (0..1000)
+            .filter(|leader_seed| config(*leader_seed).lead(shard, site) == Some(NodeId(0)))
+            .count();
         assert!((450..550).contains(&led), "{led}");
     }
 }

@@ -39,7 +39,7 @@ newtype! {
 }
 newtype! {
     /// One run of a process, drawn at random when it starts.
-    Boot(u32)
+    Incarnation(u32)
 }
 newtype! {
     /// The number of a record in a node's journal. The first is 1, and 0 means none.

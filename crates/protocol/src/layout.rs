@@ -86,7 +86,7 @@ pub enum WhenStale {
 #[serde(rename_all = "lowercase")]
 pub enum Resume {
     Auto,
-    /// A site is held while [`crate::config::Config::last_defeat`] exceeds what the operator has
+    /// A site is held while [`crate::config::Config::last_unclean_exit`] exceeds what the operator has
     /// acknowledged for it.
     Manual {
         acknowledged: [u32; 2],

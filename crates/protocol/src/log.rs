@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::extent::{Extent, Piece};
 use crate::fence::{FencePolicy, Fences, FencingToken, SessionChange, SessionId, SessionNumber};
 use crate::gateway::Failure;
-use crate::ids::{Boot, GatewayId, NodeId, VolumeId, newtype};
+use crate::ids::{GatewayId, Incarnation, NodeId, VolumeId, newtype};
 use crate::sabotage::{self, Bug};
 use crate::scrub::ScrubState;
 
@@ -104,7 +104,7 @@ pub struct SessionUpdate {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Origin {
     pub gateway: GatewayId,
-    pub boot: Boot,
+    pub incarnation: Incarnation,
     pub id: RequestId,
     /// The gateway has answered everything below this.
     pub low_water: RequestId,
@@ -145,7 +145,7 @@ pub(crate) enum Settled {
 /// The writes of one gateway that have been applied and might yet be sent again.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Applied {
-    boot: Boot,
+    incarnation: Incarnation,
     low_water: RequestId,
     ids: BTreeSet<RequestId>,
 }
@@ -154,8 +154,8 @@ impl Applied {
     /// Notes a write, and says whether it is new.
     fn admit(&mut self, origin: Origin) -> bool {
         // A gateway outwaits its last run's writes, so runs never interleave in a log.
-        if self.boot != origin.boot {
-            *self = Applied { boot: origin.boot, ..Applied::default() };
+        if self.incarnation != origin.incarnation {
+            *self = Applied { incarnation: origin.incarnation, ..Applied::default() };
         }
         self.low_water = self.low_water.max(origin.low_water);
         while self.ids.first().is_some_and(|id| *id < self.low_water) {

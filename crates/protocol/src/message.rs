@@ -7,14 +7,14 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::config::{Config, ConfigId, Era, Seal, Term};
+use crate::config::{Config, ConfigId, Seal, Term, Timeline};
 use crate::extent::{Extent, Piece};
 use crate::fence::FencePolicy;
 use crate::gateway::{Failure, Outcome};
-use crate::ids::{Boot, GroupId, GroupKey, NodeId, Site, VolumeId, newtype};
+use crate::ids::{GroupId, GroupKey, Incarnation, NodeId, Site, VolumeId, newtype};
 use crate::layout::Seat;
 use crate::log::{Entry, Index, Position, RequestId, SessionUpdate, Tail, View, Write};
-use crate::membership::{Report, Ruling};
+use crate::membership::{Announcement, Report};
 use crate::node::Handover;
 use crate::session::Beat;
 use crate::status::Exposure;
@@ -68,13 +68,13 @@ pub enum Note {
     // Between a node and a witness. The key proves that the node has been given a seat.
     Report(GroupKey, Box<Report>),
     /// For every witness, so that a standby is never far behind.
-    InForce {
+    Active {
         key: GroupKey,
         config: Config,
-        sworn: Option<Term>,
+        promised: Option<Term>,
     },
     Progress(Progress),
-    Ruling(Box<Ruling>),
+    Announcement(Box<Announcement>),
 
     // Between the copies of a shard.
     /// `asks` for the receiver's in return.
@@ -97,7 +97,7 @@ impl Note {
     /// is taken only from peers that the receiver's configuration or layout names.
     pub fn group_key(&self) -> Option<GroupKey> {
         match self {
-            Note::Report(key, _) | Note::InForce { key, .. } => Some(*key),
+            Note::Report(key, _) | Note::Active { key, .. } => Some(*key),
             _ => None,
         }
     }
@@ -160,10 +160,10 @@ pub struct Progress {
 pub struct Standing {
     pub seat: Seat,
     pub ticket: Ticket,
-    pub sworn: Option<Term>,
-    pub in_force: Option<Config>,
-    /// Whether it has adopted a newer configuration, which may or may not have come into force.
-    pub has_adopted: bool,
+    pub promised: Option<Term>,
+    pub active_config: Option<Config>,
+    /// Whether it has accepted a newer configuration, which may or may not have become active.
+    pub has_accepted: bool,
     pub stance: Stance,
     /// Whether its disk has no room for more data.
     pub full: bool,
@@ -174,13 +174,13 @@ pub struct Standing {
 /// Good for entering one view. A newer ticket says that its holder has left that view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
-    pub boot: Boot,
+    pub incarnation: Incarnation,
     pub serial: u64,
 }
 
 impl Ticket {
     pub fn supersedes(self, other: Ticket) -> bool {
-        self.boot != other.boot || self.serial > other.serial
+        self.incarnation != other.incarnation || self.serial > other.serial
     }
 }
 
@@ -309,7 +309,7 @@ pub struct Milestone {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Basis {
     /// The image as it was at this committed position.
-    Log(Era, Position),
+    Log(Timeline, Position),
     /// Whatever the joiner's store holds, which is found out by comparing.
     Store,
 }

@@ -9,7 +9,7 @@ pub enum Bug {
     AckBeforeSync,
     /// An entry commits without waiting for the other members.
     CommitAlone,
-    /// A member adopts a configuration without waiting out the leases that it gave.
+    /// A member accepts a configuration without waiting out the leases that it gave.
     SkipLeaseWait,
     /// A lead serves without checking its leases.
     IgnoreLeases,
@@ -53,14 +53,14 @@ pub enum Bug {
     FollowInvalidLayout,
     /// A node deletes a group that has volumes which the order does not name.
     DeleteLiveGroup,
-    /// A new term decides with too few oaths.
-    SkipOaths,
+    /// A new term decides with too few promises.
+    SkipPromises,
     /// A joiner is sealed before the other members have been asked for what it was sent as lost.
     SealInDoubt,
     /// A witness keeps the shards' progress only in memory.
     UnsavedProgress,
     /// A promotion takes an image that has been rolled back without saying so.
-    TrustOldHeir,
+    TrustOldCandidate,
     /// A promotion overlooks that a copy had been omitted before it was removed.
     PromoteOmitted,
     /// A member has room to repair only one block in each step of the scrub, and drops the rest.
@@ -83,7 +83,7 @@ pub enum Bug {
     LoneSurvivorOfFour,
     /// A standby witness does without a member that is still in the other witness's term.
     StandbySkipsMember,
-    /// A standby takes the other witness's grant for void on the word of one node that has restarted.
+    /// A standby takes the other witness's proposal for void on the word of one node that has restarted.
     StandbyVoidsOnOneWord,
     /// A restarted member with no sibling believes its own disk while the other site is silent.
     TrustLoneDisk,
@@ -99,11 +99,11 @@ pub enum Bug {
     TrustOmitted,
     /// With no witness, one peer is enough to confirm a restarted member's configuration.
     ConfirmByOnePeer,
-    /// A restarted member omits a peer that may have adopted a grant with it.
+    /// A restarted member omits a peer that may have accepted a proposal with it.
     OmitUnheard,
-    /// A member adopts a grant that the only other member may have adopted and forgotten.
-    AdoptForgottenGrant,
-    /// A poll or a grant goes on although a member has restarted.
+    /// A member accepts a proposal that the only other member may have accepted and forgotten.
+    AcceptForgottenProposal,
+    /// A poll or a proposal goes on although a member has restarted.
     PollAcrossRestart,
     /// A group that needs both sites serves at each with only the witness's lease.
     ServeCrossedInSplit,
@@ -139,10 +139,10 @@ impl Bug {
         Bug::TrustOwnDisk,
         Bug::FollowInvalidLayout,
         Bug::DeleteLiveGroup,
-        Bug::SkipOaths,
+        Bug::SkipPromises,
         Bug::SealInDoubt,
         Bug::UnsavedProgress,
-        Bug::TrustOldHeir,
+        Bug::TrustOldCandidate,
         Bug::PromoteOmitted,
         Bug::DropRepairs,
         Bug::DropUnmarked,

@@ -40,7 +40,7 @@ pub struct CopyStatus {
     pub layout_revision: u64,
     /// From the layout of that revision.
     pub settings: LayoutSettings,
-    /// The newest configuration that it durably knows to be in force. A blank copy has none.
+    /// The newest configuration that it durably knows to be active. A blank copy has none.
     pub config: Option<Config>,
     pub state: CopyState,
     /// The committed volume table, with sizes.
@@ -158,7 +158,7 @@ pub struct ScrubStatus {
 pub struct GroupStatus {
     pub group: GroupId,
     pub config: Config,
-    /// Members whose oath it needs before it can decide anything.
+    /// Members whose promise it needs before it can decide anything.
     pub waiting_for: Vec<NodeId>,
     /// Members that it hears from now.
     pub heard: Vec<NodeId>,
@@ -196,7 +196,7 @@ pub struct OlderImage {
     pub left: Option<WallTime>,
 }
 
-/// A configuration came into force.
+/// A configuration became active.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Arbitration {
     pub group: GroupId,
@@ -230,7 +230,7 @@ pub enum Rule {
     NewShard,
     /// The same members again, because a change did not go through.
     Reissue,
-    /// Every member had adopted it under an earlier term.
+    /// Every member had accepted it under an earlier term.
     Inherited,
     /// Some member could reach no witness, so the others went on without one that had failed.
     NoWitness,

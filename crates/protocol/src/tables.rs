@@ -82,7 +82,7 @@ mod tests {
     use super::*;
     use crate::dice::Dice;
 
-    /// Dockets that were saved with a `BTreeMap` must stay readable.
+    /// Group records that were saved with a `BTreeMap` must stay readable.
     #[test]
     fn a_few_map_is_encoded_as_a_tree_with_the_same_history() {
         let (mut few, mut tree) = (FewMap::<u32, u32>::default(), BTreeMap::new());

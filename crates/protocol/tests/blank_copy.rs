@@ -1,4 +1,4 @@
-//! A copy that is dropped and made again, on the same connection, knows nothing of its rulings.
+//! A copy that is dropped and made again, on the same connection, knows nothing of its announcements.
 
 mod common;
 
@@ -37,14 +37,14 @@ impl Pair {
         Pair { now, node, witness, last_report: None }
     }
 
-    fn rulings_in_a_second(&mut self) -> usize {
-        let (end, mut rulings) = (self.now + Duration::from_secs(1), 0);
+    fn announcements_in_a_second(&mut self) -> usize {
+        let (end, mut announcements) = (self.now + Duration::from_secs(1), 0);
         while self.now < end {
             self.now = self.now + TICK;
             self.poll_node();
-            rulings += self.poll_witness();
+            announcements += self.poll_witness();
         }
-        rulings
+        announcements
     }
 
     fn poll_node(&mut self) {
@@ -64,13 +64,14 @@ impl Pair {
         }
     }
 
-    /// Returns how many rulings it sent.
+    /// Returns how many announcements it sent.
     fn poll_witness(&mut self) -> usize {
-        let mut rulings = 0;
+        let mut announcements = 0;
         for effect in poll(&mut self.witness, self.now) {
             match effect {
                 Effect::Send(_, message) => {
-                    rulings += usize::from(matches!(message, Message::Note(_, Note::Ruling(_))));
+                    announcements +=
+                        usize::from(matches!(message, Message::Note(_, Note::Announcement(_))));
                     self.node.handle(self.now, Event::Message(Peer::Witness(WITNESS), message));
                 }
                 Effect::Local(WitnessOutput::Save(id, ..)) => {
@@ -79,19 +80,21 @@ impl Pair {
                 _ => {}
             }
         }
-        rulings
+        announcements
     }
 }
 
-/// It can take its oath from a mate before it first reports. Without a ruling it is never dropped.
+/// It can take its promise from a mate before it first reports. Without an announcement it is never dropped.
 #[test]
-fn a_blank_copy_is_told_the_ruling_even_if_it_has_sworn() {
+fn a_blank_copy_is_told_the_announcement_even_if_it_has_promised() {
     let mut pair = Pair::with_blank_copy();
-    assert!(pair.rulings_in_a_second() > 0);
-    assert_eq!(pair.rulings_in_a_second(), 0);
+    assert!(pair.announcements_in_a_second() > 0);
+    assert_eq!(pair.announcements_in_a_second(), 0);
 
     let report = pair.last_report.take().unwrap();
-    assert!(matches!(&report, Message::Note(_, Note::Report(_, report)) if report.sworn.is_some()));
+    assert!(
+        matches!(&report, Message::Note(_, Note::Report(_, report)) if report.promised.is_some())
+    );
     pair.witness.handle(pair.now, Event::Message(Peer::Node(NODE), report));
-    assert_eq!(pair.rulings_in_a_second(), 1);
+    assert_eq!(pair.announcements_in_a_second(), 1);
 }

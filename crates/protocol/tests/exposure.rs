@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use twinsite_protocol::config::Config;
 use twinsite_protocol::extent::{Content, Piece};
-use twinsite_protocol::ids::{Boot, GatewayId, GroupId, Lsn, NodeId, Peer, VolumeId, WitnessId};
+use twinsite_protocol::ids::{
+    GatewayId, GroupId, Incarnation, Lsn, NodeId, Peer, VolumeId, WitnessId,
+};
 use twinsite_protocol::log::{Entry, Index, Origin, RequestId, View, Write};
-use twinsite_protocol::membership::Pledge;
+use twinsite_protocol::membership::AcceptorStep;
 use twinsite_protocol::message::{Message, Note};
 use twinsite_protocol::node::{Ledger, Node, NodeInput, NodeOptions, NodeOutput, Record, Step};
 use twinsite_protocol::status::Exposure;
@@ -25,7 +27,7 @@ const WITNESS: WitnessId = WitnessId(0);
 
 fn write(request: u64) -> Step {
     let (id, low_water) = (RequestId(request), RequestId(0));
-    let origin = Origin { gateway: GatewayId(0), boot: Boot(1), id, low_water };
+    let origin = Origin { gateway: GatewayId(0), incarnation: Incarnation(1), id, low_water };
     let piece = Piece { offset: 0, content: Content::Data(vec![1; 512].into()) };
     Step::Append(Entry::Write(Write {
         origin,
@@ -41,13 +43,13 @@ fn survivor(steps: Vec<Step>) -> Ledger {
     let layout = layout();
     let mut alone = Config::first(&layout);
     alone.id.epoch += 1;
-    let leaver = alone.members.pop();
-    alone.absent.extend(leaver);
+    let removed_replica = alone.members.pop();
+    alone.absent.extend(removed_replica);
     alone.losses = [0, 1];
     alone.note_exposure(WallTime::default());
     let beginning = [
-        Step::Pledge(Box::new(Pledge::Adopt(alone.clone()))),
-        Step::Pledge(Box::new(Pledge::InForce(alone))),
+        Step::Acceptor(Box::new(AcceptorStep::Accept(alone.clone()))),
+        Step::Acceptor(Box::new(AcceptorStep::Active(alone))),
         Step::Enter(View { number: 1, nonce: 0 }, Box::default()),
         Step::Append(Entry::Resize { volume: VOLUME, size: 4096 }),
     ];

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{AccessEpoch, Fenced};
-use crate::ids::{Boot, GatewayId, newtype};
+use crate::ids::{GatewayId, Incarnation, newtype};
 use crate::log::Origin;
 use crate::sabotage::{self, Bug};
 
@@ -26,13 +26,13 @@ newtype! {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionId {
     pub gateway: GatewayId,
-    pub boot: Boot,
+    pub incarnation: Incarnation,
     pub number: SessionNumber,
 }
 
 impl SessionId {
     pub(crate) fn of(origin: Origin, number: SessionNumber) -> SessionId {
-        SessionId { gateway: origin.gateway, boot: origin.boot, number }
+        SessionId { gateway: origin.gateway, incarnation: origin.incarnation, number }
     }
 }
 
@@ -202,7 +202,7 @@ impl SessionTable {
             if session.id.gateway != id.gateway {
                 return true;
             }
-            session.lost |= session.id.boot != id.boot;
+            session.lost |= session.id.incarnation != id.incarnation;
             let bars = session.lost && session.fenced.is_some();
             let is_repeat = bars && barred.contains(&session.host);
             barred.extend(bars.then(|| session.host.clone()));

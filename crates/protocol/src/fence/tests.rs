@@ -3,7 +3,7 @@
 use super::sessions::GATEWAY_SESSIONS_MAX;
 use super::*;
 use crate::extent::{Content, Piece};
-use crate::ids::{Boot, VolumeId};
+use crate::ids::{Incarnation, VolumeId};
 use crate::log::{Entry, Log, RequestId, SessionUpdate, Settled, View, Write};
 
 const VOLUME: VolumeId = VolumeId(1);
@@ -25,7 +25,7 @@ struct Scene {
 #[derive(Clone, Copy)]
 struct Host {
     gateway: GatewayId,
-    boot: Boot,
+    incarnation: Incarnation,
     token: FencingToken,
 }
 
@@ -66,12 +66,16 @@ impl Scene {
     fn origin(&mut self, host: Host) -> Origin {
         self.requests += 1;
         let (id, low_water) = (RequestId(self.requests), RequestId(0));
-        Origin { gateway: host.gateway, boot: host.boot, id, low_water }
+        Origin { gateway: host.gateway, incarnation: host.incarnation, id, low_water }
     }
 
     fn host(&self, gateway: usize, connection: Connection) -> Host {
         let token = FencingToken { attachment: None, connection };
-        Host { gateway: GatewayId(gateway as u32), boot: Boot(self.boots[gateway]), token }
+        Host {
+            gateway: GatewayId(gateway as u32),
+            incarnation: Incarnation(self.boots[gateway]),
+            token,
+        }
     }
 
     fn sessionless(&self, gateway: usize) -> Host {

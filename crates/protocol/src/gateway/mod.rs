@@ -29,7 +29,9 @@ use crate::class::Class;
 use crate::dice::Dice;
 use crate::extent::{Extent, Piece, Run};
 use crate::fence::{Fenced, FencingToken, SessionChange, SessionNumber};
-use crate::ids::{Boot, GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId, newtype};
+use crate::ids::{
+    GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId, newtype,
+};
 use crate::layout::Seat;
 use crate::message::Note;
 use crate::session::{Change, Heard, Sessions};
@@ -146,7 +148,7 @@ impl Gateway {
     pub fn new(id: GatewayId, site: Site, seed: u64, now: Instant) -> Gateway {
         let links = Links {
             id,
-            boot: Boot(Dice::new(seed).narrow()),
+            incarnation: Incarnation(Dice::new(seed).narrow()),
             site,
             writes_from: now + with_drift(REQUEST_LIFE),
             sessions: Sessions::new(now),

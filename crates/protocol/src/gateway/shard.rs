@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::job::{Jobs, Part};
 use super::{Command, Failure};
 use crate::class::Class;
-use crate::ids::{Boot, GatewayId, GroupId, NodeId, Peer, Site, VolumeId};
+use crate::ids::{GatewayId, GroupId, Incarnation, NodeId, Peer, Site, VolumeId};
 use crate::layout::Seat;
 use crate::log::{Origin, RequestId, SessionUpdate, Write};
 use crate::message::{Note, PART_MAX, Reply, Request, Route};
@@ -36,7 +36,7 @@ const REPRIEVE: Duration = Duration::from_secs(2);
 /// What a gateway's shards share.
 pub(super) struct Links {
     pub(super) id: GatewayId,
-    pub(super) boot: Boot,
+    pub(super) incarnation: Incarnation,
     pub(super) site: Site,
     /// No write is sent before this, after a start or a pause.
     pub(super) writes_from: Instant,
@@ -267,7 +267,7 @@ impl Shard {
         let pending = self.pending.get_mut(&id).expect("an unsent request is pending");
         self.unsent[pending.class()].remove(&id);
         let volume = pending.volume;
-        let origin = Origin { gateway: links.id, boot: links.boot, id, low_water };
+        let origin = Origin { gateway: links.id, incarnation: links.incarnation, id, low_water };
         let mut expiry = || {
             // It must have expired by its deadline, or its error would have to wait.
             let life = REQUEST_LIFE.min((pending.arrived + DEADLINE).since(now));

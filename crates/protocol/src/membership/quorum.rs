@@ -21,9 +21,9 @@ pub struct Omissions {
     pub may_be_omitted: bool,
     /// The members that it knows to have been omitted, and not to have caught up.
     pub omitted: Few<NodeId>,
-    /// While it may be omitted, the peers that have connected to it since it last answered a poll. Such
-    /// a peer may have adopted the grant that followed the poll, and have come back on an old disk. It
-    /// could then go on with the two members that the grant removes.
+    /// While it may be omitted, the peers that have connected to it since it last answered a health check. Such
+    /// a peer may have accepted the proposal that followed the health check, and have come back on an old disk. It
+    /// could then go on with the two members that the proposal removes.
     pub reconnected: Few<NodeId>,
 }
 
@@ -35,7 +35,7 @@ impl Omissions {
         let keeps_any_of = |nodes: &[NodeId]| kept().any(|seat| nodes.contains(&seat.node));
         let keeps_enough = match kept().count() {
             ..2 => !self.may_be_omitted,
-            2 => !keeps_any_of(&self.reconnected) || sabotage::active(Bug::AdoptForgottenGrant),
+            2 => !keeps_any_of(&self.reconnected) || sabotage::active(Bug::AcceptForgottenProposal),
             _ => true,
         };
         (keeps_enough && !keeps_any_of(&self.omitted)) || sabotage::active(Bug::KeepOmitted)
@@ -44,7 +44,10 @@ impl Omissions {
     /// Whether `next` records each of these omissions for the copies that it removes. A promotion
     /// could otherwise take such a copy for one that has every write from before it left.
     pub fn are_recorded_in(&self, next: &Config) -> bool {
-        self.omitted.iter().filter_map(|node| next.leaver(*node)).all(|leaver| leaver.omitted)
+        self.omitted
+            .iter()
+            .filter_map(|node| next.removed_replica(*node))
+            .all(|removed_replica| removed_replica.omitted)
     }
 }
 

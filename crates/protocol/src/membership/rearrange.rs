@@ -10,18 +10,18 @@ use crate::status::Rule;
 
 /// A layout, as far as membership is concerned.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Wish {
+pub struct TargetLayout {
     prefer: Site,
     seats: Vec<Seat>,
 }
 
-impl Wish {
+impl TargetLayout {
     /// What `layout` asks for, unless admissions alone can turn `config` into it.
-    pub fn unmet(layout: &Layout, config: &Config) -> Option<Wish> {
+    pub fn unmet(layout: &Layout, config: &Config) -> Option<TargetLayout> {
         let met = layout.prefer == config.prefer
             && config.members.iter().all(|seat| layout.seats.contains(seat))
             && layout.seats.iter().all(|seat| config.has_shard(seat.shard));
-        (!met).then(|| Wish { prefer: layout.prefer, seats: layout.seats.clone() })
+        (!met).then(|| TargetLayout { prefer: layout.prefer, seats: layout.seats.clone() })
     }
 
     /// The next step from `base`, if one can be taken. `founder` says whether the copy in a seat
@@ -54,9 +54,9 @@ impl Wish {
     /// Whether `member` is unwanted, and every copy that is wanted in its place is in.
     fn spares(&self, base: &Config, member: Seat) -> bool {
         let beside = |seat: &&Seat| (seat.shard, seat.site) == (member.shard, member.site);
-        let mut heirs = self.seats.iter().filter(beside).peekable();
+        let mut candidates = self.seats.iter().filter(beside).peekable();
         !self.seats.contains(&member)
-            && heirs.peek().is_some()
-            && heirs.all(|heir| base.members.contains(heir))
+            && candidates.peek().is_some()
+            && candidates.all(|candidate| base.members.contains(candidate))
     }
 }

@@ -1,7 +1,7 @@
 //! Whether a copy has lost durable records, so that only another member can vouch for its log.
 //!
 //! An admission or a promotion gives a copy a fresh start, which makes up for what it had lost by
-//! the time that it adopted the grant. What it lost after that may have been the fresh start itself,
+//! the time that it accepted the proposal. What it lost after that may have been the fresh start itself,
 //! and writes that it then acknowledged.
 
 use serde::{Deserialize, Serialize};
@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 pub(super) enum LogDamage {
     None,
     /// The next fresh start makes up for it.
-    BeforeAdoption,
-    SinceAdoption,
+    BeforeAcceptance,
+    SinceAcceptance,
 }
 
 impl LogDamage {
@@ -19,14 +19,14 @@ impl LogDamage {
         self != LogDamage::None
     }
 
-    pub(super) fn adopt(&mut self) {
+    pub(super) fn accept(&mut self) {
         if self.exists() {
-            *self = LogDamage::BeforeAdoption;
+            *self = LogDamage::BeforeAcceptance;
         }
     }
 
     pub(super) fn start_afresh(&mut self) {
-        if *self == LogDamage::BeforeAdoption {
+        if *self == LogDamage::BeforeAcceptance {
             *self = LogDamage::None;
         }
     }

@@ -1,6 +1,6 @@
 //! Hands a node's groups over a few at a time.
 //!
-//! A group stalls from its grant until that is in force. If thousands went together, each would
+//! A group stalls from its proposal until that is active. If thousands went together, each would
 //! wait for all the others' work.
 
 use std::time::Duration;

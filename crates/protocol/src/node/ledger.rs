@@ -9,14 +9,14 @@ use serde::{Deserialize, Serialize};
 
 use super::damage::LogDamage;
 use super::resync::{Missed, MissedStep, Staging, StagingStep};
-use crate::config::{Config, Era};
+use crate::config::{Config, Timeline};
 use crate::extent::Piece;
 use crate::fence::{FencePolicy, WantedFences};
 use crate::gateway::Failure;
 use crate::ids::{GroupId, NodeId, VolumeId};
 use crate::layout::{Layout, ResyncLimit, Seat};
 use crate::log::{Entry, Index, Log, Settled, Tail, View, Write};
-use crate::membership::{Allegiance, Image, Pledge};
+use crate::membership::{Acceptor, AcceptorStep, Image};
 use crate::message::Basis;
 use crate::message::QuorumState;
 use crate::scrub::Rescrub;
@@ -45,7 +45,7 @@ pub enum Step {
     Append(Entry),
     Commit(Index),
     Enter(View, Box<Tail>),
-    Pledge(Box<Pledge>),
+    Acceptor(Box<AcceptorStep>),
     /// Nothing: it shows a witness that the disk works.
     Probe,
     /// Another member has vouched for a log that was damaged.
@@ -58,7 +58,7 @@ pub enum Step {
     /// It will offer no ticket for a view with this number again, nor for a lower one.
     PromiseView(u32),
     Staging(StagingStep),
-    /// The log has turned out to be short of the witness's voucher, so it has lost entries.
+    /// The log has turned out to be short of the witness's watermark, so it has lost entries.
     FellShort,
 }
 
@@ -97,7 +97,7 @@ impl Ledger {
             Record::Damaged => {
                 for copy in self.copies.values_mut() {
                     let copy = Arc::make_mut(copy);
-                    (copy.damage, copy.rescrub) = (LogDamage::SinceAdoption, Rescrub::Wanted);
+                    (copy.damage, copy.rescrub) = (LogDamage::SinceAcceptance, Rescrub::Wanted);
                 }
             }
             Record::Flush => {}
@@ -195,10 +195,10 @@ pub(super) struct Copy {
     pub(super) seat: Seat,
     pub(super) layout: Layout,
     pub(super) wanted_fences: WantedFences,
-    pub(super) allegiance: Allegiance,
+    pub(super) acceptor: Acceptor,
     pub(super) log: Log,
-    /// The era whose history the log belongs to.
-    pub(super) era: Era,
+    /// The timeline whose history the log belongs to.
+    pub(super) timeline: Timeline,
     pub(super) damage: LogDamage,
     pub(super) rescrub: Rescrub,
     pub(super) at_risk: AtRisk,
@@ -256,12 +256,12 @@ impl Copy {
             seat: layout.seat_of(node)?,
             layout: layout.clone(),
             wanted_fences: WantedFences::of(layout),
-            allegiance: match layout.founded {
-                false => Allegiance::founder(node, Config::first(layout)),
-                true => Allegiance::blank(node),
+            acceptor: match layout.founded {
+                false => Acceptor::founder(node, Config::first(layout)),
+                true => Acceptor::blank(node),
             },
             log: Log::default(),
-            era: Era::default(),
+            timeline: Timeline::default(),
             damage: LogDamage::None,
             rescrub: Rescrub::NotNeeded,
             at_risk: AtRisk::default(),
@@ -279,22 +279,22 @@ impl Copy {
             Step::Append(entry) => self.log.append(entry.clone()),
             Step::Commit(index) => self.commit(*index, changes),
             Step::Enter(view, tail) => self.log.enter(*view, tail),
-            Step::Pledge(pledge) => match &**pledge {
-                Pledge::InForce(config) => self.come_under(config, changes),
-                pledge @ Pledge::Adopt(_) => {
-                    self.damage.adopt();
-                    self.allegiance.apply(pledge);
+            Step::Acceptor(step) => match &**step {
+                AcceptorStep::Active(config) => self.come_under(config, changes),
+                step @ AcceptorStep::Accept(_) => {
+                    self.damage.accept();
+                    self.acceptor.apply(step);
                 }
-                pledge @ Pledge::Readmit => {
-                    self.damage.adopt();
+                step @ AcceptorStep::Readmit => {
+                    self.damage.accept();
                     self.admit_staged(changes);
-                    self.allegiance.apply(pledge);
+                    self.acceptor.apply(step);
                     self.omitted.clear();
                 }
-                pledge => self.allegiance.apply(pledge),
+                step => self.acceptor.apply(step),
             },
             Step::Probe => {}
-            Step::FellShort => self.damage = self.damage.max(LogDamage::BeforeAdoption),
+            Step::FellShort => self.damage = self.damage.max(LogDamage::BeforeAcceptance),
             Step::Vouched => self.damage = LogDamage::None,
             Step::Mend(volume, pieces) => {
                 self.missed.values_mut().for_each(|missed| missed.note_mended(*volume, pieces));
@@ -318,7 +318,7 @@ impl Copy {
     /// If the copy turns out to have less, the resync compares the images instead.
     fn track_writes_missed_by(&mut self, node: NodeId) {
         if self.layout.wants(node) {
-            let basis = Basis::Log(self.era, self.log.committed());
+            let basis = Basis::Log(self.timeline, self.log.committed());
             self.missed.entry(node).or_insert_with(|| Box::new(Missed::since(basis)));
         }
     }
@@ -347,26 +347,27 @@ impl Copy {
     /// Folds the staged layer in if `config` admits it. A copy that is then a member starts counting
     /// what is at risk, and starts a dirty map for each copy that has just been removed.
     fn come_under(&mut self, config: &Config, changes: &mut Vec<Change>) {
-        let mut before = self.allegiance.membership().cloned();
-        if self.allegiance.is_admitted_by(config) {
-            before.clone_from(&self.allegiance.in_force);
+        let mut before = self.acceptor.membership().cloned();
+        if self.acceptor.is_admitted_by(config) {
+            before.clone_from(&self.acceptor.active_config);
             self.admit_staged(changes);
         }
-        self.allegiance.apply(&Pledge::InForce(config.clone()));
-        let current = self.allegiance.image == Image::Current;
+        self.acceptor.apply(&AcceptorStep::Active(config.clone()));
+        let current = self.acceptor.image == Image::Current;
         self.deposed = !current
-            && (self.deposed || before.as_ref().is_some_and(|it| it.id.era != config.id.era));
-        // It adopts no configuration that keeps a member which it knows to have been omitted.
+            && (self.deposed
+                || before.as_ref().is_some_and(|it| it.id.timeline != config.id.timeline));
+        // It accepts no configuration that keeps a member which it knows to have been omitted.
         self.omitted.clear();
         if !current {
             return self.missed.clear();
         }
 
-        if std::mem::replace(&mut self.era, config.id.era) != config.id.era {
+        if std::mem::replace(&mut self.timeline, config.id.timeline) != config.id.timeline {
             self.discard_staged(changes);
             self.damage.start_afresh();
         }
-        let before = before.filter(|before| before.id.era == config.id.era);
+        let before = before.filter(|before| before.id.timeline == config.id.timeline);
         let shard = self.seat.shard;
         if !before.as_ref().is_some_and(|before| config.continues_exposure_of(before, shard)) {
             let after = config.exposure_of(shard).map(|_| self.log.end().view);
@@ -412,45 +413,46 @@ mod tests {
         }
     }
 
-    fn pledge(pledge: Pledge) -> Record {
-        Record::Step(GROUP, Step::Pledge(Box::new(pledge)))
+    fn acceptor_record(step: AcceptorStep) -> Record {
+        Record::Step(GROUP, Step::Acceptor(Box::new(step)))
     }
 
-    /// A copy that has resigned takes `steps`, and then `grant` comes into force.
-    fn check_fresh_start(steps: &[Record], grant: Config) {
-        let adopt = pledge(Pledge::Adopt(grant.clone()));
+    /// A copy that has resigned takes `steps`, and then `proposal` becomes active.
+    fn check_fresh_start(steps: &[Record], proposal: Config) {
+        let accept = acceptor_record(AcceptorStep::Accept(proposal.clone()));
         for (order, stays_damaged) in
-            [([Record::Damaged, adopt.clone()], false), ([adopt, Record::Damaged], true)]
+            [([Record::Damaged, accept.clone()], false), ([accept, Record::Damaged], true)]
         {
-            let first = [Record::Layout(ME, Box::new(layout())), pledge(Pledge::Resign)];
-            let last = [pledge(Pledge::InForce(grant.clone()))];
+            let first =
+                [Record::Layout(ME, Box::new(layout())), acceptor_record(AcceptorStep::Resign)];
+            let last = [acceptor_record(AcceptorStep::Active(proposal.clone()))];
             let mut ledger = Ledger::default();
             for record in [&first[..], steps, &order, &last].concat() {
                 ledger.apply(&record, &mut Vec::new());
             }
             let copy = ledger.copy(GROUP).unwrap();
-            assert_eq!(copy.allegiance.image, Image::Current);
+            assert_eq!(copy.acceptor.image, Image::Current);
             assert_eq!(copy.damage.exists(), stays_damaged);
         }
     }
 
     #[test]
-    fn an_admission_makes_up_only_for_damage_from_before_it_was_adopted() {
-        let mut grant = Config::first(&layout());
-        grant.id.epoch += 1;
-        grant.admissions.push((ME, Seal(1)));
+    fn an_admission_makes_up_only_for_damage_from_before_it_was_accepted() {
+        let mut proposal = Config::first(&layout());
+        proposal.id.epoch += 1;
+        proposal.admissions.push((ME, Seal(1)));
         let handover = Copy::new(NodeId(1), &layout()).unwrap().handover(ME);
         let steps = [
             StagingStep::Begin { id: StagingId(1), committed: Index(0) },
             StagingStep::Seal(Seal(1), Box::new(handover)),
         ];
-        check_fresh_start(&steps.map(|step| Record::Step(GROUP, Step::Staging(step))), grant);
+        check_fresh_start(&steps.map(|step| Record::Step(GROUP, Step::Staging(step))), proposal);
     }
 
     #[test]
     fn so_does_a_promotion() {
-        let mut grant = Config::first(&layout());
-        grant.id.era = Era { promotions: 1, ..grant.id.era };
-        check_fresh_start(&[], grant);
+        let mut proposal = Config::first(&layout());
+        proposal.id.timeline = Timeline { promotions: 1, ..proposal.id.timeline };
+        check_fresh_start(&[], proposal);
     }
 }

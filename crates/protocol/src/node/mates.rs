@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::host::Cx;
 use crate::config::Config;
-use crate::ids::{Boot, NodeId, Peer};
+use crate::ids::{Incarnation, NodeId, Peer};
 use crate::layout::Seat;
 use crate::log::View;
 use crate::message::{Reached, Readiness, Stance, Standing, Ticket};
@@ -30,8 +30,8 @@ pub(super) struct Mate {
     /// Its ticket to the last view that we heard of.
     pub(super) spent: Option<Ticket>,
     /// The run of it that we last heard from as a member.
-    met: Option<Boot>,
-    /// Whether this run has heard from it at a time when it had no grant adopted.
+    met: Option<Incarnation>,
+    /// Whether this run has heard from it at a time when it had no proposal accepted.
     pub(super) was_heard_unbound: bool,
     /// When the leases that it held in our last view run out.
     leased_until: Instant,
@@ -66,7 +66,11 @@ impl Mate {
     /// Its stance, if it knows the same configuration as we do.
     pub(super) fn stance(&self, config: &Config) -> Option<Stance> {
         let standing = self.standing.as_ref()?;
-        standing.in_force.as_ref().filter(|theirs| theirs.id == config.id).map(|_| standing.stance)
+        standing
+            .active_config
+            .as_ref()
+            .filter(|theirs| theirs.id == config.id)
+            .map(|_| standing.stance)
     }
 
     /// Its ticket, unless a view has used it.
@@ -87,9 +91,9 @@ impl Mate {
 
     pub(super) fn hear(&mut self, now: Instant, standing: Standing) {
         self.full_since = standing.full.then(|| self.full_since.unwrap_or(now));
-        self.was_heard_unbound |= !standing.has_adopted;
+        self.was_heard_unbound |= !standing.has_accepted;
         if matches!(standing.stance, Stance::Member { .. }) {
-            self.met = Some(standing.ticket.boot);
+            self.met = Some(standing.ticket.incarnation);
         }
         self.standing = Some(standing);
     }
@@ -133,7 +137,7 @@ pub(super) struct Mates {
 impl Mates {
     /// Brings the list into line with the configuration and the layout, and returns the newcomers.
     pub(super) fn refresh(&mut self, cx: &mut Cx) -> Vec<NodeId> {
-        let (me, config) = (cx.copy.seat, cx.copy.allegiance.in_force.as_ref());
+        let (me, config) = (cx.copy.seat, cx.copy.acceptor.active_config.as_ref());
         let members = config.into_iter().flat_map(|config| config.members_of(me.shard));
         let wanted = cx.copy.layout.seats_in(me.shard);
         let others = wanted.filter(|seat| !config.is_some_and(|config| config.has(seat.node)));
@@ -184,13 +188,13 @@ impl Mates {
         }
     }
 
-    /// When the members that `grant` removes from `config` can no longer serve.
-    pub(super) fn fenced_at(&self, config: &Config, grant: &Config) -> Instant {
-        let removed = self.members(config).filter(|mate| !grant.has(mate.seat.node));
+    /// When the members that `proposal` removes from `config` can no longer serve.
+    pub(super) fn fenced_at(&self, config: &Config, proposal: &Config) -> Instant {
+        let removed = self.members(config).filter(|mate| !proposal.has(mate.seat.node));
         removed.map(Mate::fenced_at).max().unwrap_or_default()
     }
 
-    pub(super) fn met(&self, config: &Config) -> Few<(NodeId, Boot)> {
+    pub(super) fn met(&self, config: &Config) -> Few<(NodeId, Incarnation)> {
         self.members(config).filter_map(|mate| Some((mate.seat.node, mate.met?))).collect()
     }
 

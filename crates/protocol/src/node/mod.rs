@@ -12,7 +12,7 @@ mod interface;
 mod ledger;
 mod mates;
 mod other_shards;
-mod petition;
+mod proposer_client;
 mod replica;
 mod resync;
 mod view;

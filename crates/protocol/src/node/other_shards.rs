@@ -17,7 +17,7 @@ impl OtherShards {
     /// Connects to every copy of the other shards if that is `needed`, and otherwise to none. Of each
     /// pair the node with the lower id dials, so both must see the need.
     pub(super) fn connect(&mut self, cx: &mut Cx, needed: bool) {
-        let (me, config) = (cx.copy.seat, cx.copy.allegiance.in_force.as_ref());
+        let (me, config) = (cx.copy.seat, cx.copy.acceptor.active_config.as_ref());
         let mut seats = Few::new();
         if needed {
             let all = config.iter().flat_map(|it| &it.members).chain(&cx.copy.layout.seats);

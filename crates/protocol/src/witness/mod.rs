@@ -2,21 +2,21 @@
 //!
 //! The rules are in [`crate::membership`]. This adds connections, timers and the disk.
 
-mod docket;
-mod file;
+mod group_record;
 mod saves;
+mod state;
 
 use std::time::Duration;
 
-pub use self::docket::Docket;
-use self::file::File;
+pub use self::group_record::GroupRecord;
 use self::saves::Saves;
+use self::state::GroupState;
 use crate::alarms::Alarms;
-use crate::config::Era;
+use crate::config::Timeline;
 use crate::dice::Dice;
 use crate::ids::{GroupId, NodeId, Peer, WitnessId, newtype};
 use crate::machine::GROUPS_PER_POLL;
-use crate::membership::{Case, Circumstances, Fitness, Patience};
+use crate::membership::{Fitness, Proposer, StepContext, Timeout};
 pub use crate::membership::{Promotion, PromotionRefused};
 use crate::message::Note;
 use crate::sabotage::{self, Bug};
@@ -27,7 +27,7 @@ use crate::time::{Instant, WallTime};
 use crate::turns::Turns;
 use crate::{Effect, Event, Machine};
 
-/// While a save takes this long, no admission is begun, and groups whose rulings wait
+/// While a save takes this long, no admission is begun, and groups whose announcements wait
 /// for it are told to look elsewhere.
 const SLOW_SAVE: Duration = Duration::from_secs(1);
 
@@ -52,10 +52,10 @@ pub enum WitnessInput {
 
 #[derive(Debug)]
 pub enum WitnessOutput {
-    /// Store or remove a docket. Saves become durable in order, in batches of any size.
-    Save(SaveId, GroupId, Option<Docket>),
+    /// Store or remove a group record. Saves become durable in order, in batches of any size.
+    Save(SaveId, GroupId, Option<GroupRecord>),
     Arbitration(Arbitration),
-    /// `Ok` means that it has been granted; the group's status shows when it is in force.
+    /// `Ok` means that it has been granted; the group's status shows when it is active.
     Promotion(GroupId, Result<(), PromotionRefused>),
 }
 
@@ -64,7 +64,7 @@ pub struct Witness {
     dice: Dice,
     wall: WallTime,
     sessions: Sessions,
-    files: Map<GroupId, Box<File>>,
+    groups: Map<GroupId, Box<GroupState>>,
     /// The groups whose status may have changed.
     changed: Set<GroupId>,
     stirred: Turns<GroupId>,
@@ -77,16 +77,21 @@ pub struct Witness {
 }
 
 impl Witness {
-    /// `seed` is fresh at every start. The dockets may be old or missing.
-    pub fn new(id: WitnessId, seed: u64, dockets: Vec<(GroupId, Docket)>, now: Instant) -> Witness {
-        let reopen = |(group, docket)| (group, Box::new(File::reopen(docket)));
+    /// `seed` is fresh at every start. The group records may be old or missing.
+    pub fn new(
+        id: WitnessId,
+        seed: u64,
+        group_records: Vec<(GroupId, GroupRecord)>,
+        now: Instant,
+    ) -> Witness {
+        let reopen = |(group, group_record)| (group, Box::new(GroupState::reopen(group_record)));
         Witness {
             id,
             dice: Dice::new(seed),
             wall: WallTime::default(),
             sessions: Sessions::new(now),
-            changed: dockets.iter().map(|(group, _)| *group).collect(),
-            files: dockets.into_iter().map(reopen).collect(),
+            changed: group_records.iter().map(|(group, _)| *group).collect(),
+            groups: group_records.into_iter().map(reopen).collect(),
             stirred: Turns::default(),
             alarms: Alarms::default(),
             progressed: Set::default(),
@@ -97,7 +102,7 @@ impl Witness {
     }
 
     pub fn status(&self) -> Vec<GroupStatus> {
-        self.files.keys().filter_map(|group| self.status_of(*group)).collect()
+        self.groups.keys().filter_map(|group| self.status_of(*group)).collect()
     }
 
     /// The statuses that may have changed since the last call, so that idle groups cost nothing.
@@ -110,16 +115,16 @@ impl Witness {
     }
 
     fn status_of(&self, group: GroupId) -> Option<GroupStatus> {
-        let file = self.files.get(&group)?;
-        let docket = file.shown.as_ref().unwrap_or(&file.docket).as_ref()?;
-        let members = docket.in_force().members.iter().map(|seat| seat.node);
+        let state = self.groups.get(&group)?;
+        let group_record = state.shown.as_ref().unwrap_or(&state.group_record).as_ref()?;
+        let members = group_record.active_config().members.iter().map(|seat| seat.node);
         Some(GroupStatus {
             group,
-            config: docket.in_force().clone(),
-            waiting_for: file.case.waiting_for(),
+            config: group_record.active_config().clone(),
+            waiting_for: state.proposer.waiting_for(),
             heard: members.filter(|node| self.sessions.is_up(Peer::Node(*node))).collect(),
-            at_risk: docket.at_risk(),
-            promoted_images: file.case.promoted_images(&|node| docket.reach(node)),
+            at_risk: group_record.at_risk(),
+            promoted_images: state.proposer.promoted_images(&|node| group_record.log_point(node)),
         })
     }
 
@@ -127,10 +132,10 @@ impl Witness {
         let (Change::Up(Peer::Node(node)) | Change::Down(Peer::Node(node))) = change else {
             return;
         };
-        for (group, file) in &mut self.files {
-            if file.case.concerns(node) {
-                file.case.lose(node);
-                file.told.remove(node);
+        for (group, state) in &mut self.groups {
+            if state.proposer.concerns(node) {
+                state.proposer.lose(node);
+                state.told.remove(node);
                 self.stirred.push(*group);
             }
         }
@@ -140,25 +145,25 @@ impl Witness {
     fn handle_note(&mut self, now: Instant, node: NodeId, group: GroupId, note: Note) {
         match note {
             Note::Report(_, report) => {
-                let file = self.files.entry(group).or_default();
+                let state = self.groups.entry(group).or_default();
                 // It may not have known the group yet when it was last told, or have dropped its
-                // copy since. A new copy can have its oath from a mate before it first reports.
-                if report.sworn.is_none() || report.fitness == Fitness::Blank {
-                    file.told.remove(node);
+                // copy since. A new copy can have its promise from a mate before it first reports.
+                if report.promised.is_none() || report.fitness == Fitness::Blank {
+                    state.told.remove(node);
                 }
-                file.case.hear(node, *report);
+                state.proposer.hear(node, *report);
                 self.stirred.push(group);
             }
-            Note::InForce { config, sworn, .. } => {
-                let case = &mut self.files.entry(group).or_default().case;
-                case.overhear(&config);
-                case.overhear_oath(node, sworn);
-                self.file_docket(now, group, None);
+            Note::Active { config, promised, .. } => {
+                let proposer = &mut self.groups.entry(group).or_default().proposer;
+                proposer.learn_config(&config);
+                proposer.learn_promise(node, promised);
+                self.save_group_record(now, group, None);
                 self.stirred.push(group);
             }
             Note::Progress(progress) => {
                 let noted =
-                    self.files.get_mut(&group).is_some_and(|file| file.note(node, progress));
+                    self.groups.get_mut(&group).is_some_and(|state| state.note(node, progress));
                 if noted {
                     self.progressed.insert(group);
                     self.changed.insert(group);
@@ -176,7 +181,11 @@ impl Witness {
         if due && self.disk.is_idle() {
             self.next_progress_save = now + SAVE_PERIOD;
             for group in std::mem::take(&mut self.progressed) {
-                self.disk.save(now, group, self.files.get(&group).and_then(|it| it.docket.clone()));
+                self.disk.save(
+                    now,
+                    group,
+                    self.groups.get(&group).and_then(|it| it.group_record.clone()),
+                );
             }
         }
         self.mind_disk(now);
@@ -186,7 +195,7 @@ impl Witness {
         let waited = |since: Instant| now.since(since.max(self.sessions.awake_since()));
         let slow = self.disk.busy_since().is_some_and(|since| waited(since) > SLOW_SAVE);
         if std::mem::replace(&mut self.disk_is_slow, slow) != slow {
-            self.files.keys().for_each(|group| self.stirred.push(*group));
+            self.groups.keys().for_each(|group| self.stirred.push(*group));
         }
     }
 
@@ -195,21 +204,22 @@ impl Witness {
             WitnessInput::Saved(saved) => {
                 for group in self.disk.handle_saved(now, saved) {
                     self.stirred.push(group);
-                    if let Some(file) = self.files.get_mut(&group).filter(|it| it.save <= saved) {
-                        file.shown = None;
+                    if let Some(state) = self.groups.get_mut(&group).filter(|it| it.save <= saved) {
+                        state.shown = None;
                     }
                 }
             }
             WitnessInput::WallTime(wall) => self.wall = wall,
             WitnessInput::Promote(group, promotion) => {
-                let promote = |case: &mut Case, it: &Circumstances| case.promote(promotion, it);
-                let verdict = self.consider(group, Patience::Fresh, promote);
+                let promote =
+                    |proposer: &mut Proposer, it: &StepContext| proposer.promote(promotion, it);
+                let verdict = self.consider(group, Timeout::None, promote);
                 let verdict = verdict.unwrap_or(Err(PromotionRefused::UnknownGroup));
                 self.disk.outputs.push(WitnessOutput::Promotion(group, verdict));
                 self.stirred.push(group);
             }
             WitnessInput::DeleteGroup(group) => {
-                if self.files.swap_remove(&group).is_some() {
+                if self.groups.swap_remove(&group).is_some() {
                     self.disk.save(now, group, None);
                     self.changed.insert(group);
                 }
@@ -220,55 +230,64 @@ impl Witness {
     fn consider<T>(
         &mut self,
         group: GroupId,
-        patience: Patience,
-        act: impl FnOnce(&mut Case, &Circumstances) -> T,
+        timeout: Timeout,
+        act: impl FnOnce(&mut Proposer, &StepContext) -> T,
     ) -> Option<T> {
         let connected = &|node| self.sessions.is_up(Peer::Node(node));
         let (witness, nonce, wall) = (self.id, self.dice.narrow(), self.wall);
-        let File { case, docket, .. } = &mut **self.files.get_mut(&group)?;
-        let vouchers = &|node| docket.as_ref()?.reach(node);
-        Some(act(case, &Circumstances { witness, nonce, wall, connected, vouchers, patience }))
+        let GroupState { proposer, group_record, .. } = &mut **self.groups.get_mut(&group)?;
+        let watermarks = &|node| group_record.as_ref()?.log_point(node);
+        Some(act(proposer, &StepContext { witness, nonce, wall, connected, watermarks, timeout }))
     }
 
     fn advance(&mut self, now: Instant, group: GroupId) -> Option<()> {
-        self.files.get_mut(&group)?.case.hold_admissions(self.disk_is_slow);
-        let patience = self.files.get(&group)?.patience(now, self.sessions.awake_since());
+        self.groups.get_mut(&group)?.proposer.hold_admissions(self.disk_is_slow);
+        let timeout = self.groups.get(&group)?.timeout(now, self.sessions.awake_since());
         if sabotage::active(Bug::JoinerClaims) {
-            self.consider(group, patience, |case, circumstances| {
-                let survivor = case.in_force()?.sole_site().filter(|_| case.awaited().is_none())?;
-                let (site, known) = (survivor.other(), Era::default());
-                case.promote(
-                    Promotion { site, known, accept_older: false, emptied: Vec::new() },
-                    circumstances,
-                )
-                .ok()
+            self.consider(group, timeout, |proposer, context| {
+                let survivor = proposer
+                    .active_config()?
+                    .sole_site()
+                    .filter(|_| proposer.awaited().is_none())?;
+                let (site, known) = (survivor.other(), Timeline::default());
+                proposer
+                    .promote(
+                        Promotion { site, known, accept_older: false, emptied: Vec::new() },
+                        context,
+                    )
+                    .ok()
             });
         }
-        let rule = self.consider(group, patience, Case::deliberate)?;
-        let file = self.files.get_mut(&group)?;
-        match file.time(now, self.sessions.awake_since()) {
+        let rule = self.consider(group, timeout, Proposer::step)?;
+        let state = self.groups.get_mut(&group)?;
+        match state.time(now, self.sessions.awake_since()) {
             Some(alarm) => self.alarms.set(group, alarm),
             None => self.alarms.cancel(group),
         }
-        self.file_docket(now, group, rule);
-        let file = self.files.get_mut(&group)?;
-        match file.shown {
-            None => file.announce(group, &mut self.sessions),
-            Some(_) if self.disk_is_slow => file.step_aside(group, &mut self.sessions),
+        self.save_group_record(now, group, rule);
+        let state = self.groups.get_mut(&group)?;
+        match state.shown {
+            None => state.announce(group, &mut self.sessions),
+            Some(_) if self.disk_is_slow => state.step_aside(group, &mut self.sessions),
             Some(_) => {}
         }
         Some(())
     }
 
-    /// Saves whatever the case has learnt or decided, and holds its rulings until that is durable.
-    fn file_docket(&mut self, now: Instant, group: GroupId, rule: Option<Rule>) -> Option<()> {
-        let file = self.files.get_mut(&group)?;
-        let docket = Docket::updated(file.docket.as_ref(), &file.case)?;
-        let config = docket.in_force().clone();
+    /// Saves whatever the case has learnt or decided, and holds its announcements until that is durable.
+    fn save_group_record(
+        &mut self,
+        now: Instant,
+        group: GroupId,
+        rule: Option<Rule>,
+    ) -> Option<()> {
+        let state = self.groups.get_mut(&group)?;
+        let group_record = GroupRecord::updated(state.group_record.as_ref(), &state.proposer)?;
+        let config = group_record.active_config().clone();
         let news = rule.map(|rule| Arbitration { group, at: self.wall, config, rule });
-        file.save = self.disk.save_ruling(now, group, docket.clone(), news);
-        let replaced = file.docket.replace(docket);
-        file.shown.get_or_insert(replaced);
+        state.save = self.disk.save_announcement(now, group, group_record.clone(), news);
+        let replaced = state.group_record.replace(group_record);
+        state.shown.get_or_insert(replaced);
         Some(())
     }
 }

@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
-use super::{Docket, SaveId, WitnessOutput};
+use super::{GroupRecord, SaveId, WitnessOutput};
 use crate::ids::GroupId;
 use crate::status::Arbitration;
 use crate::time::Instant;
 
-/// A save that a group's rulings wait for.
+/// A save that a group's announcements wait for.
 struct Held {
     save: SaveId,
     group: GroupId,
@@ -24,26 +24,26 @@ pub(super) struct Saves {
 }
 
 impl Saves {
-    pub(super) fn save(&mut self, now: Instant, group: GroupId, docket: Option<Docket>) {
+    pub(super) fn save(&mut self, now: Instant, group: GroupId, group_record: Option<GroupRecord>) {
         self.last.0 += 1;
         self.busy_since.get_or_insert(now);
-        self.outputs.push(WitnessOutput::Save(self.last, group, docket));
+        self.outputs.push(WitnessOutput::Save(self.last, group, group_record));
     }
 
-    /// Saves a docket, and tells the `news` only once it is durable.
-    pub(super) fn save_ruling(
+    /// Saves a group record, and tells the `news` only once it is durable.
+    pub(super) fn save_announcement(
         &mut self,
         now: Instant,
         group: GroupId,
-        docket: Docket,
+        group_record: GroupRecord,
         news: Option<Arbitration>,
     ) -> SaveId {
-        self.save(now, group, Some(docket));
+        self.save(now, group, Some(group_record));
         self.held.push_back(Held { save: self.last, group, news });
         self.last
     }
 
-    /// Returns the groups whose rulings were waiting.
+    /// Returns the groups whose announcements were waiting.
     pub(super) fn handle_saved(&mut self, now: Instant, saved: SaveId) -> Vec<GroupId> {
         self.busy_since = (saved < self.last).then_some(now);
         let mut groups = Vec::new();

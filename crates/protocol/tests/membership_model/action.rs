@@ -1,6 +1,6 @@
 //! Everything that can happen next. [`World::apply`] says whether it really can.
 //!
-//! Reports and rulings state a position, so an exchange is one step that carries the sender's
+//! Reports and announcements state a position, so an exchange is one step that carries the sender's
 //! present one. It may come at any moment or never, which loses and postpones messages for free.
 //! Only a message that arrives after its sender has moved on has to be held in the world.
 
@@ -22,13 +22,13 @@ pub(crate) enum Action {
         suspects: u8,
         pace: Pace,
     },
-    /// The ruling that is in flight arrives, or else the present one does.
+    /// The announcement that is in flight arrives, or else the present one does.
     Rule {
         from: WitnessId,
         to: NodeId,
         then: Sequel,
     },
-    DelayRuling {
+    DelayAnnouncement {
         from: WitnessId,
         to: NodeId,
     },
@@ -36,12 +36,12 @@ pub(crate) enum Action {
         from: NodeId,
         to: WitnessId,
     },
-    /// A member tells any witness what is in force, without turning to it.
+    /// A member tells any witness what is active, without turning to it.
     Announce {
         from: NodeId,
         to: WitnessId,
     },
-    Deliberate(WitnessId, Wait),
+    Step(WitnessId, Wait),
     Disconnect(WitnessId, NodeId),
     RestartWitness {
         witness: WitnessId,
@@ -87,21 +87,21 @@ pub(crate) enum Pace {
     Delayed,
 }
 
-/// What a node does on the strength of a ruling.
+/// What a node does on the strength of an announcement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Sequel {
     Nothing,
-    Adopt,
+    Accept,
     Seal(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum WitnessDisk {
     Intact,
-    /// With one of the configurations that have been in force, and whether it had decided yet.
+    /// With one of the configurations that have been active, and whether it had decided yet.
     Old {
         index: u8,
-        familiar: bool,
+        has_decided: bool,
     },
     Empty,
 }
@@ -126,11 +126,11 @@ pub(crate) fn all(scenario: &Scenario) -> Vec<Action> {
 
 fn of_witness(witness: WitnessId, scenario: &Scenario) -> Vec<Action> {
     let waits = [Wait::None, Wait::HeadStart, Wait::TooLong];
-    let mut actions = waits.map(|wait| Action::Deliberate(witness, wait)).to_vec();
+    let mut actions = waits.map(|wait| Action::Step(witness, wait)).to_vec();
     let indices =
-        0..=scenario.bounds.terms.saturating_mul(scenario.bounds.grants).min(OLD_DISKS_MAX);
+        0..=scenario.bounds.terms.saturating_mul(scenario.bounds.proposals).min(OLD_DISKS_MAX);
     let old = indices
-        .flat_map(|index| [false, true].map(|familiar| WitnessDisk::Old { index, familiar }));
+        .flat_map(|index| [false, true].map(|has_decided| WitnessDisk::Old { index, has_decided }));
     for disk in old.chain([WitnessDisk::Intact, WitnessDisk::Empty]) {
         let restart = |higher_nonce| Action::RestartWitness { witness, disk, higher_nonce };
         actions.extend([false, true].map(restart));
@@ -140,7 +140,7 @@ fn of_witness(witness: WitnessId, scenario: &Scenario) -> Vec<Action> {
 
 fn between(node: NodeId, witness: WitnessId, nodes: &[NodeId]) -> Vec<Action> {
     let mut actions = vec![
-        Action::DelayRuling { from: witness, to: node },
+        Action::DelayAnnouncement { from: witness, to: node },
         Action::DeliverReport { from: node, to: witness },
         Action::Announce { from: node, to: witness },
         Action::Disconnect(witness, node),
@@ -150,7 +150,7 @@ fn between(node: NodeId, witness: WitnessId, nodes: &[NodeId]) -> Vec<Action> {
         actions.extend([Pace::Prompt, Pace::Batched, Pace::Delayed].map(report));
     }
     let seals = nodes.iter().filter(|mate| **mate != node).map(|mate| Sequel::Seal(*mate));
-    let sequels = [Sequel::Nothing, Sequel::Adopt].into_iter().chain(seals);
+    let sequels = [Sequel::Nothing, Sequel::Accept].into_iter().chain(seals);
     actions.extend(sequels.map(|then| Action::Rule { from: witness, to: node, then }));
     actions
 }

@@ -64,13 +64,13 @@ pub(crate) fn violation(world: &World, scenario: &Scenario) -> Option<Violation>
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Landmark {
     Enacted(Rule),
-    /// The standby has put a configuration in force.
+    /// The standby has put a active configuration.
     StandbyRules,
-    /// Both witnesses have a grant out, and the grants share no member.
-    RivalGrants,
-    /// A copy gives up a grant that never came into force, for a later one.
-    GrantVoided,
-    /// A source has moved on after its joiner adopted the admission.
+    /// Both witnesses have a proposal out, and the proposals share no member.
+    RivalProposals,
+    /// A copy gives up a proposal that never became active, for a later one.
+    ProposalVoided,
+    /// A source has moved on after its joiner accepted the admission.
     ThawedTooSoon,
     /// A write is acknowledged by a copy that had been out.
     JoinerServes,
@@ -82,7 +82,7 @@ pub(crate) enum Landmark {
     /// Three members acknowledge a write without the fourth.
     Omission,
     Readmission,
-    /// A configuration comes into force that removes a member which had been omitted.
+    /// A configuration becomes active that removes a member which had been omitted.
     OmittedRemoved,
 }
 
@@ -95,15 +95,15 @@ pub(crate) fn landmarks(
 ) -> impl Iterator<Item = Landmark> {
     let newest = after.history.newest();
     let voided = before.nodes().zip(after.nodes()).any(|(before, after)| {
-        let adopted = [before, after].map(|node| node.allegiance().adopted.as_ref());
-        matches!(adopted, [Some(old), Some(new)] if old.id != new.id)
+        let accepted = [before, after].map(|node| node.acceptor().accepted.as_ref());
+        matches!(accepted, [Some(old), Some(new)] if old.id != new.id)
     });
-    let admitting = after.nodes().any(|node| {
-        node.allegiance().image != Image::Current && node.allegiance().adopted.is_some()
-    });
+    let admitting = after
+        .nodes()
+        .any(|node| node.acceptor().image != Image::Current && node.acceptor().accepted.is_some());
     let stale_member = after
         .members(newest)
-        .any(|node| node.is_out_of(newest) && node.allegiance().image == Image::Stale);
+        .any(|node| node.is_out_of(newest) && node.acceptor().image == Image::Stale);
     let wrote = matches!(action, Action::Write { .. });
     let joined = |config: &Config| config.admissions.iter().any(|(node, _)| config.has(*node));
     let was_omitted =
@@ -115,8 +115,8 @@ pub(crate) fn landmarks(
         (Landmark::Readmission, matches!(action, Action::Readmit(_))),
         (Landmark::OmittedRemoved, removes_omitted),
         (Landmark::StandbyRules, newest.id.term.witness.0 == 1),
-        (Landmark::RivalGrants, has_rival_grants(after)),
-        (Landmark::GrantVoided, voided),
+        (Landmark::RivalProposals, has_rival_proposals(after)),
+        (Landmark::ProposalVoided, voided),
         (Landmark::ThawedTooSoon, matches!(action, Action::Thaw(_)) && admitting),
         (Landmark::JoinerServes, wrote && joined(newest)),
         (Landmark::UnderdogServes, wrote && !newest.has_site(newest.prefer)),
@@ -127,11 +127,12 @@ pub(crate) fn landmarks(
     passed.chain(enacted.map(Landmark::Enacted))
 }
 
-fn has_rival_grants(world: &World) -> bool {
-    let [Some(first), Some(second)] = world.witnesses.each_ref().map(|it| it.ruling(NodeId(0)))
+fn has_rival_proposals(world: &World) -> bool {
+    let [Some(first), Some(second)] =
+        world.witnesses.each_ref().map(|it| it.announcement(NodeId(0)))
     else {
         return false;
     };
-    let grants = first.grant.as_ref().zip(second.grant.as_ref());
-    grants.is_some_and(|(ours, theirs)| ours.members.iter().all(|seat| !theirs.has(seat.node)))
+    let proposals = first.proposal.as_ref().zip(second.proposal.as_ref());
+    proposals.is_some_and(|(ours, theirs)| ours.members.iter().all(|seat| !theirs.has(seat.node)))
 }

@@ -1,7 +1,7 @@
-//! The reports and rulings that have been delayed.
+//! The reports and announcements that have been delayed.
 
 use twinsite_protocol::ids::{NodeId, WitnessId};
-use twinsite_protocol::membership::{Report, Ruling};
+use twinsite_protocol::membership::{Announcement, Report};
 
 use crate::scenario::NODES_MAX;
 use crate::shared::Shared;
@@ -10,7 +10,7 @@ use crate::shared::Shared;
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub(crate) struct InFlight {
     reports: [[Option<Shared<Report>>; NODES_MAX]; 2],
-    rulings: [[Option<Shared<Ruling>>; NODES_MAX]; 2],
+    announcements: [[Option<Shared<Announcement>>; NODES_MAX]; 2],
 }
 
 impl Shared<InFlight> {
@@ -18,8 +18,12 @@ impl Shared<InFlight> {
         self.reports[usize::from(witness.0)][node.0 as usize].clone()
     }
 
-    pub(crate) fn ruling(&self, witness: WitnessId, node: NodeId) -> Option<Shared<Ruling>> {
-        self.rulings[usize::from(witness.0)][node.0 as usize].clone()
+    pub(crate) fn announcement(
+        &self,
+        witness: WitnessId,
+        node: NodeId,
+    ) -> Option<Shared<Announcement>> {
+        self.announcements[usize::from(witness.0)][node.0 as usize].clone()
     }
 
     pub(crate) fn with_report(
@@ -31,13 +35,13 @@ impl Shared<InFlight> {
         self.with(|it| it.reports[usize::from(witness.0)][node.0 as usize] = new)
     }
 
-    pub(crate) fn with_ruling(
+    pub(crate) fn with_announcement(
         &self,
         witness: WitnessId,
         node: NodeId,
-        new: Option<Shared<Ruling>>,
+        new: Option<Shared<Announcement>>,
     ) -> Self {
-        self.with(|it| it.rulings[usize::from(witness.0)][node.0 as usize] = new)
+        self.with(|it| it.announcements[usize::from(witness.0)][node.0 as usize] = new)
     }
 
     pub(crate) fn without_reports_to(&self, witness: WitnessId) -> Self {

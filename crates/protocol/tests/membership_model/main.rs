@@ -1,8 +1,8 @@
 //! Every interleaving of the real membership code, within small bounds.
 //!
-//! [`Case`] and [`Allegiance`] are the real ones. Around them, data is reduced to whether a copy
+//! [`Proposer`] and [`Acceptor`] are the real ones. Around them, data is reduced to whether a copy
 //! holds every acknowledged write, timers may fire at any moment, and leases are taken to do their
-//! job: once a member has adopted a grant, its old configuration acknowledges nothing.
+//! job: once a member has accepted a proposal, its old configuration acknowledges nothing.
 //! journal/checking-membership.md says what that leaves out, and has the results for larger bounds:
 //!
 //! ```text
@@ -10,8 +10,8 @@
 //!     -- --nocapture --exact a_standby_takes_over
 //! ```
 //!
-//! [`Case`]: twinsite_protocol::membership::Case
-//! [`Allegiance`]: twinsite_protocol::membership::Allegiance
+//! [`Proposer`]: twinsite_protocol::membership::Case
+//! [`Acceptor`]: twinsite_protocol::membership::Acceptor
 
 mod action;
 mod check;
@@ -69,7 +69,7 @@ fn fails(scenario: Scenario, expected: Violation) {
 #[test]
 fn a_group_is_founded_split_and_joined() {
     is_safe(
-        Scenario::new(PAIR, 1, Founded, "terms=1 polls=2 grants=3 seals=2"),
+        Scenario::new(PAIR, 1, Founded, "terms=1 health_checks=2 proposals=3 seals=2"),
         &[Enacted(Preference), Enacted(Silence), UnderdogServes, ThawedTooSoon, JoinerServes],
     );
 }
@@ -77,31 +77,36 @@ fn a_group_is_founded_split_and_joined() {
 #[test]
 fn messages_are_late_or_lost() {
     is_safe(
-        Scenario::new(PAIR, 1, Serving, "terms=1 polls=2 grants=2 seals=1 delays=1 cuts=1"),
-        &[GrantVoided, Enacted(Reissue), ThawedTooSoon, Enacted(Admission)],
+        Scenario::new(
+            PAIR,
+            1,
+            Serving,
+            "terms=1 health_checks=2 proposals=2 seals=1 delays=1 cuts=1",
+        ),
+        &[ProposalVoided, Enacted(Reissue), ThawedTooSoon, Enacted(Admission)],
     );
 }
 
 #[test]
 fn the_witness_restarts_with_any_disk() {
     is_safe(
-        Scenario::new(PAIR, 1, Serving, "terms=3 polls=1 grants=2 seals=1 amnesias=2"),
-        &[Enacted(Inherited), GrantVoided, JoinerServes],
+        Scenario::new(PAIR, 1, Serving, "terms=3 health_checks=1 proposals=2 seals=1 amnesias=2"),
+        &[Enacted(Inherited), ProposalVoided, JoinerServes],
     );
 }
 
 #[test]
 fn a_standby_takes_over() {
     is_safe(
-        Scenario::new(PAIR, 2, Serving, "terms=3 polls=1 grants=1"),
-        &[StandbyRules, RivalGrants, Enacted(Inherited), UnderdogServes],
+        Scenario::new(PAIR, 2, Serving, "terms=3 health_checks=1 proposals=1"),
+        &[StandbyRules, RivalProposals, Enacted(Inherited), UnderdogServes],
     );
 }
 
 #[test]
 fn a_standby_takes_over_an_admission() {
     is_safe(
-        Scenario::new(PAIR, 2, Without(1), "terms=2 polls=1 grants=2 seals=1"),
+        Scenario::new(PAIR, 2, Without(1), "terms=2 health_checks=1 proposals=2 seals=1"),
         &[StandbyRules, Enacted(Inherited), ThawedTooSoon, JoinerServes],
     );
 }
@@ -109,15 +114,15 @@ fn a_standby_takes_over_an_admission() {
 #[test]
 fn a_node_restarts() {
     is_safe(
-        Scenario::new(PAIR, 1, Serving, "terms=1 polls=2 grants=2 seals=1 restarts=1"),
-        &[Enacted(Unfit), Enacted(Admission), GrantVoided],
+        Scenario::new(PAIR, 1, Serving, "terms=1 health_checks=2 proposals=2 seals=1 restarts=1"),
+        &[Enacted(Unfit), Enacted(Admission), ProposalVoided],
     );
 }
 
 #[test]
 fn a_node_hands_over() {
     is_safe(
-        Scenario::new(PAIR, 1, Serving, "terms=1 polls=1 grants=2 seals=1 departures=2"),
+        Scenario::new(PAIR, 1, Serving, "terms=1 health_checks=1 proposals=2 seals=1 departures=2"),
         &[Enacted(Handover), UnderdogServes],
     );
 }
@@ -125,7 +130,12 @@ fn a_node_hands_over() {
 #[test]
 fn a_node_returns_with_an_empty_disk() {
     is_safe(
-        Scenario::new(PAIR, 1, Serving, "terms=2 polls=1 grants=2 seals=1 wipes=1 reboots=1"),
+        Scenario::new(
+            PAIR,
+            1,
+            Serving,
+            "terms=2 health_checks=1 proposals=2 seals=1 wipes=1 reboots=1",
+        ),
         &[Enacted(Unfit), Enacted(Inherited), JoinerServes],
     );
 }
@@ -133,26 +143,26 @@ fn a_node_returns_with_an_empty_disk() {
 #[test]
 fn a_node_returns_with_an_old_disk() {
     is_safe(
-        Scenario::new(PAIR, 1, Serving, "terms=1 polls=2 grants=2 seals=1 rollbacks=1"),
+        Scenario::new(PAIR, 1, Serving, "terms=1 health_checks=2 proposals=2 seals=1 rollbacks=1"),
         &[RollbackFound, RollbackMended, Enacted(Unfit), JoinerServes],
     );
 }
 
 #[test]
 fn a_node_and_the_witness_both_lose_their_disks() {
-    let bounds = "terms=2 polls=1 grants=1 rollbacks=1 amnesias=1";
+    let bounds = "terms=2 health_checks=1 proposals=1 rollbacks=1 amnesias=1";
     is_safe(
         Scenario { spares_lone_member: true, ..Scenario::new(PAIR, 1, Serving, bounds) },
         &[RollbackMended, Enacted(Inherited)],
     );
 }
 
-/// Only the joiner and the witness knew that the admission was in force. The source had adopted it,
+/// Only the joiner and the witness knew that the admission was active. The source had accepted it,
 /// so it served nobody meanwhile.
 #[test]
 fn a_joiner_and_the_witness_that_both_forget_an_admission_drop_it_harmlessly() {
     for loss in ["wipes=1", "rollbacks=1"] {
-        let bounds = format!("terms=2 polls=1 grants=2 seals=1 amnesias=1 {loss}");
+        let bounds = format!("terms=2 health_checks=1 proposals=2 seals=1 amnesias=1 {loss}");
         let scenario =
             Scenario { spares_lone_member: true, ..Scenario::new(PAIR, 1, Serving, &bounds) };
         fails(scenario, Violation::Fork);
@@ -163,7 +173,7 @@ fn a_joiner_and_the_witness_that_both_forget_an_admission_drop_it_harmlessly() {
 #[test]
 fn three_nodes_fall_out() {
     is_safe(
-        Scenario::new(TWO_IN_A, 1, Serving, "terms=1 polls=1 grants=1"),
+        Scenario::new(TWO_IN_A, 1, Serving, "terms=1 health_checks=1 proposals=1"),
         &[Enacted(LocalCut), Enacted(Preference), UnderdogServes],
     );
 }
@@ -171,7 +181,7 @@ fn three_nodes_fall_out() {
 #[test]
 fn a_third_node_joins() {
     is_safe(
-        Scenario::new(TWO_IN_B, 1, Without(1), "terms=1 polls=2 grants=2 seals=1"),
+        Scenario::new(TWO_IN_B, 1, Without(1), "terms=1 health_checks=2 proposals=2 seals=1"),
         &[Enacted(Admission), ThawedTooSoon, UnderdogServes],
     );
 }
@@ -179,7 +189,7 @@ fn a_third_node_joins() {
 #[test]
 fn two_nodes_join_at_once() {
     is_safe(
-        Scenario::new(TWO_IN_B, 1, Without(2), "terms=1 polls=2 grants=2 seals=2"),
+        Scenario::new(TWO_IN_B, 1, Without(2), "terms=1 health_checks=2 proposals=2 seals=2"),
         &[Enacted(Admission), ThawedTooSoon],
     );
 }
@@ -187,7 +197,7 @@ fn two_nodes_join_at_once() {
 #[test]
 fn a_standby_takes_over_two_of_three_nodes() {
     is_safe(
-        Scenario::new(TWO_IN_A, 2, Without(1), "terms=2 polls=1 grants=1"),
+        Scenario::new(TWO_IN_A, 2, Without(1), "terms=2 health_checks=1 proposals=1"),
         &[StandbyRules, Enacted(LocalCut)],
     );
 }
@@ -195,7 +205,7 @@ fn a_standby_takes_over_two_of_three_nodes() {
 /// Nobody within reach knows of the newest configuration, so an older one carries on.
 #[test]
 fn the_only_members_old_disk_deceives_a_witness_that_knows_no_better() {
-    let bounds = "terms=2 polls=1 grants=1 rollbacks=1 amnesias=1";
+    let bounds = "terms=2 health_checks=1 proposals=1 rollbacks=1 amnesias=1";
     fails(Scenario::new(PAIR, 1, Serving, bounds), Violation::TwoWinners);
 }
 
@@ -209,37 +219,41 @@ mod without_a_rule {
 
     #[test]
     #[cfg(debug_assertions)]
-    fn a_term_decides_without_every_oath() {
-        let flaw = Flaw::Planted(twinsite_protocol::sabotage::Bug::SkipOaths);
-        fails(with(flaw, 2, Serving, "terms=2 polls=1 grants=1"), Violation::Fork);
+    fn a_term_decides_without_every_promise() {
+        let flaw = Flaw::Planted(twinsite_protocol::sabotage::Bug::SkipPromises);
+        fails(with(flaw, 2, Serving, "terms=2 health_checks=1 proposals=1"), Violation::Fork);
     }
 
     #[test]
-    fn a_copy_adopts_from_an_older_term() {
-        fails(with(Flaw::FollowOlderTerm, 2, Serving, "terms=2 polls=1 grants=1"), Violation::Fork);
+    fn a_copy_accepts_from_an_older_term() {
+        fails(
+            with(Flaw::FollowOlderTerm, 2, Serving, "terms=2 health_checks=1 proposals=1"),
+            Violation::Fork,
+        );
     }
 
     #[test]
-    fn a_member_serves_on_after_adopting() {
-        let scenario = with(Flaw::ServeAfterAdopting, 1, Serving, "terms=1 polls=1 grants=1");
+    fn a_member_serves_on_after_accepting() {
+        let scenario =
+            with(Flaw::ServeAfterAccepting, 1, Serving, "terms=1 health_checks=1 proposals=1");
         fails(scenario, Violation::TwoWinners);
     }
 
     #[test]
     fn a_source_admits_without_standing_still() {
-        let bounds = "terms=1 polls=1 grants=2 seals=1";
+        let bounds = "terms=1 health_checks=1 proposals=2 seals=1";
         fails(with(Flaw::AdmitAfterThaw, 1, Without(1), bounds), Violation::LostWrite);
     }
 
     #[test]
     fn a_restarted_node_does_not_wait_for_a_witness() {
-        let bounds = "terms=1 polls=1 grants=1 rollbacks=1";
+        let bounds = "terms=1 health_checks=1 proposals=1 rollbacks=1";
         fails(with(Flaw::ServeUnconfirmed, 1, Serving, bounds), Violation::TwoWinners);
     }
 
     #[test]
     fn a_restarted_node_trusts_its_own_disk() {
-        let bounds = "terms=1 polls=1 grants=1 rollbacks=1";
+        let bounds = "terms=1 health_checks=1 proposals=1 rollbacks=1";
         fails(with(Flaw::TrustOwnDisk, 1, Serving, bounds), Violation::LostWrite);
     }
 }

@@ -1,14 +1,14 @@
-//! A copy: the real [`Allegiance`], inside a small stand-in for `node::replica`.
+//! A copy: the real [`Acceptor`], inside a small stand-in for `node::replica`.
 //!
 //! Where the replica waits for a timer or a log, this one may go ahead at any moment or never.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use twinsite_protocol::config::{Config, Seal};
-use twinsite_protocol::ids::{Boot, NodeId};
+use twinsite_protocol::ids::{Incarnation, NodeId};
 use twinsite_protocol::layout::Seat;
 use twinsite_protocol::membership::{
-    Allegiance, Fitness, Image, Omissions, Pledge, Poll, Report, Ruling,
+    Acceptor, AcceptorStep, Announcement, Fitness, HealthCheck, Image, Omissions, Report,
 };
 use twinsite_protocol::sabotage::Bug;
 
@@ -20,7 +20,7 @@ pub(crate) const PAST_MAX: u8 = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Disk {
-    allegiance: Allegiance,
+    acceptor: Acceptor,
     /// Whether the image holds every acknowledged write.
     complete: bool,
     /// Whether it would with the staged layer.
@@ -35,7 +35,7 @@ pub(crate) struct Node {
     seat: Seat,
     flaw: Option<Flaw>,
     has_standby: bool,
-    voucher_lags: bool,
+    watermark_lags: bool,
     disk: Disk,
     /// What the disk may be rolled back to.
     backup: Option<Disk>,
@@ -47,18 +47,18 @@ pub(crate) struct Node {
 /// What a restart forgets.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Run {
-    boot: Boot,
+    incarnation: Incarnation,
     trusted: bool,
     confirmed: bool,
     witness_has_decided: bool,
     reconnected: BTreeSet<NodeId>,
-    /// The mates that it has heard while they had no grant adopted.
+    /// The mates that it has heard while they had no proposal accepted.
     heard_unbound: BTreeSet<NodeId>,
-    /// Whether a witness's voucher has shown that its log is too short.
+    /// Whether a witness's watermark has shown that its log is too short.
     doubtful: bool,
     departing: bool,
-    answered: Poll,
-    met: BTreeMap<NodeId, Boot>,
+    answered: HealthCheck,
+    met: BTreeMap<NodeId, Incarnation>,
     /// As a joiner: whether the seal on its disk dates from this run.
     sealed: bool,
     /// As a source: the seals that it has stood still for.
@@ -75,8 +75,8 @@ pub(crate) enum NodeDisk {
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) enum Input {
-    Ruling(Shared<Ruling>),
-    Adopt(Shared<Ruling>),
+    Announcement(Shared<Announcement>),
+    Accept(Shared<Announcement>),
     Standing(Shared<Node>),
     Doubt,
     Trust,
@@ -119,8 +119,8 @@ impl Shared<Node> {
 }
 
 impl Run {
-    fn new(boot: Boot) -> Run {
-        Run { boot, ..Run::default() }
+    fn new(incarnation: Incarnation) -> Run {
+        Run { incarnation, ..Run::default() }
     }
 }
 
@@ -130,11 +130,11 @@ impl Node {
             seat,
             flaw: scenario.flaw,
             has_standby: scenario.witnesses > 1,
-            voucher_lags: scenario.voucher_lags,
-            disk: Disk::new(Allegiance::founder(seat.node, first.clone())),
+            watermark_lags: scenario.watermark_lags,
+            disk: Disk::new(Acceptor::founder(seat.node, first.clone())),
             backup: None,
             past: None,
-            run: Run::new(Boot(0)),
+            run: Run::new(Incarnation(0)),
         }
     }
 
@@ -142,8 +142,8 @@ impl Node {
         self.seat.node
     }
 
-    pub(crate) fn allegiance(&self) -> &Allegiance {
-        &self.disk.allegiance
+    pub(crate) fn acceptor(&self) -> &Acceptor {
+        &self.disk.acceptor
     }
 
     pub(crate) fn is_complete(&self) -> bool {
@@ -165,7 +165,7 @@ impl Node {
     }
 
     pub(crate) fn is_trusted(&self) -> bool {
-        self.run.trusted && self.allegiance().image == Image::Current
+        self.run.trusted && self.acceptor().image == Image::Current
     }
 
     pub(crate) fn is_doubtful(&self) -> bool {
@@ -180,18 +180,18 @@ impl Node {
         self.backup.is_some()
     }
 
-    pub(crate) fn backup(&self) -> Option<&Allegiance> {
-        self.backup.as_ref().map(|disk| &disk.allegiance)
+    pub(crate) fn backup(&self) -> Option<&Acceptor> {
+        self.backup.as_ref().map(|disk| &disk.acceptor)
     }
 
     pub(crate) fn has_met(&self, mate: &Node) -> bool {
-        mate.id() == self.id() || self.run.met.get(&mate.id()) == Some(&mate.run.boot)
+        mate.id() == self.id() || self.run.met.get(&mate.id()) == Some(&mate.run.incarnation)
     }
 
     /// The configuration that it tells its mates it is a member of.
     pub(crate) fn stance(&self) -> Option<&Config> {
         let confirmed = self.run.confirmed || self.has(Flaw::ServeUnconfirmed);
-        self.allegiance().membership().filter(|_| confirmed)
+        self.acceptor().membership().filter(|_| confirmed)
     }
 
     pub(crate) fn is_member_of(&self, config: &Config) -> bool {
@@ -199,13 +199,13 @@ impl Node {
     }
 
     pub(crate) fn is_out_of(&self, config: &Config) -> bool {
-        let known = self.allegiance().in_force.as_ref().is_some_and(|ours| ours.id == config.id);
-        known && self.allegiance().image != Image::Current
+        let known = self.acceptor().active_config.as_ref().is_some_and(|ours| ours.id == config.id);
+        known && self.acceptor().image != Image::Current
     }
 
     /// Whether it would take part in a view. This is all that is left of the leases.
     pub(crate) fn is_ready_in(&self, config: &Config) -> bool {
-        let changing = self.allegiance().adopted.is_some() && !self.has(Flaw::ServeAfterAdopting);
+        let changing = self.acceptor().accepted.is_some() && !self.has(Flaw::ServeAfterAccepting);
         self.is_member_of(config) && !changing && !self.is_frozen()
     }
 
@@ -216,8 +216,7 @@ impl Node {
 
     /// The absent copies that it is fit to catch up.
     pub(crate) fn joiners(&self) -> impl Iterator<Item = NodeId> {
-        let fit =
-            self.is_trusted() && self.allegiance().adopted.is_none() && !self.may_be_omitted();
+        let fit = self.is_trusted() && self.acceptor().accepted.is_none() && !self.may_be_omitted();
         self.stance().filter(|_| fit).into_iter().flat_map(|config| {
             let ours = |seat: &&Seat| config.source_of(**seat) == Some(self.id());
             config.absent.iter().filter(ours).map(|seat| seat.node)
@@ -228,9 +227,9 @@ impl Node {
         self.run.seals.contains_key(&joiner)
     }
 
-    /// Whether it is bound to listen to `ruling`, once it has heard it.
-    pub(crate) fn heeds(&self, ruling: &Ruling) -> bool {
-        self.allegiance().sworn == Some(ruling.term)
+    /// Whether it is bound to listen to `announcement`, once it has heard it.
+    pub(crate) fn heeds(&self, announcement: &Announcement) -> bool {
+        self.acceptor().promised == Some(announcement.term)
     }
 
     pub(crate) fn has(&self, flaw: Flaw) -> bool {
@@ -248,15 +247,15 @@ impl Node {
     }
 
     fn testify(&self, suspects: u8) -> Report {
-        let Allegiance { sworn, in_force, adopted, image, .. } = self.allegiance().clone();
-        let members = self.allegiance().membership().into_iter().flat_map(|it| &it.members);
+        let Acceptor { promised, active_config, accepted, image, .. } = self.acceptor().clone();
+        let members = self.acceptor().membership().into_iter().flat_map(|it| &it.members);
         let mates = members.map(|seat| seat.node).filter(|node| *node != self.id());
         Report {
             seat: self.seat,
-            boot: self.run.boot,
-            sworn,
-            in_force,
-            adopted,
+            incarnation: self.run.incarnation,
+            promised,
+            active_config,
+            accepted,
             fitness: match image {
                 Image::Blank => Fitness::Blank,
                 Image::Stale => Fitness::Stale,
@@ -264,7 +263,7 @@ impl Node {
                 Image::Current => Fitness::Unvouched,
             },
             damaged: false,
-            reach: Default::default(),
+            log_point: Default::default(),
             sealed: None,
             answered: self.run.answered,
             suspects: mates.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),
@@ -275,36 +274,36 @@ impl Node {
             joiners: self.joiners().map(|it| (it, self.run.seals.get(&it).copied())).collect(),
             backlog: None,
             departing: self.run.departing,
-            harmless: false,
-            wish: None,
+            clean_exit: false,
+            target: None,
         }
     }
 
     fn handle(&mut self, input: &Input) {
         let before = self.disk.clone();
         match input {
-            Input::Ruling(ruling) => self.hear_ruling(ruling),
-            Input::Adopt(ruling) => self.follow_grant(ruling),
+            Input::Announcement(announcement) => self.hear_announcement(announcement),
+            Input::Accept(announcement) => self.follow_proposal(announcement),
             Input::Standing(mate) => self.hear_standing(mate),
-            Input::Doubt => self.run.doubtful = !self.voucher_lags,
+            Input::Doubt => self.run.doubtful = !self.watermark_lags,
             Input::Trust => self.run.trusted = true,
             Input::Confirm => self.run.confirmed = true,
             Input::Reconnected(mate) => _ = self.run.reconnected.insert(*mate),
             Input::HeardUnbound(mate) => _ = self.run.heard_unbound.insert(*mate),
             Input::CatchUp(mate) => self.take_log_of(mate),
             Input::Readmit(source) => {
-                self.pledge(Pledge::Readmit);
+                self.persist(AcceptorStep::Readmit);
                 self.take_log_of(source);
                 self.disk.omitted.clear();
                 (self.run.confirmed, self.run.trusted) = (true, false);
             }
             Input::Omit(member) => _ = self.disk.omitted.insert(*member),
             Input::SetQuorum { may_omit } => self.disk.may_be_omitted = *may_omit,
-            Input::Resign => self.pledge(Pledge::Resign),
+            Input::Resign => self.persist(AcceptorStep::Resign),
             Input::Freeze(joiner, seal) => _ = self.run.seals.insert(*joiner, *seal),
             Input::Thaw => self.run.seals.clear(),
             Input::Seal(seal, complete) => {
-                self.disk.allegiance.seal = Some(*seal);
+                self.disk.acceptor.seal = Some(*seal);
                 (self.disk.staged_complete, self.run.sealed) = (*complete, true);
             }
             Input::Write(included) => {
@@ -336,81 +335,86 @@ impl Node {
         self.disk.omitted.extend(mate.disk.omitted.iter().filter(|it| **it != self.seat.node));
     }
 
-    fn pledge(&mut self, pledge: Pledge) {
-        match pledge {
-            Pledge::Swear(term) => {
-                self.run.answered = Poll(0);
-                if self.allegiance().sworn.is_none_or(|last| last.witness != term.witness) {
+    fn persist(&mut self, step: AcceptorStep) {
+        match step {
+            AcceptorStep::Promise(term) => {
+                self.run.answered = HealthCheck(0);
+                if self.acceptor().promised.is_none_or(|last| last.witness != term.witness) {
                     self.run.witness_has_decided = false;
                 }
             }
             _ => self.run.seals.clear(),
         }
-        self.disk.allegiance.apply(&pledge);
+        self.disk.acceptor.apply(&step);
     }
 
-    /// As `Petition::hear`.
-    fn hear_ruling(&mut self, ruling: &Ruling) {
-        let lapse = self.has(Flaw::FollowOlderTerm) && !self.heeds(ruling);
-        if let Some(oath) = self.allegiance().swear(ruling) {
-            self.pledge(oath);
+    /// As `ProposerClient::hear`.
+    fn hear_announcement(&mut self, announcement: &Announcement) {
+        let lapse = self.has(Flaw::FollowOlderTerm) && !self.heeds(announcement);
+        if let Some(promise) = self.acceptor().promise(announcement) {
+            self.persist(promise);
         } else if lapse {
-            self.pledge(Pledge::Swear(ruling.term));
+            self.persist(AcceptorStep::Promise(announcement.term));
         }
-        if self.heeds(ruling) {
-            self.run.confirmed |= ruling.decides;
+        if self.heeds(announcement) {
+            self.run.confirmed |= announcement.decides;
             // Only a term that may miss a member asks about this.
-            let has_four = ruling.in_force.as_ref().is_some_and(|it| it.seats().count() == 4);
-            self.run.witness_has_decided |= ruling.decides && has_four;
-            if ruling.poll > self.run.answered {
-                self.run.answered = ruling.poll;
+            let has_four =
+                announcement.active_config.as_ref().is_some_and(|it| it.seats().count() == 4);
+            self.run.witness_has_decided |= announcement.decides && has_four;
+            if announcement.health_check > self.run.answered {
+                self.run.answered = announcement.health_check;
                 self.run.reconnected.clear();
             }
-            ruling.in_force.iter().for_each(|config| self.learn(config));
+            announcement.active_config.iter().for_each(|config| self.learn(config));
         }
     }
 
     /// As `Replica::learn` and `Copy::come_under`.
     fn learn(&mut self, config: &Config) {
-        let Some(pledge) = self.allegiance().learn(config) else { return };
-        let admitted = self.allegiance().is_admitted_by(config);
-        if self.allegiance().image != Image::Current {
+        let Some(step) = self.acceptor().learn(config) else { return };
+        let admitted = self.acceptor().is_admitted_by(config);
+        if self.acceptor().image != Image::Current {
             self.run.trusted = admitted && self.run.sealed;
         }
         if admitted {
             self.disk.complete = std::mem::take(&mut self.disk.staged_complete);
             self.run.sealed = false;
         }
-        self.pledge(pledge);
+        self.persist(step);
         self.disk.omitted.clear();
         self.disk.may_be_omitted &= config.has_two_a_site(self.seat.shard) && !admitted;
     }
 
-    /// As `Replica::follow_grant`.
-    fn follow_grant(&mut self, ruling: &Ruling) {
-        let grant = self.allegiance().grant_to_adopt(ruling);
-        let Some((grant, base)) = grant.zip(self.allegiance().in_force.as_ref()) else { return };
+    /// As `Replica::follow_proposal`.
+    fn follow_proposal(&mut self, announcement: &Announcement) {
+        let proposal = self.acceptor().proposal_to_accept(announcement);
+        let Some((proposal, base)) = proposal.zip(self.acceptor().active_config.as_ref()) else {
+            return;
+        };
         let stood_still = (base.absent.iter())
-            .filter(|seat| grant.has(seat.node) && base.source_of(**seat) == Some(self.id()))
-            .all(|seat| self.run.seals.get(&seat.node).copied() == grant.admission_of(seat.node));
-        let is_allowed = self.omissions().allow(base, grant, self.seat.shard);
+            .filter(|seat| proposal.has(seat.node) && base.source_of(**seat) == Some(self.id()))
+            .all(|seat| {
+                self.run.seals.get(&seat.node).copied() == proposal.admission_of(seat.node)
+            });
+        let is_allowed = self.omissions().allow(base, proposal, self.seat.shard);
         if is_allowed && (stood_still || self.has(Flaw::AdmitAfterThaw)) {
-            self.pledge(Pledge::Adopt(grant.clone()));
+            self.persist(AcceptorStep::Accept(proposal.clone()));
         }
     }
 
     /// As `Replica::handle_standing`, `forget_omissions`, and `seek_trust` when one mate is enough.
     fn hear_standing(&mut self, mate: &Node) {
-        mate.allegiance().in_force.iter().for_each(|config| self.learn(config));
-        let unvouched = self.allegiance().membership().is_some() && !self.run.trusted;
-        if let Some(term) = mate.allegiance().sworn
-            && Some(term) > self.allegiance().sworn
+        mate.acceptor().active_config.iter().for_each(|config| self.learn(config));
+        let unvouched = self.acceptor().membership().is_some() && !self.run.trusted;
+        if let Some(term) = mate.acceptor().promised
+            && Some(term) > self.acceptor().promised
             && unvouched
         {
-            self.pledge(Pledge::Swear(term));
+            self.persist(AcceptorStep::Promise(term));
         }
         if mate.stance().is_some() {
-            self.run.met.insert(mate.id(), mate.run.boot);
+            self.run.met.insert(mate.id(), mate.run.incarnation);
         }
         let fellow = self.stance().is_some_and(|config| mate.is_member_of(config));
         let credible = (!mate.may_be_omitted() && (mate.run.trusted || !self.may_be_omitted()))
@@ -425,18 +429,18 @@ impl Node {
         match disk {
             NodeDisk::Intact => {}
             NodeDisk::Old => self.disk = self.backup.take().expect("a backup was made"),
-            NodeDisk::Empty => self.disk = Disk::new(Allegiance::blank(self.id())),
+            NodeDisk::Empty => self.disk = Disk::new(Acceptor::blank(self.id())),
         }
-        self.run = Run::new(Boot(self.run.boot.0 + 1));
+        self.run = Run::new(Incarnation(self.run.incarnation.0 + 1));
         self.run.trusted = self.has(Flaw::TrustOwnDisk);
     }
 }
 
 impl Disk {
-    fn new(allegiance: Allegiance) -> Disk {
+    fn new(acceptor: Acceptor) -> Disk {
         Disk {
-            complete: allegiance.image == Image::Current,
-            allegiance,
+            complete: acceptor.image == Image::Current,
+            acceptor,
             staged_complete: false,
             may_be_omitted: false,
             omitted: BTreeSet::new(),

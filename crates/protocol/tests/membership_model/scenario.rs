@@ -23,13 +23,13 @@ pub(crate) struct Scenario {
     pub(crate) spares_lone_member: bool,
     /// Whether the search goes on past a fork, to see what harm comes of it.
     pub(crate) overlooks_forks: bool,
-    /// Whether every log meets the witness's voucher. Otherwise an informed witness's is exact.
-    pub(crate) voucher_lags: bool,
+    /// Whether every log meets the witness's watermark. Otherwise an informed witness's is exact.
+    pub(crate) watermark_lags: bool,
     pub(crate) restriction: Option<Restriction>,
     pub(crate) flaw: Option<Flaw>,
 }
 
-/// What makes a search of four nodes small enough. Each node also answers a ruling in the same step,
+/// What makes a search of four nodes small enough. Each node also answers an announcement in the same step,
 /// and the quorum stays as it is at the start.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Restriction {
@@ -43,9 +43,9 @@ pub(crate) struct Restriction {
 pub(crate) enum Start {
     /// Nobody has spoken to anybody.
     Founded,
-    /// All are trusted members, sworn to the first witness.
+    /// All are trusted members, promised to the first witness.
     Serving,
-    /// After that the last so many nodes have been removed. This took a poll and a grant.
+    /// After that the last so many nodes have been removed. This took a health check and a proposal.
     Without(usize),
     /// After `Serving`, this history has taken place.
     After(fn(&mut Script)),
@@ -56,9 +56,9 @@ pub(crate) struct Bounds {
     /// The highest counter of a term.
     pub(crate) terms: u8,
     /// In each term.
-    pub(crate) polls: u8,
+    pub(crate) health_checks: u8,
     /// In each term.
-    pub(crate) grants: u8,
+    pub(crate) proposals: u8,
     pub(crate) budget: Budget,
 }
 
@@ -66,7 +66,7 @@ pub(crate) struct Bounds {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Budget {
     pub(crate) seals: u8,
-    /// Reports and rulings that are overtaken by events, and reports that are heard in a batch.
+    /// Reports and announcements that are overtaken by events, and reports that are heard in a batch.
     pub(crate) delays: u8,
     /// Connections that close between a running node and a running witness.
     pub(crate) cuts: u8,
@@ -87,7 +87,7 @@ pub(crate) enum Flaw {
     /// One that the real code knows of. The model's node has it too, where it stands in for that code.
     Planted(Bug),
     FollowOlderTerm,
-    ServeAfterAdopting,
+    ServeAfterAccepting,
     AdmitAfterThaw,
     ServeUnconfirmed,
     TrustOwnDisk,
@@ -103,7 +103,7 @@ impl Scenario {
             bounds,
             spares_lone_member: false,
             overlooks_forks: false,
-            voucher_lags: false,
+            watermark_lags: false,
             restriction: None,
             flaw: None,
         }
@@ -143,8 +143,8 @@ impl Bounds {
     fn named(&mut self, name: &str) -> &mut u8 {
         match name {
             "terms" => &mut self.terms,
-            "polls" => &mut self.polls,
-            "grants" => &mut self.grants,
+            "health_checks" => &mut self.health_checks,
+            "proposals" => &mut self.proposals,
             "seals" => &mut self.budget.seals,
             "delays" => &mut self.budget.delays,
             "cuts" => &mut self.budget.cuts,

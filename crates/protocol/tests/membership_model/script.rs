@@ -68,7 +68,7 @@ impl Script {
         self.each(nodes, |to| Action::Rule { from, to, then })
     }
 
-    /// The nodes swear to the witness if they can, and hear what it has in force.
+    /// The nodes promise to the witness if they can, and hear what it has in force.
     pub(crate) fn talk(&mut self, witness: WitnessId, nodes: &[u32]) -> &mut Self {
         for _ in 0..3 {
             self.report(witness, nodes, 0).rule(witness, nodes, Sequel::Nothing);
@@ -86,15 +86,17 @@ impl Script {
             .each(nodes, Action::Trust)
     }
 
-    /// The nodes complain of all the others and answer a poll, so that the witness may make a grant.
+    /// The nodes complain of all the others and answer a health check, so that the witness may make a proposal.
     pub(crate) fn complain(&mut self, witness: WitnessId, nodes: &[u32]) -> &mut Self {
         let others = !nodes.iter().map(|node| 1 << node).sum::<u8>();
         let is_granted = |script: &Script| {
-            let ruling = script.world.witnesses[usize::from(witness.0)].ruling(NodeId(0));
-            let grant = ruling.and_then(|ruling| ruling.grant.clone());
-            grant.is_some_and(|it| it.members.iter().map(|it| it.node.0).eq(nodes.iter().copied()))
+            let announcement =
+                script.world.witnesses[usize::from(witness.0)].announcement(NodeId(0));
+            let proposal = announcement.and_then(|announcement| announcement.proposal.clone());
+            proposal
+                .is_some_and(|it| it.members.iter().map(|it| it.node.0).eq(nodes.iter().copied()))
         };
-        // The first round may only end an earlier poll or grant.
+        // The first round may only end an earlier health check or proposal.
         for _ in 0..2 {
             self.report(witness, nodes, others).rule(witness, nodes, Sequel::Nothing);
             if !is_granted(self.report(witness, nodes, others)) {
@@ -108,16 +110,16 @@ impl Script {
     }
 
     pub(crate) fn stop_waiting(&mut self, witness: WitnessId) -> &mut Self {
-        self.offer(Action::Deliberate(witness, Wait::TooLong))
+        self.offer(Action::Step(witness, Wait::TooLong))
     }
 
-    pub(crate) fn adopt(&mut self, witness: WitnessId, nodes: &[u32]) -> &mut Self {
-        self.rule(witness, nodes, Sequel::Adopt).report(witness, nodes, 0)
+    pub(crate) fn accept(&mut self, witness: WitnessId, nodes: &[u32]) -> &mut Self {
+        self.rule(witness, nodes, Sequel::Accept).report(witness, nodes, 0)
     }
 
     /// The nodes have all the others removed, if the witness will do that.
     pub(crate) fn go_on_with(&mut self, witness: WitnessId, nodes: &[u32]) -> &mut Self {
-        self.complain(witness, nodes).adopt(witness, nodes).talk(witness, nodes).meet(nodes)
+        self.complain(witness, nodes).accept(witness, nodes).talk(witness, nodes).meet(nodes)
     }
 
     pub(crate) fn write(&mut self) -> &mut Self {

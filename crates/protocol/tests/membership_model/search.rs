@@ -53,7 +53,7 @@ fn search(scenario: &Scenario) -> Findings {
     Findings { states: visited.len(), depth: path(&visited, next - 1).len(), ..findings }
 }
 
-/// Takes `action` if the scenario allows it. Also returns why a configuration came into force, if one did.
+/// Takes `action` if the scenario allows it. Also returns why a configuration became active, if one did.
 pub(crate) fn step(
     world: &World,
     action: Action,
@@ -80,23 +80,28 @@ pub(crate) fn step(
 }
 
 fn is_within(world: &World, bounds: Bounds) -> bool {
-    world.witnesses.iter().filter_map(|witness| witness.ruling(NodeId(0))).all(|ruling| {
-        ruling.term.counter <= bounds.terms.into()
-            && ruling.poll.0 <= bounds.polls.into()
-            && ruling.grant.as_ref().is_none_or(|grant| grant.id.epoch <= bounds.grants.into())
-    })
+    world.witnesses.iter().filter_map(|witness| witness.announcement(NodeId(0))).all(
+        |announcement| {
+            announcement.term.counter <= bounds.terms.into()
+                && announcement.health_check.0 <= bounds.health_checks.into()
+                && announcement
+                    .proposal
+                    .as_ref()
+                    .is_none_or(|proposal| proposal.id.epoch <= bounds.proposals.into())
+        },
+    )
 }
 
 fn robs_lone_member(world: &World, action: Action) -> bool {
     let Action::RestartNode(node, disk @ (NodeDisk::Old | NodeDisk::Empty)) = action else {
         return false;
     };
-    let adopted = world.node(node).allegiance().adopted.iter();
+    let accepted = world.node(node).acceptor().accepted.iter();
     let restored = world.node(node).backup().filter(|_| disk == NodeDisk::Old);
-    let restored = restored.into_iter().flat_map(|it| it.in_force.iter().chain(&it.adopted));
+    let restored = restored.into_iter().flat_map(|it| it.active_config.iter().chain(&it.accepted));
     let restored =
         restored.filter(|config| world.history.chain.iter().any(|it| it.id == config.id));
-    let mut configs = adopted.chain([world.history.newest()]).chain(restored);
+    let mut configs = accepted.chain([world.history.newest()]).chain(restored);
     configs.any(|config| config.members.iter().all(|seat| seat.node == node))
 }
 

@@ -26,9 +26,10 @@ fn name(config: Option<&Config>) -> String {
 
 fn describe(world: &World) -> String {
     let nodes = world.nodes().map(|node| {
-        let it = node.allegiance();
-        let (id, sworn) = (node.id().0, term(it.sworn.unwrap_or_default()));
-        let (in_force, adopted) = (name(it.in_force.as_ref()), name(it.adopted.as_ref()));
+        let it = node.acceptor();
+        let (id, promised) = (node.id().0, term(it.promised.unwrap_or_default()));
+        let (active_config, accepted) =
+            (name(it.active_config.as_ref()), name(it.accepted.as_ref()));
         let flags = [
             (it.image != Image::Current, " out"),
             (node.is_trusted(), " trusted"),
@@ -37,14 +38,17 @@ fn describe(world: &World) -> String {
             (node.may_be_omitted(), " omittable"),
         ];
         let flags: String = flags.into_iter().filter_map(|(on, flag)| on.then_some(flag)).collect();
-        format!("n{id} sworn {sworn} in {in_force} adopted {adopted}{flags}")
+        format!("n{id} promised {promised} in {active_config} accepted {accepted}{flags}")
     });
-    let witnesses =
-        world.witnesses.iter().filter_map(|it| Some((it.case.decides(), it.ruling(NodeId(0))?)));
-    let witnesses = witnesses.map(|(decides, ruling)| {
-        let (in_force, grant) = (name(ruling.in_force.as_ref()), name(ruling.grant.as_ref()));
+    let witnesses = world
+        .witnesses
+        .iter()
+        .filter_map(|it| Some((it.proposer.decides(), it.announcement(NodeId(0))?)));
+    let witnesses = witnesses.map(|(decides, announcement)| {
+        let (active_config, proposal) =
+            (name(announcement.active_config.as_ref()), name(announcement.proposal.as_ref()));
         let waits = if decides { "" } else { " waits" };
-        format!("{}{waits} has {in_force} grants {grant}", term(ruling.term))
+        format!("{}{waits} has {active_config} proposals {proposal}", term(announcement.term))
     });
     nodes.chain(witnesses).collect::<Vec<_>>().join(" | ")
 }

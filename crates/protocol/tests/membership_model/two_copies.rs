@@ -15,10 +15,10 @@ const ALL: &[u32] = &[0, 1, 2, 3];
 const SITE_A: &[u32] = &[0, 1];
 const SITE_B: &[u32] = &[2, 3];
 
-/// The voucher lags, so the disk of the only member is spared.
+/// The watermark lags, so the disk of the only member is spared.
 fn four(witnesses: u8, start: Start, bounds: &str) -> Scenario {
     let scenario = Scenario::new(&[A, A, B, B], witnesses, start, bounds);
-    Scenario { voucher_lags: true, spares_lone_member: true, ..scenario }
+    Scenario { watermark_lags: true, spares_lone_member: true, ..scenario }
 }
 
 /// Searches that run to the end. Node 1 complains of site b, and nobody else of anybody. Any other
@@ -29,7 +29,7 @@ mod every_interleaving {
     const MAY_OMIT: Start = After(|it| _ = it.allow_omission());
 
     fn reduced(start: Start, bounds: &str) -> Scenario {
-        let bounds = format!("polls=1 grants=1 {bounds}");
+        let bounds = format!("health_checks=1 proposals=1 {bounds}");
         let restriction = Some(Restriction { suspects: [0, 0b1100, 0, 0], omittable: NodeId(0) });
         Scenario { restriction, ..four(1, start, &bounds) }
     }
@@ -40,10 +40,10 @@ mod every_interleaving {
     }
 
     #[test]
-    fn the_witness_forgets_a_grant_that_it_has_put_in_force() {
+    fn the_witness_forgets_a_proposal_that_it_has_put_in_force() {
         let start = After(|it| {
-            it.allow_omission().complain(WITNESS, SITE_A).adopt(WITNESS, SITE_A);
-            it.restart_witness(WitnessDisk::Old { index: 0, familiar: true });
+            it.allow_omission().complain(WITNESS, SITE_A).accept(WITNESS, SITE_A);
+            it.restart_witness(WitnessDisk::Old { index: 0, has_decided: true });
         });
         is_safe(reduced(start, "terms=2"), &[Enacted(Inherited)]);
     }
@@ -54,13 +54,13 @@ mod random_walks {
     use super::*;
 
     fn with(witnesses: u8, disk: &str) -> Scenario {
-        let ample = "terms=99 polls=99 grants=99 seals=99 delays=99 cuts=99 reboots=50 restarts=99";
+        let ample = "terms=99 health_checks=99 proposals=99 seals=99 delays=99 cuts=99 reboots=50 restarts=99";
         four(witnesses, Serving, &format!("{ample} {disk}"))
     }
 
     #[track_caller]
     fn find_nothing(scenario: Scenario) {
-        let landmarks = [Omission, OmittedRemoved, JoinerServes, GrantVoided];
+        let landmarks = [Omission, OmittedRemoved, JoinerServes, ProposalVoided];
         found_nothing(walk::explore(scenario.overridden(), 0..3), &landmarks);
     }
 
@@ -70,9 +70,9 @@ mod random_walks {
     }
 
     #[test]
-    fn even_the_only_member_has_an_old_disk_but_the_voucher_is_exact() {
+    fn even_the_only_member_has_an_old_disk_but_the_watermark_is_exact() {
         let scenario = with(1, "rollbacks=1");
-        find_nothing(Scenario { voucher_lags: false, spares_lone_member: false, ..scenario });
+        find_nothing(Scenario { watermark_lags: false, spares_lone_member: false, ..scenario });
     }
 
     #[test]
@@ -174,20 +174,20 @@ mod counterexamples {
     fn the_witness_forgets_a_lone_survivor() {
         is_safe_but_for(Bug::LoneSurvivorOfFour, 1, |it| {
             it.go_on_with(WITNESS, &[2]).write();
-            it.restart_witness(WitnessDisk::Old { index: 0, familiar: true });
+            it.restart_witness(WitnessDisk::Old { index: 0, has_decided: true });
             it.talk(WITNESS, &[0, 1, 3]).go_on_with(WITNESS, &[0, 1, 3]);
         });
     }
 
-    /// Only the first witness knows that its grant is in force, and one of its members has forgotten it.
+    /// Only the first witness knows that its proposal is active, and one of its members has forgotten it.
     #[test]
-    fn two_witnesses_disagree_about_a_forgotten_grant() {
+    fn two_witnesses_disagree_about_a_forgotten_proposal() {
         is_safe_but_for(Bug::StandbyVoidsOnOneWord, 2, |it| {
             it.back_up(0)
                 .complain(WITNESS, SITE_A)
-                .adopt(WITNESS, SITE_A)
+                .accept(WITNESS, SITE_A)
                 .restart(&[0], NodeDisk::Old);
-            it.talk(STANDBY, ALL).complain(STANDBY, SITE_B).adopt(STANDBY, SITE_B);
+            it.talk(STANDBY, ALL).complain(STANDBY, SITE_B).accept(STANDBY, SITE_B);
             it.talk(STANDBY, SITE_B).talk(WITNESS, SITE_A);
             it.go_on_with(WITNESS, &[1]);
         });
@@ -253,32 +253,32 @@ mod counterexamples {
         });
     }
 
-    /// Only the first witness knows that its grant is in force, and it may yet say so.
+    /// Only the first witness knows that its proposal is active, and it may yet say so.
     #[test]
     fn a_replaced_witness_confirms_a_winner_that_has_forgotten() {
         is_safe_but_for(Bug::OmitUnheard, 2, |it| {
             it.allow_omission().back_up(0).talk(STANDBY, ALL);
-            it.complain(STANDBY, SITE_A).adopt(STANDBY, SITE_A).talk(STANDBY, &[1]);
+            it.complain(STANDBY, SITE_A).accept(STANDBY, SITE_A).talk(STANDBY, &[1]);
             it.restart(&[0], NodeDisk::Old).talk(WITNESS, &[0]).meet(&[0, 2, 3]);
         });
     }
 
     #[test]
-    fn a_grant_reaches_one_winner_after_the_other_has_forgotten_it() {
-        is_safe_but_for(Bug::AdoptForgottenGrant, 1, |it| {
-            it.allow_omission().back_up(0).complain(WITNESS, SITE_A).adopt(WITNESS, &[0]);
-            it.restart(&[0], NodeDisk::Old).confirm(0).meet(&[0, 2, 3]).adopt(WITNESS, &[1]);
+    fn a_proposal_reaches_one_winner_after_the_other_has_forgotten_it() {
+        is_safe_but_for(Bug::AcceptForgottenProposal, 1, |it| {
+            it.allow_omission().back_up(0).complain(WITNESS, SITE_A).accept(WITNESS, &[0]);
+            it.restart(&[0], NodeDisk::Old).confirm(0).meet(&[0, 2, 3]).accept(WITNESS, &[1]);
         });
     }
 
-    /// Node 0 answers the poll while it cannot be omitted. It is omitted before node 1 answers.
+    /// Node 0 answers the health check while it cannot be omitted. It is omitted before node 1 answers.
     #[test]
     fn an_answer_is_older_than_the_rollback_of_the_other_winner() {
         is_safe_but_for(Bug::PollAcrossRestart, 1, |it| {
             it.report(WITNESS, &[0], 0b1100).rule(WITNESS, &[0], Sequel::Nothing);
             it.report(WITNESS, &[0], 0b1100).back_up(1).allow_omission().write_without(0);
             it.restart(&[1], NodeDisk::Old).talk(WITNESS, &[1]).stop_waiting(WITNESS);
-            it.adopt(WITNESS, SITE_A).talk(WITNESS, SITE_A);
+            it.accept(WITNESS, SITE_A).talk(WITNESS, SITE_A);
         });
     }
 }

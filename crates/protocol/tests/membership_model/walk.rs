@@ -18,7 +18,7 @@ use rustc_hash::{FxBuildHasher, FxHashSet};
 use twinsite_protocol::config::{Config, Term};
 use twinsite_protocol::ids::{NodeId, WitnessId};
 use twinsite_protocol::layout::Seat;
-use twinsite_protocol::membership::Allegiance;
+use twinsite_protocol::membership::Acceptor;
 
 use crate::action::{self, Action, Pace, Sequel};
 use crate::check::{self, Violation};
@@ -153,7 +153,7 @@ impl Walker<'_> {
         let seats = self.scenario.seats();
         let newest = Some(world.history.newest());
         let is_behind =
-            |seat: &Seat| world.node(seat.node).allegiance().in_force.as_ref() != newest;
+            |seat: &Seat| world.node(seat.node).acceptor().active_config.as_ref() != newest;
         let (mut behind, informed): (Vec<_>, Vec<_>) = seats.iter().partition(|it| is_behind(it));
         let victim = *pick(&mut self.rng, &seats);
         match below(&mut self.rng, 13) {
@@ -219,7 +219,7 @@ impl Walker<'_> {
             seats.shuffle(rng);
             for seat in &seats {
                 let (node, mate) = (seat.node, pick(rng, &seats));
-                let sequels = [Sequel::Nothing, Sequel::Adopt, Sequel::Seal(mate.node)];
+                let sequels = [Sequel::Nothing, Sequel::Accept, Sequel::Seal(mate.node)];
                 actions.extend(sequels.map(|then| Action::Rule { from: witness, to: node, then }));
                 if meets && mate != seat {
                     actions.push(Action::Standing { from: mate.node, to: node });
@@ -230,7 +230,7 @@ impl Walker<'_> {
                 }
             }
             if rng.random() {
-                actions.push(Action::Deliberate(witness, Wait::TooLong));
+                actions.push(Action::Step(witness, Wait::TooLong));
             }
             actions.push(Action::Write { omits: None });
             rounds.push(actions);
@@ -298,8 +298,8 @@ fn stage(world: &World) -> u64 {
     let deciding = world
         .witnesses
         .iter()
-        .filter(|it| it.case.decides())
-        .map(|it| it.case.in_force() == Some(world.history.newest()));
+        .filter(|it| it.proposer.decides())
+        .map(|it| it.proposer.active_config() == Some(world.history.newest()));
     let mut deciding: Vec<_> = deciding.collect();
     deciding.sort();
     deciding.dedup();
@@ -312,22 +312,22 @@ fn stage(world: &World) -> u64 {
 /// Hashes the state without its counters, and without what the witnesses have been told. The second
 /// hash is also the same whichever node is in which position.
 fn outline(world: &World) -> (u64, u64) {
-    let highest = world.nodes().filter_map(|node| node.allegiance().sworn).max();
+    let highest = world.nodes().filter_map(|node| node.acceptor().promised).max();
     let term = |term: Term| Some(term) >= highest;
     let node = |node: &Shared<Node>| {
-        let disk = |it: &Allegiance| {
-            let configs = [&it.in_force, &it.adopted].map(|config| config.as_ref().map(size));
-            (it.sworn.map(term), configs, it.image)
+        let disk = |it: &Acceptor| {
+            let configs = [&it.active_config, &it.accepted].map(|config| config.as_ref().map(size));
+            (it.promised.map(term), configs, it.image)
         };
         let run = (node.stance().is_some(), node.is_trusted(), node.may_be_omitted());
         let has_restarted =
             world.witnesses.iter().any(|it| it.links[node.id().0 as usize] == Link::HalfOpen);
-        let disks = (disk(node.allegiance()), node.is_complete());
+        let disks = (disk(node.acceptor()), node.is_complete());
         FxBuildHasher.hash_one((disks, run, has_restarted))
     };
-    let rulings = world.witnesses.iter().filter_map(|it| it.ruling(NodeId(0)));
-    let rulings = rulings.map(|it| (term(it.term), it.grant.as_ref().map(size)));
-    let shared = (stage(world), rulings.collect::<BTreeSet<_>>());
+    let announcements = world.witnesses.iter().filter_map(|it| it.announcement(NodeId(0)));
+    let announcements = announcements.map(|it| (term(it.term), it.proposal.as_ref().map(size)));
+    let shared = (stage(world), announcements.collect::<BTreeSet<_>>());
     let mut nodes: Vec<_> = world.nodes().map(node).collect();
     let exact = FxBuildHasher.hash_one((&shared, &nodes));
     nodes.sort();

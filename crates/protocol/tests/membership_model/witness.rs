@@ -1,8 +1,8 @@
-//! A witness: the real [`Case`], and its connections.
+//! A witness: the real [`Proposer`], and its connections.
 
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{NodeId, WitnessId};
-use twinsite_protocol::membership::{Case, Circumstances, Patience, Report, Ruling};
+use twinsite_protocol::membership::{Announcement, Proposer, Report, StepContext, Timeout};
 use twinsite_protocol::status::Rule;
 use twinsite_protocol::time::WallTime;
 
@@ -23,10 +23,10 @@ pub(crate) struct Witness {
     /// Differs from run to run.
     nonce: u8,
     pub(crate) links: [Link; NODES_MAX],
-    pub(crate) case: Shared<Case>,
+    pub(crate) proposer: Shared<Proposer>,
 }
 
-/// [`Patience`], in a form that can be part of a key.
+/// [`Timeout`], in a form that can be part of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Wait {
     None,
@@ -35,51 +35,56 @@ pub(crate) enum Wait {
 }
 
 impl Witness {
-    pub(crate) fn new(id: WitnessId, nonce: u8, case: Case) -> Witness {
-        Witness { id, nonce, links: [Link::Up; NODES_MAX], case: Shared::new(case) }
+    pub(crate) fn new(id: WitnessId, nonce: u8, proposer: Proposer) -> Witness {
+        Witness { id, nonce, links: [Link::Up; NODES_MAX], proposer: Shared::new(proposer) }
     }
 
     pub(crate) fn learn(&mut self, config: &Config) {
-        self.case = self.case.with(|case| case.overhear(config));
+        self.proposer = self.proposer.with(|proposer| proposer.learn_config(config));
     }
 
     pub(crate) fn hear(&mut self, node: NodeId, report: Shared<Report>) {
-        self.case = memo((self.case.clone(), node, report), |(case, node, report)| {
-            case.with(|case| case.hear(*node, Report::clone(report)))
+        self.proposer = memo((self.proposer.clone(), node, report), |(proposer, node, report)| {
+            proposer.with(|proposer| proposer.hear(*node, Report::clone(report)))
         });
     }
 
     /// Any change to a connection ends what was said on it.
     pub(crate) fn relink(&mut self, node: NodeId, link: Link) {
         self.links[node.0 as usize] = link;
-        self.case = memo((self.case.clone(), node), |(case, node)| case.with(|it| it.lose(*node)));
+        self.proposer = memo((self.proposer.clone(), node), |(proposer, node)| {
+            proposer.with(|it| it.lose(*node))
+        });
     }
 
-    /// Returns why, if a configuration came into force.
-    pub(crate) fn deliberate(&mut self, wait: Wait) -> Option<Rule> {
+    /// Returns why, if a configuration became active.
+    pub(crate) fn step(&mut self, wait: Wait) -> Option<Rule> {
         let rule;
-        (self.case, rule) = memo((self.clone(), wait), |(witness, wait)| {
-            let circumstances = Circumstances {
+        (self.proposer, rule) = memo((self.clone(), wait), |(witness, wait)| {
+            let context = StepContext {
                 witness: witness.id,
                 nonce: witness.nonce.into(),
                 wall: WallTime::default(),
                 connected: &|node| witness.is_connected(node),
-                vouchers: &|_| None,
-                patience: match wait {
-                    Wait::None => Patience::Fresh,
-                    Wait::HeadStart => Patience::Thin,
-                    Wait::TooLong => Patience::Spent,
+                watermarks: &|_| None,
+                timeout: match wait {
+                    Wait::None => Timeout::None,
+                    Wait::HeadStart => Timeout::Grace,
+                    Wait::TooLong => Timeout::Expired,
                 },
             };
             let mut rule = None;
-            (witness.case.with(|case| rule = case.deliberate(&circumstances)), rule)
+            (witness.proposer.with(|proposer| rule = proposer.step(&context)), rule)
         });
         rule
     }
 
-    pub(crate) fn ruling(&self, node: NodeId) -> Option<Shared<Ruling>> {
+    pub(crate) fn announcement(&self, node: NodeId) -> Option<Shared<Announcement>> {
         memo((self.clone(), node), |(witness, node)| {
-            witness.case.ruling(*node, &|node| witness.is_connected(node)).map(Shared::new)
+            witness
+                .proposer
+                .announcement(*node, &|node| witness.is_connected(node))
+                .map(Shared::new)
         })
     }
 

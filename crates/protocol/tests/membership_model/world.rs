@@ -3,7 +3,7 @@
 use twinsite_protocol::config::{Config, Seal};
 use twinsite_protocol::ids::{GroupId, NodeId, Site, WitnessId};
 use twinsite_protocol::layout::{Layout, Resume, WhenStale};
-use twinsite_protocol::membership::{Case, Ruling};
+use twinsite_protocol::membership::{Announcement, Proposer};
 use twinsite_protocol::sabotage::Bug;
 use twinsite_protocol::status::Rule;
 
@@ -29,7 +29,7 @@ pub(crate) struct World {
     pub(crate) budget: Budget,
 }
 
-/// `None` if the action is not possible. Otherwise why a configuration came into force, if one did.
+/// `None` if the action is not possible. Otherwise why a configuration became active, if one did.
 type Outcome = Option<Option<Rule>>;
 
 impl World {
@@ -55,7 +55,8 @@ impl World {
         let founder = |seat: &_| Shared::new(Node::founder(*seat, &first, scenario));
         World {
             nodes: std::array::from_fn(|index| seats.get(index).map(founder)),
-            witnesses: [0, 1].map(|id| Witness::new(WitnessId(id), FIRST_NONCE, Case::default())),
+            witnesses: [0, 1]
+                .map(|id| Witness::new(WitnessId(id), FIRST_NONCE, Proposer::default())),
             in_flight: Shared::new(InFlight::default()),
             history: Shared::new(History { chain: vec![first], forked: false }),
             budget: scenario.bounds.budget,
@@ -90,9 +91,9 @@ impl World {
             Action::DeliverReport { from, to } => return self.deliver_report(from, to),
             Action::Rule { from, to, then } => return self.rule(from, to, then),
             Action::Announce { from, to } => return self.announce(from, to),
-            Action::Deliberate(witness, wait) => return Some(self.deliberate(witness, wait)),
+            Action::Step(witness, wait) => return Some(self.step(witness, wait)),
             Action::Disconnect(witness, node) => return self.disconnect(witness, node),
-            Action::DelayRuling { from, to } => self.delay_ruling(from, to)?,
+            Action::DelayAnnouncement { from, to } => self.delay_announcement(from, to)?,
             Action::RestartWitness { witness, disk, higher_nonce } => {
                 self.restart_witness(witness, disk, higher_nonce)?;
             }
@@ -134,12 +135,12 @@ impl World {
         &mut self.witness(witness).links[node.0 as usize]
     }
 
-    fn deliberate(&mut self, id: WitnessId, wait: Wait) -> Option<Rule> {
-        let before = self.witness(id).case.clone();
-        let rule = self.witness(id).deliberate(wait)?;
-        let key = (self.history.clone(), before, self.witness(id).case.clone());
+    fn step(&mut self, id: WitnessId, wait: Wait) -> Option<Rule> {
+        let before = self.witness(id).proposer.clone();
+        let rule = self.witness(id).step(wait)?;
+        let key = (self.history.clone(), before, self.witness(id).proposer.clone());
         self.history = memo(key, |(history, before, after)| {
-            history.with(|history| history.enact(before.in_force(), after.in_force()))
+            history.with(|history| history.enact(before.active_config(), after.active_config()))
         });
         Some(rule)
     }
@@ -157,69 +158,73 @@ impl World {
         }
         *self.link(to, from) = Link::Up;
         self.witness(to).hear(from, report);
-        Some(if pace == Pace::Prompt { self.deliberate(to, Wait::None) } else { None })
+        Some(if pace == Pace::Prompt { self.step(to, Wait::None) } else { None })
     }
 
     fn deliver_report(&mut self, from: NodeId, to: WitnessId) -> Outcome {
         let report = self.in_flight.report(to, from)?;
         self.in_flight = self.in_flight.with_report(to, from, None);
         self.witness(to).hear(from, report);
-        Some(self.deliberate(to, Wait::None))
+        Some(self.step(to, Wait::None))
     }
 
     fn announce(&mut self, from: NodeId, to: WitnessId) -> Outcome {
         require(*self.link(to, from) == Link::Up && self.in_flight.report(to, from).is_none())?;
         let node = self.node(from).clone();
-        let known = self.witness(to).case.in_force().map(|config| config.id);
-        self.witness(to).learn(node.allegiance().membership().filter(|it| Some(it.id) > known)?);
-        Some(self.deliberate(to, Wait::None))
+        let known = self.witness(to).proposer.active_config().map(|config| config.id);
+        self.witness(to).learn(node.acceptor().membership().filter(|it| Some(it.id) > known)?);
+        Some(self.step(to, Wait::None))
     }
 
-    fn delay_ruling(&mut self, from: WitnessId, to: NodeId) -> Option<()> {
+    fn delay_announcement(&mut self, from: WitnessId, to: NodeId) -> Option<()> {
         spend(&mut self.budget.delays)?;
-        require(*self.link(from, to) == Link::Up && self.in_flight.ruling(from, to).is_none())?;
-        let ruling = self.witness(from).ruling(to)?;
-        self.in_flight = self.in_flight.with_ruling(from, to, Some(ruling));
+        require(
+            *self.link(from, to) == Link::Up && self.in_flight.announcement(from, to).is_none(),
+        )?;
+        let announcement = self.witness(from).announcement(to)?;
+        self.in_flight = self.in_flight.with_announcement(from, to, Some(announcement));
         Some(())
     }
 
     fn rule(&mut self, from: WitnessId, to: NodeId, then: Sequel) -> Outcome {
         let mut enacted = None;
-        let ruling = if let Some(delayed) = self.in_flight.ruling(from, to) {
-            self.in_flight = self.in_flight.with_ruling(from, to, None);
+        let announcement = if let Some(delayed) = self.in_flight.announcement(from, to) {
+            self.in_flight = self.in_flight.with_announcement(from, to, None);
             delayed
         } else {
             if *self.link(from, to) != Link::Up {
                 enacted = self.relink(from, to, Link::Up);
             }
-            self.witness(from).ruling(to)?
+            self.witness(from).announcement(to)?
         };
-        self.tell(to, Input::Ruling(ruling.clone()));
-        self.compare_voucher(from, to, &ruling);
+        self.tell(to, Input::Announcement(announcement.clone()));
+        self.compare_watermark(from, to, &announcement);
         match then {
             Sequel::Nothing => {}
-            Sequel::Adopt => {
-                require(ruling.grant.is_some())?;
-                self.tell(to, Input::Adopt(ruling));
+            Sequel::Accept => {
+                require(announcement.proposal.is_some())?;
+                self.tell(to, Input::Accept(announcement));
             }
-            Sequel::Seal(joiner) => self.seal(to, joiner, &ruling)?,
+            Sequel::Seal(joiner) => self.seal(to, joiner, &announcement)?,
         }
         Some(enacted)
     }
 
-    /// As `Petition::ruling_on`: the node's configuration, if `ruling` stands behind it.
-    fn backed(&self, node: NodeId, ruling: &Ruling) -> Option<&Config> {
-        let (node, in_force) = (self.node(node), ruling.in_force.as_ref()?);
-        node.stance().filter(|ours| node.heeds(ruling) && ruling.decides && ours.id == in_force.id)
+    /// As `ProposerClient::announcement_on`: the node's configuration, if `announcement` stands behind it.
+    fn backed(&self, node: NodeId, announcement: &Announcement) -> Option<&Config> {
+        let (node, active_config) = (self.node(node), announcement.active_config.as_ref()?);
+        node.stance().filter(|ours| {
+            node.heeds(announcement) && announcement.decides && ours.id == active_config.id
+        })
     }
 
     /// A witness is taken to know how far the log has come if it knows the newest configuration,
     /// and to know nothing otherwise.
-    fn compare_voucher(&mut self, witness: WitnessId, id: NodeId, ruling: &Ruling) {
-        let known = self.witness(witness).case.in_force().map(|config| config.id);
+    fn compare_watermark(&mut self, witness: WitnessId, id: NodeId, announcement: &Announcement) {
+        let known = self.witness(witness).proposer.active_config().map(|config| config.id);
         let node = self.node(id);
-        let informed = known == Some(self.history.newest().id) && node.heeds(ruling);
-        if informed && ruling.decides && node.stance().is_some() && !node.is_complete() {
+        let informed = known == Some(self.history.newest().id) && node.heeds(announcement);
+        if informed && announcement.decides && node.stance().is_some() && !node.is_complete() {
             self.tell(id, Input::Doubt);
         }
     }
@@ -229,7 +234,7 @@ impl World {
         let node = self.node(id);
         let config = node.stance().filter(|_| !node.is_trusted() && !node.is_doubtful())?;
         let mates = self.members(config).filter(|mate| mate.id() != id);
-        let heard = mates.filter(|mate| mate.allegiance().sworn <= node.allegiance().sworn);
+        let heard = mates.filter(|mate| mate.acceptor().promised <= node.acceptor().promised);
         let is_behind =
             |it: &Node| it.is_member_of(config) && node.has_met(it) && node.may_match(it);
         let behind = heard.clone().filter(|mate| is_behind(mate)).count();
@@ -245,7 +250,7 @@ impl World {
 
     /// What a standing from one node to another means for omission, which takes four nodes.
     fn connect(&mut self, from: NodeId, to: NodeId) {
-        let is_unbound = self.node(from).allegiance().adopted.is_none();
+        let is_unbound = self.node(from).acceptor().accepted.is_none();
         if self.nodes().count() == NODES_MAX && is_unbound && !self.node(to).has_heard_unbound(from)
         {
             self.tell(from, Input::Reconnected(to));
@@ -256,10 +261,10 @@ impl World {
     /// As `Replica::seek_confirmation`. The mates need not have heard the node's standing.
     fn confirm(&mut self, id: NodeId) -> Option<()> {
         let node = self.node(id).clone();
-        let config = node.allegiance().membership().filter(|_| node.stance().is_none())?;
+        let config = node.acceptor().membership().filter(|_| node.stance().is_none())?;
         let is_hasty = node.has(Flaw::Planted(Bug::ConfirmByOnePeer));
         let confirms = |mate: &&Shared<Node>| {
-            let is_heard = mate.allegiance().sworn <= node.allegiance().sworn;
+            let is_heard = mate.acceptor().promised <= node.acceptor().promised;
             let consents = mate.is_ready_in(config) && config.members.len() == NODES_MAX;
             is_heard && (consents || (is_hasty && mate.is_member_of(config)))
         };
@@ -270,9 +275,9 @@ impl World {
         Some(())
     }
 
-    fn seal(&mut self, source: NodeId, joiner: NodeId, ruling: &Ruling) -> Option<()> {
-        require(ruling.sealing.contains(&joiner))?;
-        let (config, node) = (self.backed(source, ruling)?, self.node(source));
+    fn seal(&mut self, source: NodeId, joiner: NodeId, announcement: &Announcement) -> Option<()> {
+        require(announcement.sealing.contains(&joiner))?;
+        let (config, node) = (self.backed(source, announcement)?, self.node(source));
         require(node.joiners().any(|ours| ours == joiner) && !node.has_sealed(joiner))?;
         require(self.node(joiner).is_out_of(config))?;
         let complete = node.is_complete();
@@ -317,17 +322,17 @@ impl World {
     fn readmit(&mut self, id: NodeId) -> Option<()> {
         let source = self.write(Some(id))?[0];
         let (source, node) = (self.node(source).clone(), self.node(id));
-        require(node.is_out_of(source.stance()?) && node.allegiance().adopted.is_none())?;
+        require(node.is_out_of(source.stance()?) && node.acceptor().accepted.is_none())?;
         self.tell(id, Input::Standing(source.clone()));
         self.tell(id, Input::Readmit(source));
         Some(())
     }
 
-    /// A ruling that is in flight outlives this, because the node may be slower to notice.
+    /// An announcement that is in flight outlives this, because the node may be slower to notice.
     fn relink(&mut self, witness: WitnessId, node: NodeId, link: Link) -> Option<Rule> {
         self.in_flight = self.in_flight.with_report(witness, node, None);
         self.witness(witness).relink(node, link);
-        self.deliberate(witness, Wait::None)
+        self.step(witness, Wait::None)
     }
 
     fn disconnect(&mut self, witness: WitnessId, node: NodeId) -> Outcome {
@@ -345,28 +350,28 @@ impl World {
             true => spend(&mut self.budget.reboots)?,
             false => spend(&mut self.budget.amnesias)?,
         };
-        let case = self.reopen(id, disk)?;
+        let proposer = self.reopen(id, disk)?;
         // The step shrinks with each restart, so no nonce comes twice.
         let step = 1 + self.budget.reboots + self.budget.amnesias;
         let nonce = if higher { FIRST_NONCE + step } else { FIRST_NONCE - step };
-        *self.witness(id) = Witness::new(id, nonce, case);
+        *self.witness(id) = Witness::new(id, nonce, proposer);
         self.in_flight = self.in_flight.without_reports_to(id);
         Some(())
     }
 
-    /// As `Docket::reopen`.
-    fn reopen(&self, id: WitnessId, disk: WitnessDisk) -> Option<Case> {
-        let case = &self.witnesses[usize::from(id.0)].case;
-        let (config, familiar) = match (disk, case.in_force()) {
-            (WitnessDisk::Empty, _) | (_, None) => return Some(Case::default()),
-            (WitnessDisk::Intact, Some(own)) => (own, case.to_remember().is_some()),
-            (WitnessDisk::Old { index, familiar }, Some(own)) => {
+    /// As `GroupRecord::reopen`.
+    fn reopen(&self, id: WitnessId, disk: WitnessDisk) -> Option<Proposer> {
+        let proposer = &self.witnesses[usize::from(id.0)].proposer;
+        let (config, has_decided) = match (disk, proposer.active_config()) {
+            (WitnessDisk::Empty, _) | (_, None) => return Some(Proposer::default()),
+            (WitnessDisk::Intact, Some(own)) => (own, proposer.to_remember().is_some()),
+            (WitnessDisk::Old { index, has_decided }, Some(own)) => {
                 let old = self.history.chain.get(usize::from(index))?;
-                require(old.id <= own.id && (!familiar || case.to_remember().is_some()))?;
-                (old, familiar)
+                require(old.id <= own.id && (!has_decided || proposer.to_remember().is_some()))?;
+                (old, has_decided)
             }
         };
-        let reopen = if familiar { Case::remembered } else { Case::overheard };
+        let reopen = if has_decided { Proposer::restored } else { Proposer::learned };
         Some(reopen(config.clone()))
     }
 
@@ -379,7 +384,7 @@ impl World {
         })?;
         self.tell(node, Input::Restart(disk));
         for witness in [0, 1].map(WitnessId) {
-            self.in_flight = self.in_flight.with_ruling(witness, node, None);
+            self.in_flight = self.in_flight.with_announcement(witness, node, None);
             if *self.link(witness, node) == Link::Up {
                 *self.link(witness, node) = Link::HalfOpen;
             }

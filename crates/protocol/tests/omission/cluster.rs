@@ -6,7 +6,7 @@ use std::time::Duration;
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{Lsn, NodeId, Peer, ShardIndex, Site, WitnessId};
 use twinsite_protocol::layout::{Layout, Seat};
-use twinsite_protocol::membership::Pledge;
+use twinsite_protocol::membership::AcceptorStep;
 use twinsite_protocol::message::{Message, Note, Opening};
 use twinsite_protocol::node::{Ledger, Node, NodeInput, NodeOptions, NodeOutput, Record, Step};
 use twinsite_protocol::status::CopyState;
@@ -94,9 +94,9 @@ impl Cluster {
         self.nodes[index(node)] = start(NodeId(index(node) as u32), disk, self.now);
     }
 
-    pub(crate) fn has_pledged(&self, node: Peer, matches: impl Fn(&Pledge) -> bool) -> bool {
+    pub(crate) fn has_pledged(&self, node: Peer, matches: impl Fn(&AcceptorStep) -> bool) -> bool {
         let mut records = self.nodes[index(node)].1.iter();
-        records.any(|it| matches!(it, Record::Step(_, Step::Pledge(pledge)) if matches(pledge)))
+        records.any(|it| matches!(it, Record::Step(_, Step::Acceptor(step)) if matches(step)))
     }
 
     /// Whether the answer is on its way to the first witness.

@@ -1,5 +1,5 @@
 //! Members that go on without a witness must never serve beside a newer configuration, even if one of
-//! them has forgotten adopting that configuration. These histories need particular messages
+//! them has forgotten accepting that configuration. These histories need particular messages
 //! to be late, which the simulator's scripts cannot arrange.
 
 mod cluster;
@@ -7,7 +7,7 @@ mod cluster;
 mod common;
 
 use twinsite_protocol::ids::{Peer, WitnessId};
-use twinsite_protocol::membership::Pledge;
+use twinsite_protocol::membership::AcceptorStep;
 use twinsite_protocol::sabotage::Bug;
 
 use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
@@ -15,8 +15,8 @@ use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
 const SITE_A: &[Peer] = &[A0, A1];
 const SITE_B: &[Peer] = &[B0, B1];
 
-fn is_adoption(pledge: &Pledge) -> bool {
-    matches!(pledge, Pledge::Adopt(_))
+fn is_acceptance(step: &AcceptorStep) -> bool {
+    matches!(step, AcceptorStep::Accept(_))
 }
 
 /// Whether a node serves, at any time in the next seconds, although a witness has removed it.
@@ -38,8 +38,9 @@ fn a_replaced_witness_confirms_an_old_disk() -> bool {
     cluster.cut(SITE_A, SITE_B);
     let old = cluster.disk(A0);
     cluster.heal(&NODES, &[STANDBY]);
-    let is_oath = |it: &Pledge| matches!(it, Pledge::Swear(term) if term.witness == WitnessId(1));
-    cluster.run_until("site b swears", |it| SITE_B.iter().all(|b| it.has_pledged(*b, is_oath)));
+    let is_promise = |it: &AcceptorStep| matches!(it, AcceptorStep::Promise(term) if term.witness == WitnessId(1));
+    cluster
+        .run_until("site b promises", |it| SITE_B.iter().all(|b| it.has_pledged(*b, is_promise)));
     cluster.hold_notes(STANDBY, B0);
     cluster.hold_notes(STANDBY, B1);
     cluster.run_for(100);
@@ -56,9 +57,9 @@ fn a_replaced_witness_confirms_an_old_disk() -> bool {
     does_a_removed_node_serve(&mut cluster)
 }
 
-/// The witness grants the group to site a. a0 adopts that, returns on an old disk, and is confirmed
-/// by its peers. Only then does the grant reach a1, and the witness has yet to miss a0.
-fn a_grant_arrives_after_a_peer_has_forgotten_it() -> bool {
+/// The witness proposals the group to site a. a0 accepts that, returns on an old disk, and is confirmed
+/// by its peers. Only then does the proposal reach a1, and the witness has yet to miss a0.
+fn a_proposal_arrives_after_a_peer_has_forgotten_it() -> bool {
     let mut cluster = Cluster::serving(1);
     cluster.cut(&NODES, &[STANDBY]);
     cluster.cut(SITE_B, &[WITNESS]);
@@ -67,7 +68,7 @@ fn a_grant_arrives_after_a_peer_has_forgotten_it() -> bool {
     let old = cluster.disk(A0);
     cluster.run_until("a1 answers a poll", |it| it.has_answered_a_poll(A1));
     cluster.hold_notes(WITNESS, A1);
-    cluster.run_until("a0 adopts the grant", |it| it.has_pledged(A0, is_adoption));
+    cluster.run_until("a0 accepts the proposal", |it| it.has_pledged(A0, is_acceptance));
     cluster.run_for(20);
 
     cluster.cut(&[A0], &[WITNESS]);
@@ -110,8 +111,8 @@ fn a_restarted_member_omits_no_peer_that_it_has_not_heard() {
 }
 
 #[test]
-fn a_member_refuses_a_grant_that_its_peer_may_have_forgotten() {
-    is_safe_but_for(Bug::AdoptForgottenGrant, a_grant_arrives_after_a_peer_has_forgotten_it);
+fn a_member_refuses_a_proposal_that_its_peer_may_have_forgotten() {
+    is_safe_but_for(Bug::AcceptForgottenProposal, a_proposal_arrives_after_a_peer_has_forgotten_it);
 }
 
 #[test]

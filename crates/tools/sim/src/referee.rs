@@ -43,12 +43,12 @@ impl Referee {
         require!(evidence.history.open.contains(&tag), "P9 an answer to no request", "{tag:?}");
         let (request, now) = (*evidence.history.request(tag), world.now);
         trace!(world, "answer", "{request} after {:.3?}: {}", now - request.issued, tell(result));
-        let era = evidence.membership(request.address.group).era_began();
+        let timeline = evidence.membership(request.address.group).timeline_began();
         evidence.history.answer(
             tag,
             result.as_ref().map(drop).map_err(|failure| *failure),
             now,
-            era,
+            timeline,
         );
         self.stopwatch.check(&request, now)?;
         let outcome = match result {
@@ -145,7 +145,7 @@ impl Referee {
         trace!(world, "config", "{group:?} {config:?}");
         p5_one_winner::on_succession(evidence, group, config)?;
         p8_humble_resync::on_succession(group, membership.newest(), config)?;
-        if config.id.era != membership.newest().id.era {
+        if config.id.timeline != membership.newest().id.timeline {
             self.on_promotion(world, evidence, group, config.clone())?;
         }
         let members = evidence.membership(group).newest().members.clone();
@@ -216,13 +216,13 @@ impl Referee {
         group: GroupId,
         config: Config,
     ) -> Verdict {
-        let left_early = p2_exposure::on_heirs(evidence, group, &config)?;
-        let accepted_older = evidence.accepted_older(group, config.id.era);
-        evidence.older_accepted.retain(|(of, after)| *of != group || *after >= config.id.era);
-        evidence.old_heirs.retain(|(_, of)| *of != group);
+        let left_early = p2_exposure::on_candidates(evidence, group, &config)?;
+        let accepted_older = evidence.accepted_older(group, config.id.timeline);
+        evidence.older_accepted.retain(|(of, after)| *of != group || *after >= config.id.timeline);
+        evidence.old_candidates.retain(|(_, of)| *of != group);
         let membership = evidence.membership(group);
-        // What is left on a harmed disk, or from another era, is whatever it is. But it must stay that.
-        let forked = left_early && !membership.era_began().is_zero();
+        // What is left on a harmed disk, or from another timeline, is whatever it is. But it must stay that.
+        let forked = left_early && !membership.timeline_began().is_zero();
         let is_unknown = |seat: &Seat| {
             evidence.harmed.contains(&(seat.node, group))
                 || forked && !membership.newest().has(seat.node)
@@ -256,8 +256,8 @@ impl Referee {
         }
         // A shard loses nothing for the sake of another shard's older image.
         for (shard, split) in splits {
-            let heirs = config.members_of(shard).map(|seat| seat.node);
-            p10_fences::on_promotion(world, evidence, group, shard, heirs, split);
+            let candidates = config.members_of(shard).map(|seat| seat.node);
+            p10_fences::on_promotion(world, evidence, group, shard, candidates, split);
             evidence.history.forfeit(group, shard, split, world.now);
         }
         Ok(())

@@ -38,7 +38,7 @@ fn every_promise_holds() {
         "fate RottenJournal",
         "promotion Examined",
         "promotion LeftEarly",
-        "fault HeirRolledBack",
+        "fault CandidateRolledBack",
         "fence Detachment",
         "fence Takeover",
         "fence Reconnection",

@@ -12,7 +12,7 @@ use serde_json::Value;
 use twinsite_api::sync::wire::{self, Call, NodeNews, Run};
 use twinsite_identity::{Credential, server_name};
 use twinsite_net::wire::{ConnectionId, Hello, Outbox};
-use twinsite_protocol::config::{Config, Roster};
+use twinsite_protocol::config::{Config, ConfigInner};
 use twinsite_protocol::ids::{GroupId, GroupKey, NodeId, Peer, ShardIndex, Site, WitnessId};
 use twinsite_protocol::layout::Seat;
 use twinsite_protocol::message::{Lane, Message, Note};
@@ -84,24 +84,24 @@ fn forged_note(record: &Value, thief: NodeId, key: GroupKey) -> Message {
     let mut layout = serde_json::from_value::<Vec<Seat>>(record["seats"].clone()).unwrap();
     layout.sort();
     let member = Seat { shard: ShardIndex(0), site: Site::B, node: thief };
-    let mut config = Config::from(Roster {
+    let mut config = Config::from(ConfigInner {
         id: Default::default(),
         prefer: Site::B,
-        lot: 0,
+        leader_seed: 0,
         members: [member].into_iter().collect(),
         absent: layout.into_iter().collect(),
-        leavers: Default::default(),
+        removed_replicas: Default::default(),
         fallback: Default::default(),
         admissions: Default::default(),
         losses: [0; 2],
-        last_defeat: [0; 2],
+        last_unclean_exit: [0; 2],
         exposed: Default::default(),
         started_empty: Default::default(),
         restarts: Default::default(),
     });
-    config.id.era.promotions = 9;
+    config.id.timeline.promotions = 9;
     let group = GroupId(record["id"].as_u64().unwrap());
-    Message::Note(group, Note::InForce { key, config, sworn: None })
+    Message::Note(group, Note::Active { key, config, promised: None })
 }
 
 #[test]

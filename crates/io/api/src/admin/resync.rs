@@ -120,7 +120,7 @@ pub struct GivenUpVolume {
     pub volume: Name,
     pub node: String,
     /// Tells one promotion from another.
-    pub era: Name,
+    pub timeline: Name,
     pub bytes: u64,
     pub extents: u64,
     /// Of its list of extents, on that node. The data is beside it.

@@ -1,7 +1,7 @@
 //! What an ex-survivor set aside after a promotion, and how it gets to the manager.
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::config::{Era, Term};
+use twinsite_protocol::config::{Term, Timeline};
 use twinsite_protocol::extent::Piece;
 use twinsite_protocol::ids::{GroupId, GroupKey, VolumeId};
 
@@ -25,15 +25,15 @@ pub struct GivenUpStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Parcel {
     pub group: GroupId,
-    pub era: Era,
+    pub timeline: Timeline,
     pub volume: VolumeId,
 }
 
 impl Parcel {
-    /// What its era is called in paths.
-    pub fn era_name(&self) -> Name {
-        let Era { promotions, term: Term { counter, witness, nonce } } = self.era;
-        format!("era-{promotions}-{counter}-{}-{nonce:08x}", witness.0)
+    /// What its timeline is called in paths.
+    pub fn timeline_name(&self) -> Name {
+        let Timeline { promotions, term: Term { counter, witness, nonce } } = self.timeline;
+        format!("timeline-{promotions}-{counter}-{}-{nonce:08x}", witness.0)
             .parse()
             .expect("that is a plain name")
     }

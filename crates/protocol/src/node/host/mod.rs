@@ -17,7 +17,7 @@ use crate::alarms::Alarms;
 use crate::class::Class;
 use crate::config::Config;
 use crate::dice::Dice;
-use crate::ids::{Boot, GroupId, Lsn, NodeId, Peer, Site, WitnessId};
+use crate::ids::{GroupId, Incarnation, Lsn, NodeId, Peer, Site, WitnessId};
 use crate::layout::ResyncLimit;
 use crate::message::{Attempt, Note, Reply, Route, Ticket};
 use crate::session::Sessions;
@@ -28,7 +28,7 @@ use crate::window::Window;
 
 pub(super) struct Host {
     pub(super) id: NodeId,
-    pub(super) boot: Boot,
+    pub(super) incarnation: Incarnation,
     pub(super) witnesses: Vec<WitnessId>,
     pub(super) dice: Dice,
     pub(super) sessions: Sessions,
@@ -73,7 +73,7 @@ impl Host {
         }
         Host {
             id: options.id,
-            boot: Boot(dice.narrow()),
+            incarnation: Incarnation(dice.narrow()),
             witnesses,
             dice,
             sessions,
@@ -104,7 +104,7 @@ impl Host {
 
     pub(super) fn new_ticket(&mut self) -> Ticket {
         self.tickets += 1;
-        Ticket { boot: self.boot, serial: self.tickets }
+        Ticket { incarnation: self.incarnation, serial: self.tickets }
     }
 
     pub(super) fn reaches_a_witness(&self) -> bool {
@@ -203,8 +203,8 @@ impl Cx<'_> {
         self.now >= deadline
     }
 
-    /// The configuration in force, if this copy is a member of it.
+    /// The active configuration, if this copy is a member of it.
     pub(super) fn membership(&self) -> Option<&Config> {
-        self.copy.allegiance.membership()
+        self.copy.acceptor.membership()
     }
 }

@@ -56,7 +56,10 @@ impl Replica {
                 return is_linked;
             }
         }
-        let witness = self.petition.ruling_on(config).map(|ruling| ruling.term.witness);
+        let witness = self
+            .proposer_client
+            .announcement_on(config)
+            .map(|announcement| announcement.term.witness);
         let mut outsiders = self.mates.iter().filter(|mate| mate.seat.site != site);
         witness.is_some_and(|witness| behind(Peer::Witness(witness)))
             || outsiders.any(|mate| mate.stance(config) == Some(Stance::Out) && behind(mate.peer()))
@@ -88,7 +91,7 @@ impl Replica {
         // No witness can help a group that needs both sites while they are cut apart.
         let is_cut = config.is_crossed() && !self.other_site(cx.copy.seat.site).any(up);
         let hopeful = (cx.host.reaches_a_witness() && !is_cut)
-            || (self.petition.is_confirmed()
+            || (self.proposer_client.is_confirmed()
                 && self.mates.unreachable(cx, config).len() <= may_omit
                 && self.is_seen_from_outside(config, shard, up));
         if backed || hopeful {
@@ -103,8 +106,8 @@ impl Replica {
     }
 
     pub(in crate::node) fn status(&self, now: Instant, copy: &Copy, host: &Host) -> CopyStatus {
-        let durable = host.journal.is_synced(self.petition.pledged());
-        let sequencer = copy.allegiance.membership().and_then(|it| it.sequencer(copy.seat.shard));
+        let durable = host.journal.is_synced(self.proposer_client.acceptor_lsn());
+        let sequencer = copy.acceptor.membership().and_then(|it| it.sequencer(copy.seat.shard));
         let scrub = (sequencer == Some(host.id)).then(|| copy.log.scrub());
         CopyStatus {
             group: copy.layout.group,
@@ -112,7 +115,7 @@ impl Replica {
             seat: copy.seat,
             layout_revision: copy.layout.revision,
             settings: copy.layout.settings(),
-            config: copy.allegiance.in_force.clone().filter(|_| durable || copy.layout.founded),
+            config: copy.acceptor.active_config.clone().filter(|_| durable || copy.layout.founded),
             state: self.state(now, copy, host),
             volumes: copy.log.volumes().iter().map(|(volume, size)| (*volume, *size)).collect(),
             fences: copy.log.fences().iter().map(|(id, fences)| (*id, fences.status())).collect(),
@@ -132,7 +135,7 @@ impl Replica {
     }
 
     fn state(&self, now: Instant, copy: &Copy, host: &Host) -> CopyState {
-        let Some(config) = copy.allegiance.membership() else { return CopyState::Out };
+        let Some(config) = copy.acceptor.membership() else { return CopyState::Out };
         if self.is_backed(config, copy.seat.shard, |peer| host.sessions.holds_lease(now, peer)) {
             return CopyState::Serving;
         }
@@ -146,7 +149,7 @@ impl Replica {
             Fitness::Trusted if absent.is_empty() && config.is_crossed() && !is_linked => {
                 Wait::OtherSite
             }
-            _ if absent.is_empty() || !self.petition.is_confirmed() => Wait::Witness,
+            _ if absent.is_empty() || !self.proposer_client.is_confirmed() => Wait::Witness,
             _ => Wait::Members(absent),
         })
     }
@@ -156,16 +159,16 @@ impl Replica {
 fn is_barred(copy: &Copy, site: Site) -> bool {
     // A site that is back with only some shards is still stale as a whole.
     let is_partial = |config: &Config| !config.is_whole_at(site) && !config.is_crossed();
-    let is_stale = site != copy.seat.site || copy.allegiance.membership().is_some_and(is_partial);
+    let is_stale = site != copy.seat.site || copy.acceptor.membership().is_some_and(is_partial);
     is_held(copy, site) || (is_stale && copy.layout.when_stale == WhenStale::Refuse)
 }
 
 fn is_held(copy: &Copy, site: Site) -> bool {
-    copy.allegiance.in_force.as_ref().is_some_and(|it| it.holds(site, copy.layout.resume))
+    copy.acceptor.active_config.as_ref().is_some_and(|it| it.holds(site, copy.layout.resume))
 }
 
 /// Caches go stale when their hosts are shut out while others write. So it is enough that this
 /// site's hosts would be forwarded, or that the other site's are held.
-pub(super) fn may_leave_harmlessly(copy: &Copy) -> bool {
+pub(super) fn may_exit_cleanly(copy: &Copy) -> bool {
     copy.layout.when_stale == WhenStale::Forward || is_held(copy, copy.seat.site.other())
 }

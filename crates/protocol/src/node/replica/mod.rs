@@ -13,7 +13,7 @@ use super::host::{Caller, Cx, Host};
 use super::ledger::Copy;
 use super::mates::{Mate, Mates};
 use super::other_shards::OtherShards;
-use super::petition::Petition;
+use super::proposer_client::ProposerClient;
 use super::resync::{Joiner, SourceQuery, Sources};
 use super::view::{Damage, OpenView, ViewQuery};
 use crate::class::Class;
@@ -45,7 +45,7 @@ pub(super) struct Replica {
     /// Whether its last report complained of another member.
     suspects_a_mate: bool,
     other_shards: OtherShards,
-    petition: Petition,
+    proposer_client: ProposerClient,
     omission: Omission,
     /// As a member: [`Fitness::Unvouched`], [`Fitness::Doubtful`] or [`Fitness::Trusted`].
     trust: Fitness,
@@ -61,8 +61,8 @@ pub(super) struct Replica {
     tail_in_doubt: bool,
     /// A promotion that we have been granted, and when we heard of it.
     promotion: Option<(ConfigId, Instant)>,
-    /// The last grant adopted in this run. The disk cannot have been swapped since.
-    adopted: Option<ConfigId>,
+    /// The last proposal accepted in this run. The disk cannot have been swapped since.
+    accepted: Option<ConfigId>,
     /// Since when it has had neither its mates nor a witness.
     isolated_since: Option<Instant>,
     /// Whether the node is shutting down, and it is this copy's turn to say so.
@@ -86,7 +86,7 @@ impl Replica {
             mates: Mates::default(),
             suspects_a_mate: false,
             other_shards: OtherShards::default(),
-            petition: Petition::new(),
+            proposer_client: ProposerClient::new(),
             omission: Omission::default(),
             trust: Fitness::Unvouched,
             self_vouched: false,
@@ -96,7 +96,7 @@ impl Replica {
             left_view_unannounced: false,
             tail_in_doubt: true,
             promotion: None,
-            adopted: None,
+            accepted: None,
             isolated_since: None,
             departing,
             routes: [Route::Soon; 2],
@@ -131,7 +131,7 @@ impl Replica {
         }
         self.joiner.advance(cx);
         let at_risk = self.at_risk(cx.copy);
-        self.petition.report_progress(cx, self.trust == Fitness::Trusted, at_risk);
+        self.proposer_client.report_progress(cx, self.trust == Fitness::Trusted, at_risk);
     }
 
     fn at_risk(&self, copy: &Copy) -> Exposure {
@@ -148,7 +148,7 @@ impl Replica {
         self.leave_view_if_over(cx);
         self.fence_omitted(cx);
         self.promise_view(cx);
-        self.follow_grant(cx);
+        self.follow_proposal(cx);
         self.publish_standing(cx);
         self.open_view_if_newest(cx);
         self.follow_witnesses(cx);
@@ -161,13 +161,19 @@ impl Replica {
         // With leases from the view's other members, this copy has every committed entry.
         let is_current = self.sources.is_frozen() || self.holds_leases(cx);
         let readmits = self.omission.member.filter(|_| is_current);
-        self.sources.plan(cx, &config, &self.mates, self.petition.ruling_on(&config), readmits);
+        self.sources.plan(
+            cx,
+            &config,
+            &self.mates,
+            self.proposer_client.announcement_on(&config),
+            readmits,
+        );
     }
 
     fn advance_view(&mut self, cx: &mut Cx) {
         let may_serve = self.may_serve(cx);
-        // Whoever has adopted a grant commits nothing until a newer configuration is in force.
-        let bound = cx.copy.allegiance.adopted.is_some();
+        // Whoever has accepted a proposal commits nothing until a newer configuration is active.
+        let bound = cx.copy.acceptor.accepted.is_some();
         let Some(view) = self.view.as_mut().filter(|_| !bound) else { return };
         let was_established = view.is_established();
         let quorum = cx.copy.log.quorums().next();
@@ -224,7 +230,7 @@ impl Replica {
 
     pub(super) fn handle_layout(&mut self, cx: &mut Cx) {
         // The manager is told of a founder only once it is durable.
-        self.petition.probe(cx);
+        self.proposer_client.probe(cx);
         self.meet_mates(cx);
         self.sources.drop_unwanted(cx);
         if let Some(view) = &mut self.view {
@@ -244,21 +250,26 @@ impl Replica {
 
     /// Whether the copy has lost its seat, and the witness agrees that the group has no use for it.
     fn is_redundant(&self, copy: &Copy) -> bool {
-        let (me, in_force) = (copy.seat, copy.allegiance.in_force.as_ref());
+        let (me, active_config) = (copy.seat, copy.acceptor.active_config.as_ref());
         let unneeded = |config: &Config| {
-            let grant = self.petition.ruling_on(config).map(|ruling| ruling.grant.as_ref());
+            let proposal = self
+                .proposer_client
+                .announcement_on(config)
+                .map(|announcement| announcement.proposal.as_ref());
             !config.has(me.node)
                 && !config.fallback.contains(&me.node)
-                && grant.is_some_and(|grant| !grant.is_some_and(|grant| grant.has(me.node)))
+                && proposal
+                    .is_some_and(|proposal| !proposal.is_some_and(|proposal| proposal.has(me.node)))
         };
-        copy.layout.seat_of(me.node) != Some(me) && in_force.is_some_and(unneeded)
+        copy.layout.seat_of(me.node) != Some(me) && active_config.is_some_and(unneeded)
     }
 
     /// Whether there is any point in a node that is shutting down waiting for this copy's sake.
     pub(super) fn awaits_handover(&self, copy: &Copy) -> bool {
-        copy.allegiance.membership().is_some_and(|config| {
+        copy.acceptor.membership().is_some_and(|config| {
             let staying = |mate: &Mate| matches!(mate.stance(config), Some(Stance::Member { .. }));
-            self.petition.ruling_on(config).is_some() && self.mates.members(config).any(staying)
+            self.proposer_client.announcement_on(config).is_some()
+                && self.mates.members(config).any(staying)
         })
     }
 
@@ -274,10 +285,10 @@ impl Replica {
     /// Returns whether the change concerns this replica.
     pub(super) fn handle_change(&mut self, cx: &mut Cx, change: Change) -> bool {
         match change {
-            Change::Up(Peer::Witness(_)) => self.petition.repeat_progress(),
-            Change::Down(Peer::Witness(witness)) => self.petition.lose(witness),
+            Change::Up(Peer::Witness(_)) => self.proposer_client.repeat_progress(),
+            Change::Down(Peer::Witness(witness)) => self.proposer_client.lose(witness),
             Change::Up(Peer::Node(node)) if self.mates.get(node).is_some() => {
-                self.petition.note_reconnection(node);
+                self.proposer_client.note_reconnection(node);
                 self.repeat_standing(cx, node);
             }
             Change::Up(Peer::Node(node)) | Change::Down(Peer::Node(node))
@@ -308,9 +319,9 @@ impl Replica {
                     None => cx.reply(caller, Reply::Retry),
                 }
             }
-            (Peer::Witness(witness), Note::Ruling(ruling)) => {
-                if let Some(in_force) = self.petition.hear(cx, witness, *ruling) {
-                    self.learn(cx, &in_force);
+            (Peer::Witness(witness), Note::Announcement(announcement)) => {
+                if let Some(active_config) = self.proposer_client.hear(cx, witness, *announcement) {
+                    self.learn(cx, &active_config);
                 }
                 self.stir();
             }

@@ -16,7 +16,7 @@
 //! - A member that may have been omitted is never believed alone: not by the witness
 //!   (`membership/quorum.rs`), and not by a peer that has restarted (`trust.rs`).
 //! - So the witness keeps two members of the shard. One of them is in any view of three, and leaves
-//!   it before it adopts the change. In case that one forgets the change, a member omits only a peer
+//!   it before it accepts the change. In case that one forgets the change, a member omits only a peer
 //!   that it has heard from since it restarted.
 //!
 //! An omitted member that returns is levelled by the next view. If it is too far behind for that, it is
@@ -27,7 +27,7 @@ use super::Replica;
 use crate::config::{Config, Seal};
 use crate::ids::{Lsn, NodeId};
 use crate::log::Quorum;
-use crate::membership::{Fitness, Image, Omissions, Pledge};
+use crate::membership::{AcceptorStep, Fitness, Image, Omissions};
 use crate::message::{QuorumState, Readiness, Stance};
 use crate::node::Step;
 use crate::node::host::Cx;
@@ -54,7 +54,7 @@ impl Copy {
     pub(in crate::node) fn quorum(&self) -> QuorumState {
         let applies = |config: &Config| config.has_two_a_site(self.seat.shard);
         let mut quorums = self.log.quorums();
-        match quorums.next().filter(|_| self.allegiance.membership().is_some_and(applies)) {
+        match quorums.next().filter(|_| self.acceptor.membership().is_some_and(applies)) {
             None => QuorumState::All,
             Some(committed) if quorums.any(|pending| pending != committed) => QuorumState::Changing,
             Some(Quorum::All) => QuorumState::All,
@@ -66,7 +66,8 @@ impl Copy {
 impl Replica {
     pub(super) fn omissions(&self, cx: &Cx) -> Omissions {
         let may_be_omitted = cx.copy.quorum() != QuorumState::All;
-        let reconnected = self.petition.reconnected().iter().copied().filter(|_| may_be_omitted);
+        let reconnected =
+            self.proposer_client.reconnected().iter().copied().filter(|_| may_be_omitted);
         Omissions {
             may_be_omitted,
             omitted: cx.copy.omitted.clone(),
@@ -81,7 +82,7 @@ impl Replica {
         };
         let has_witness = |mate: &Mate| mate.standing.as_ref().is_some_and(|it| it.has_witness);
         let all_have_one =
-            self.petition.has_witness() && self.mates.members(config).all(has_witness);
+            self.proposer_client.has_witness() && self.mates.members(config).all(has_witness);
         let wanted = match config.has_two_a_site(cx.copy.seat.shard) && !all_have_one {
             true => Quorum::AllButOne,
             false => Quorum::All,
@@ -95,7 +96,7 @@ impl Replica {
     /// one of the other members, and that member would be busy with it. While the others have a witness,
     /// the node waits for that, so that the witness knows of its present run.
     pub(super) fn seek_confirmation(&mut self, cx: &Cx) {
-        let Some(config) = cx.membership().filter(|_| !self.petition.is_confirmed()) else {
+        let Some(config) = cx.membership().filter(|_| !self.proposer_client.is_confirmed()) else {
             return;
         };
         let confirms = |mate: &Mate| {
@@ -109,7 +110,7 @@ impl Replica {
             false => config.has_two_a_site(cx.copy.seat.shard) && members.all(confirms),
         };
         if is_confirmed {
-            self.petition.confirm();
+            self.proposer_client.confirm();
         }
     }
 
@@ -118,7 +119,8 @@ impl Replica {
     pub(super) fn choose_omission(&mut self, cx: &mut Cx) {
         let (mut suspect, mut member) = (None, None);
         let may_omit = cx.copy.quorum() == QuorumState::AllButOne
-            || sabotage::active(Bug::OmitWithoutConsent) && self.petition.ruling().is_none();
+            || sabotage::active(Bug::OmitWithoutConsent)
+                && self.proposer_client.announcement().is_none();
         if let Some(config) = cx.membership().filter(|_| may_omit).cloned()
             && config.has_two_a_site(cx.copy.seat.shard)
         {
@@ -141,7 +143,7 @@ impl Replica {
     }
 
     /// Before this run began, this node and `peer` may have won a configuration of two, which an old disk
-    /// would not show. A peer that had not adopted it by the time that it was heard
+    /// would not show. A peer that had not accepted it by the time that it was heard
     /// [never will](Omissions::reconnected).
     fn may_omit(&self, peer: NodeId) -> bool {
         self.mates.get(peer).is_some_and(|mate| mate.was_heard_unbound)
@@ -177,7 +179,7 @@ impl Replica {
     /// Promises a number for the next view: a new one, and as high as any other participant's.
     pub(super) fn promise_view(&mut self, cx: &mut Cx) {
         let is_needed = self.view.is_none()
-            && self.petition.is_confirmed()
+            && self.proposer_client.is_confirmed()
             && cx.copy.quorum() != QuorumState::All
             && !sabotage::active(Bug::ReuseViewNumber);
         let Some(config) = cx.membership().filter(|_| is_needed) else { return };
@@ -195,8 +197,8 @@ impl Replica {
         if self.omission.promise.is_none() {
             let number = least.max(cx.copy.promised_view + 1);
             cx.record(Step::PromiseView(number));
-            self.petition.probe(cx);
-            self.omission.promise = Some((number, self.petition.pledged()));
+            self.proposer_client.probe(cx);
+            self.omission.promise = Some((number, self.proposer_client.acceptor_lsn()));
         }
     }
 
@@ -219,8 +221,8 @@ impl Replica {
     /// is known to be current only inside a view, and feeds only while that view omits somebody else.
     pub(super) fn config_for_resync(&self, cx: &Cx) -> Option<Config> {
         let is_fit = self.trust == Fitness::Trusted
-            && self.petition.is_confirmed()
-            && cx.copy.allegiance.adopted.is_none();
+            && self.proposer_client.is_confirmed()
+            && cx.copy.acceptor.accepted.is_none();
         let config = cx.membership().filter(|_| is_fit)?;
         if cx.copy.quorum() == QuorumState::All {
             return Some(config.clone());
@@ -232,15 +234,15 @@ impl Replica {
 
     /// The source has sealed this member's staged layer while it held every committed entry.
     pub(super) fn handle_readmission(&mut self, cx: &mut Cx, seal: Seal) {
-        let allegiance = &cx.copy.allegiance;
-        if allegiance.seal == Some(seal)
-            && allegiance.image != Image::Current
-            && allegiance.adopted.is_none()
-            && allegiance.in_force.as_ref().is_some_and(|config| config.has(cx.host.id))
+        let acceptor = &cx.copy.acceptor;
+        if acceptor.seal == Some(seal)
+            && acceptor.image != Image::Current
+            && acceptor.accepted.is_none()
+            && acceptor.active_config.as_ref().is_some_and(|config| config.has(cx.host.id))
         {
             self.joiner.stop();
-            self.petition.pledge(cx, Pledge::Readmit);
-            self.petition.confirm();
+            self.proposer_client.persist(cx, AcceptorStep::Readmit);
+            self.proposer_client.confirm();
             self.trust = Fitness::Unvouched;
             self.leave_view(cx);
         }

@@ -12,7 +12,7 @@ use super::Replica;
 use crate::config::Config;
 use crate::ids::NodeId;
 use crate::log::{Position, View};
-use crate::membership::Pledge;
+use crate::membership::AcceptorStep;
 use crate::message::{Note, Opening, Readiness, Stance};
 use crate::node::Step;
 use crate::node::host::Cx;
@@ -61,7 +61,7 @@ impl Replica {
         if unready || deserted {
             self.leave_view(cx);
         }
-        // Beats go on granting leases for the view until its end is announced, which is next.
+        // Beats go on giving leases for the view until its end is announced, which is next.
         if std::mem::take(&mut self.left_view_unannounced) {
             self.mates.close_leases(cx);
         }
@@ -118,7 +118,7 @@ impl Replica {
         if outdone || !cx.copy.log.contains(tail.base) {
             self.leave_view(cx);
             self.sources.stop(cx);
-            return self.petition.pledge(cx, Pledge::Resign);
+            return self.proposer_client.persist(cx, AcceptorStep::Resign);
         }
         // This takes two old disks. Neither log can be believed, so the shard stays shut.
         if !cx.copy.log.is_kept_by(&tail) {

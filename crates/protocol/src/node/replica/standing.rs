@@ -1,11 +1,11 @@
-//! A replica's part in membership: adopting grants, and saying where it stands.
+//! A replica's part in membership: accepting proposals, and saying where it stands.
 
 use super::Replica;
-use super::access::may_leave_harmlessly;
+use super::access::may_exit_cleanly;
 use super::omission::Omission;
-use crate::config::{Config, Reach};
+use crate::config::{Config, LogPoint};
 use crate::ids::{NodeId, Peer, Site};
-use crate::membership::{Fitness, Image, Pledge, Report, Wish};
+use crate::membership::{AcceptorStep, Fitness, Image, Report, TargetLayout};
 use crate::message::{Credit, Note, QuorumState, Readiness, Stance, Standing};
 use crate::node::host::Cx;
 use crate::sabotage::{self, Bug};
@@ -13,21 +13,21 @@ use crate::tables::Few;
 use crate::time::{LEASE, with_drift};
 
 impl Replica {
-    /// Takes in that `config` has come into force.
+    /// Takes in that `config` has become active.
     pub(super) fn learn(&mut self, cx: &mut Cx, config: &Config) {
-        let Some(pledge) = cx.copy.allegiance.learn(config) else { return };
+        let Some(step) = cx.copy.acceptor.learn(config) else { return };
         self.leave_view(cx);
         self.sources.stop(cx);
-        let allegiance = &cx.copy.allegiance;
-        if allegiance.image != Image::Current {
-            // Nothing has been committed since it adopted, and what it had then was complete.
-            let complete = self.adopted == Some(config.id) && !allegiance.is_promotion(config);
+        let acceptor = &cx.copy.acceptor;
+        if acceptor.image != Image::Current {
+            // Nothing has been committed since it accepted, and what it had then was complete.
+            let complete = self.accepted == Some(config.id) && !acceptor.is_promotion(config);
             self.trust = if complete { Fitness::Trusted } else { Fitness::Unvouched };
         }
         self.self_vouched &= config.exposure_of(cx.copy.seat.shard).is_some();
         self.joiner.stop();
         self.mates.turn_over(cx);
-        self.petition.pledge(cx, pledge);
+        self.proposer_client.persist(cx, step);
         self.meet_mates(cx);
     }
 
@@ -51,16 +51,16 @@ impl Replica {
         mut standing: Standing,
         asks: bool,
     ) {
-        if let Some(config) = &mut standing.in_force {
+        if let Some(config) = &mut standing.active_config {
             self.learn(cx, config);
-            config.share_with(cx.copy.allegiance.in_force.as_ref());
+            config.share_with(cx.copy.acceptor.active_config.as_ref());
         }
-        // An old or empty disk may have forgotten an oath that its mates still keep.
+        // An old or empty disk may have forgotten an promise that its mates still keep.
         let unvouched = cx.membership().is_none() || self.trust != Fitness::Trusted;
-        if let Some(term) = standing.sworn.filter(|term| Some(*term) > cx.copy.allegiance.sworn)
+        if let Some(term) = standing.promised.filter(|term| Some(*term) > cx.copy.acceptor.promised)
             && unvouched
         {
-            self.petition.pledge(cx, Pledge::Swear(term));
+            self.proposer_client.persist(cx, AcceptorStep::Promise(term));
         }
         let Some(mate) = self.mates.get_mut(from).filter(|mate| mate.seat == standing.seat) else {
             return;
@@ -72,45 +72,45 @@ impl Replica {
         self.stir();
     }
 
-    /// The grant that we mean to adopt. A source admits a joiner only if its log has stood still.
-    fn grant<'a>(&'a self, cx: &Cx) -> Option<&'a Config> {
-        let allegiance = &cx.copy.allegiance;
-        let grant = allegiance.grant_to_adopt(self.petition.ruling()?)?;
-        let sealed = |joiner| self.sources.seal_of(joiner) == grant.admission_of(joiner);
-        let base = allegiance.in_force.as_ref()?;
-        let promotion = allegiance.is_promotion(grant);
+    /// The proposal that we mean to accept. A source admits a joiner only if its log has stood still.
+    fn proposal<'a>(&'a self, cx: &Cx) -> Option<&'a Config> {
+        let acceptor = &cx.copy.acceptor;
+        let proposal = acceptor.proposal_to_accept(self.proposer_client.announcement()?)?;
+        let sealed = |joiner| self.sources.seal_of(joiner) == proposal.admission_of(joiner);
+        let base = acceptor.active_config.as_ref()?;
+        let promotion = acceptor.is_promotion(proposal);
         let is_safe = || {
-            grant.joiners_of(cx.host.id, base).all(sealed)
-                && self.omissions(cx).allow(base, grant, cx.copy.seat.shard)
-                && self.omissions(cx).are_recorded_in(grant)
+            proposal.joiners_of(cx.host.id, base).all(sealed)
+                && self.omissions(cx).allow(base, proposal, cx.copy.seat.shard)
+                && self.omissions(cx).are_recorded_in(proposal)
         };
-        (promotion || is_safe()).then_some(grant)
+        (promotion || is_safe()).then_some(proposal)
     }
 
-    /// Adopts the grant once whoever it removes can no longer be serving.
-    pub(super) fn follow_grant(&mut self, cx: &mut Cx) {
-        let Some(grant) = self.grant(cx).cloned() else { return };
-        assert!(self.view.is_none(), "a grant ends the view");
-        let mut fenced_at = cx.membership().map(|config| self.mates.fenced_at(config, &grant));
-        if cx.copy.allegiance.is_promotion(&grant) {
-            self.promotion.take_if(|(id, _)| *id != grant.id);
-            let (_, heard) = *self.promotion.get_or_insert((grant.id, cx.now));
+    /// Accepts the proposal once whoever it removes can no longer be serving.
+    pub(super) fn follow_proposal(&mut self, cx: &mut Cx) {
+        let Some(proposal) = self.proposal(cx).cloned() else { return };
+        assert!(self.view.is_none(), "a proposal ends the view");
+        let mut fenced_at = cx.membership().map(|config| self.mates.fenced_at(config, &proposal));
+        if cx.copy.acceptor.is_promotion(&proposal) {
+            self.promotion.take_if(|(id, _)| *id != proposal.id);
+            let (_, heard) = *self.promotion.get_or_insert((proposal.id, cx.now));
             fenced_at = fenced_at.max(Some(heard + with_drift(LEASE)));
         }
         if cx.has_passed(fenced_at.unwrap_or_default()) || sabotage::active(Bug::SkipLeaseWait) {
-            self.adopted = Some(grant.id);
-            self.petition.pledge(cx, Pledge::Adopt(grant));
+            self.accepted = Some(proposal.id);
+            self.proposer_client.persist(cx, AcceptorStep::Accept(proposal));
             self.sources.stop(cx);
         }
     }
 
     fn is_being_promoted(&self, cx: &Cx) -> bool {
-        let allegiance = &cx.copy.allegiance;
-        let ruling = self.petition.ruling();
-        let granted = ruling.and_then(|ruling| ruling.grant.as_ref());
-        let dropped = ruling.is_some_and(|ruling| ruling.decides);
-        let adopted = allegiance.adopted.as_ref().filter(|_| !dropped);
-        granted.into_iter().chain(adopted).any(|config| allegiance.is_promotion(config))
+        let acceptor = &cx.copy.acceptor;
+        let announcement = self.proposer_client.announcement();
+        let proposed = announcement.and_then(|announcement| announcement.proposal.as_ref());
+        let dropped = announcement.is_some_and(|announcement| announcement.decides);
+        let accepted = acceptor.accepted.as_ref().filter(|_| !dropped);
+        proposed.into_iter().chain(accepted).any(|config| acceptor.is_promotion(config))
     }
 
     pub(super) fn stance(&self, cx: &Cx) -> Stance {
@@ -118,13 +118,16 @@ impl Replica {
         let Some(config) = cx.membership() else {
             return if promoting { Stance::Unconfirmed } else { Stance::Out };
         };
-        if !self.petition.is_confirmed() {
+        if !self.proposer_client.is_confirmed() {
             return Stance::Unconfirmed;
         }
-        // Once the witness has dropped what we adopted, a view may level the logs, though no more.
-        let dropped = self.petition.ruling_on(config).is_some_and(|ruling| ruling.grant.is_none());
-        let pending = cx.copy.allegiance.adopted.is_some() && !dropped;
-        let changing = promoting || pending || self.grant(cx).is_some();
+        // Once the witness has dropped what we accepted, a view may level the logs, though no more.
+        let dropped = self
+            .proposer_client
+            .announcement_on(config)
+            .is_some_and(|announcement| announcement.proposal.is_none());
+        let pending = cx.copy.acceptor.accepted.is_some() && !dropped;
+        let changing = promoting || pending || self.proposal(cx).is_some();
         let Omission { suspect, member: omits, is_fenced, promise } = self.omission;
         let is_prepared =
             (omits.is_none() || is_fenced) && promise.is_none_or(|(_, lsn)| cx.is_synced(lsn));
@@ -159,13 +162,13 @@ impl Replica {
         let standing = Standing {
             seat: cx.copy.seat,
             ticket: self.ticket,
-            sworn: cx.copy.allegiance.sworn,
-            in_force: cx.copy.allegiance.in_force.clone(),
-            has_adopted: cx.copy.allegiance.adopted.is_some(),
+            promised: cx.copy.acceptor.promised,
+            active_config: cx.copy.acceptor.active_config.clone(),
+            has_accepted: cx.copy.acceptor.accepted.is_some(),
             stance: self.stance(cx),
             full: cx.host.full,
             // Other shards have no use for it, and would only repeat their standings.
-            has_witness: self.petition.has_witness()
+            has_witness: self.proposer_client.has_witness()
                 || !cx.membership().is_some_and(|it| it.has_two_a_site(cx.copy.seat.shard)),
         };
         if self.standing.as_ref() != Some(&standing) {
@@ -186,11 +189,11 @@ impl Replica {
     }
 
     pub(super) fn report(&mut self, cx: &mut Cx) {
-        if !cx.is_synced(self.petition.pledged()) {
-            self.report_due = Some(self.petition.pledged());
+        if !cx.is_synced(self.proposer_client.acceptor_lsn()) {
+            self.report_due = Some(self.proposer_client.acceptor_lsn());
             return;
         }
-        let (suspects, met) = match cx.copy.allegiance.in_force.clone() {
+        let (suspects, met) = match cx.copy.acceptor.active_config.clone() {
             Some(config) if cx.membership().is_some() => {
                 (self.mates.suspects(cx, &config), self.mates.met(&config))
             }
@@ -201,9 +204,10 @@ impl Replica {
         self.other_shards.connect(cx, self.may_need_other_site(cx));
         let reaches_other_site = self.may_need_other_site(cx)
             && self.other_site(cx.copy.seat.site).any(|peer| cx.host.sessions.is_up(peer));
-        let allegiance = &cx.copy.allegiance;
-        let wish = cx.membership().and_then(|config| Wish::unmet(&cx.copy.layout, config));
-        let fitness = match allegiance.image {
+        let acceptor = &cx.copy.acceptor;
+        let target =
+            cx.membership().and_then(|config| TargetLayout::unmet(&cx.copy.layout, config));
+        let fitness = match acceptor.image {
             Image::Blank => Fitness::Blank,
             Image::Stale => Fitness::Stale,
             Image::Current => self.trust,
@@ -211,29 +215,29 @@ impl Replica {
         let departing = self.departing || self.leaves_for_lack_of_room(cx);
         let report = Report {
             seat: cx.copy.seat,
-            boot: cx.host.boot,
-            sworn: allegiance.sworn,
-            has_sole_witness: self.petition.has_sole_witness(cx),
-            in_force: allegiance.in_force.clone(),
-            adopted: allegiance.adopted.clone(),
+            incarnation: cx.host.incarnation,
+            promised: acceptor.promised,
+            has_sole_witness: self.proposer_client.has_sole_witness(cx),
+            active_config: acceptor.active_config.clone(),
+            accepted: acceptor.accepted.clone(),
             fitness,
             omissions: self.omissions(cx),
-            reach: match fitness {
-                Fitness::Trusted => self.petition.committed(),
-                _ => Reach { era: cx.copy.era, index: cx.copy.log.end().index },
+            log_point: match fitness {
+                Fitness::Trusted => self.proposer_client.committed(),
+                _ => LogPoint { timeline: cx.copy.timeline, index: cx.copy.log.end().index },
             },
-            sealed: cx.copy.sealed_reach().filter(|_| allegiance.adopted.is_some()),
+            sealed: cx.copy.sealed_log_point().filter(|_| acceptor.accepted.is_some()),
             damaged: cx.copy.damage.exists(),
-            answered: self.petition.answered(),
+            answered: self.proposer_client.answered(),
             suspects,
             reaches_other_site,
             met,
             joiners: self.sources.offers(),
             backlog: self.sources.backlog(),
             departing,
-            harmless: departing && may_leave_harmlessly(cx.copy),
-            wish: wish.filter(|_| !self.mending),
+            clean_exit: departing && may_exit_cleanly(cx.copy),
+            target: target.filter(|_| !self.mending),
         };
-        self.petition.report(cx, &report);
+        self.proposer_client.report(cx, &report);
     }
 }

@@ -1,7 +1,7 @@
 //! How a member that has restarted comes to be trusted again.
 //!
 //! Its disk may have been rolled back, and nothing on that disk could show it. So it waits until a
-//! witness has confirmed the configuration, and has given the **voucher**: how far the log is known
+//! witness has confirmed the configuration, and has given the **watermark**: how far the log is known
 //! to have got. Then it compares logs with the other members, after a view has levelled them if
 //! need be. The first row that applies decides:
 //!
@@ -9,21 +9,21 @@
 //! |----------------------------------------------------------|----------------------|-----------|
 //! | One is trusted, and no newer                             |                      | Trusted   |
 //! | One is unheard or newer, and none corroborates           |                      | Unvouched |
-//! |                                                          | Short of the voucher | Doubtful  |
+//! |                                                          | Short of the watermark | Doubtful  |
 //! | One corroborates                                         |                      | Trusted   |
-//! | One in its own site is no newer, and meets the voucher   | Damaged              | Unvouched |
+//! | One in its own site is no newer, and meets the watermark   | Damaged              | Unvouched |
 //! |                                                          | Damaged              | Doubtful  |
 //! |                                                          | Whole                | Trusted   |
 //!
-//! A member **corroborates** if its log is whole, no newer, and meets the voucher. Both disks would
+//! A member **corroborates** if its log is whole, no newer, and meets the watermark. Both disks would
 //! then have had to be rolled back. The disks of one site may have been restored together, so a member
-//! in the same site corroborates only a whole log, against a known voucher, while none is newer.
+//! in the same site corroborates only a whole log, against a known watermark, while none is newer.
 //!
 //! While the [quorum](super::omission) lets one member be omitted, each row needs one more log: two
 //! trusted peers, three whole logs, or two whole logs when every member has been heard. Without a
-//! witness there is no voucher, so only trusted peers count.
+//! witness there is no watermark, so only trusted peers count.
 //!
-//! A log that has once been short of the voucher counts as damaged from then on. Levelling may make
+//! A log that has once been short of the watermark counts as damaged from then on. Levelling may make
 //! it long enough, but it is then only as good as the log that it was levelled from.
 //!
 //! An unvouched member waits for the others, and a doubtful one for the operator.
@@ -57,16 +57,16 @@ enum Evidence {
 
 impl Replica {
     pub(super) fn seek_trust(&mut self, cx: &mut Cx) {
-        let wanting = self.trust != Fitness::Trusted && self.petition.is_confirmed();
+        let wanting = self.trust != Fitness::Trusted && self.proposer_client.is_confirmed();
         let Some(config) = cx.membership().filter(|_| wanting) else { return };
-        let era = config.id.era;
-        let known = self.petition.voucher(era);
-        let voucher = known.flatten();
-        let evidence = self.evidence(cx, config, voucher);
+        let timeline = config.id.timeline;
+        let known = self.proposer_client.watermark(timeline);
+        let watermark = known.flatten();
+        let evidence = self.evidence(cx, config, watermark);
         if known.is_none() && evidence != Evidence::Vouched {
             return;
         }
-        let long_enough = Some(cx.copy.log.end().index) >= voucher;
+        let long_enough = Some(cx.copy.log.end().index) >= watermark;
         if !long_enough && !cx.copy.damage.exists() {
             cx.record(Step::FellShort);
         }
@@ -80,9 +80,9 @@ impl Replica {
             Evidence::Unrivalled { alone: false } if cx.copy.damage.exists() => Fitness::Unvouched,
             Evidence::Corroborated | Evidence::Unrivalled { .. } => Fitness::Trusted,
         };
-        let promoted = self.promotion.is_some_and(|(id, _)| id.era == era);
+        let promoted = self.promotion.is_some_and(|(id, _)| id.timeline == timeline);
         self.self_vouched = self.trust == Fitness::Trusted
-            && matches!((evidence, voucher), (Evidence::Unrivalled { .. }, None))
+            && matches!((evidence, watermark), (Evidence::Unrivalled { .. }, None))
             && !promoted;
         if self.trust == Fitness::Trusted && cx.copy.damage.exists() {
             cx.record(Step::Vouched);
@@ -91,7 +91,7 @@ impl Replica {
 
     /// Every member holds every committed entry, so a log is complete if it is as new as any
     /// member's that has not been rolled back.
-    fn evidence(&self, cx: &Cx, config: &Config, voucher: Option<Index>) -> Evidence {
+    fn evidence(&self, cx: &Cx, config: &Config, watermark: Option<Index>) -> Evidence {
         let (mut unheard, mut outdone) = (false, false);
         let mut may_omit = cx.copy.quorum() != QuorumState::All;
         // The sites of the peers whose logs look whole and are no newer, and how many are trusted.
@@ -109,15 +109,15 @@ impl Replica {
                     }
                     may_omit |= quorum != QuorumState::All;
                     trusted += usize::from(credit == Credit::Trusted);
-                    let meets_voucher =
-                        credit == Credit::Unvouched && Some(log_end.index) >= voucher;
+                    let meets_watermark =
+                        credit == Credit::Unvouched && Some(log_end.index) >= watermark;
                     whole.extend(
-                        (credit == Credit::Trusted || meets_voucher).then_some(mate.seat.site),
+                        (credit == Credit::Trusted || meets_watermark).then_some(mate.seat.site),
                     );
                 }
             }
         }
-        let is_whole = !cx.copy.damage.exists() && Some(cx.copy.log.end().index) >= voucher;
+        let is_whole = !cx.copy.damage.exists() && Some(cx.copy.log.end().index) >= watermark;
         let is_unrivalled = !unheard && !outdone;
         if may_omit {
             let needed = if sabotage::active(Bug::TrustOmitted) { 1 } else { 2 };
@@ -130,7 +130,7 @@ impl Replica {
         }
         let has_sibling = !whole.is_empty() || sabotage::active(Bug::TrustLoneDisk);
         if whole.iter().any(|site| *site != cx.copy.seat.site)
-            || (has_sibling && is_whole && voucher.is_some() && unheard && !outdone)
+            || (has_sibling && is_whole && watermark.is_some() && unheard && !outdone)
         {
             Evidence::Corroborated
         } else if is_unrivalled {

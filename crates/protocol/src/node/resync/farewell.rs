@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use super::beyond;
-use crate::config::Era;
+use crate::config::Timeline;
 use crate::extent::{Extent, Piece};
 use crate::ids::{GroupId, GroupKey, VolumeId};
 use crate::membership::Image;
@@ -17,13 +17,13 @@ use crate::node::host::Cx;
 use crate::node::replica::Purpose;
 use crate::store::Query;
 
-/// Blocks of a copy's image that are about to be replaced by those of a later era.
+/// Blocks of a copy's image that are about to be replaced by those of a later timeline.
 #[derive(Clone, Debug)]
 pub struct GivenUp {
     pub group: GroupId,
     pub key: GroupKey,
-    /// The era that they belong to.
-    pub era: Era,
+    /// The timeline that they belong to.
+    pub timeline: Timeline,
     pub volume: VolumeId,
     pub pieces: Vec<Piece>,
 }
@@ -47,38 +47,46 @@ pub(super) struct Farewell {
 
 /// Whether it ran in one site alone, or an image older than its own was promoted.
 fn has_unique_writes(cx: &Cx) -> bool {
-    let leaver = cx.copy.allegiance.in_force.as_ref().and_then(|config| config.leaver(cx.host.id));
-    cx.copy.at_risk.is_exposed() || leaver.is_some_and(|leaver| leaver.passed_over)
+    let removed_replica = cx
+        .copy
+        .acceptor
+        .active_config
+        .as_ref()
+        .and_then(|config| config.removed_replica(cx.host.id));
+    cx.copy.at_risk.is_exposed()
+        || removed_replica.is_some_and(|removed_replica| removed_replica.passed_over)
 }
 
 /// Whether the shard has started again empty since this image was current. The image is then the
 /// only one of its volumes, which the operator gave up as lost.
 pub(super) fn has_lost_volumes(cx: &Cx) -> bool {
-    let allegiance = &cx.copy.allegiance;
-    let mut restarts = allegiance.in_force.iter().flat_map(|config| &config.restarts);
-    allegiance.image != Image::Blank
-        && restarts.any(|(shard, era)| *shard == cx.copy.seat.shard && cx.copy.era < *era)
+    let acceptor = &cx.copy.acceptor;
+    let mut restarts = acceptor.active_config.iter().flat_map(|config| &config.restarts);
+    acceptor.image != Image::Blank
+        && restarts
+            .any(|(shard, timeline)| *shard == cx.copy.seat.shard && cx.copy.timeline < *timeline)
 }
 
 impl Farewell {
     pub(super) fn if_due(cx: &Cx) -> Option<Farewell> {
-        let allegiance = &cx.copy.allegiance;
-        let config = allegiance.in_force.as_ref()?;
-        let outlived = cx.copy.era != config.id.era;
+        let acceptor = &cx.copy.acceptor;
+        let config = acceptor.active_config.as_ref()?;
+        let outlived = cx.copy.timeline != config.id.timeline;
         // One that had merely been left behind has nothing that the group lacks. The fallback ends
         // when any copy at this site is admitted, so a survivor must not depend on it.
         let deposed = cx.copy.deposed && config.fallback.contains(&cx.host.id);
         let ahead = deposed || has_unique_writes(cx);
-        (outlived && ahead && allegiance.image != Image::Blank).then(Farewell::default)
+        (outlived && ahead && acceptor.image != Image::Blank).then(Farewell::default)
     }
 
     /// For an ex-survivor that has been replaced, or an image of lost volumes. No resync will show
     /// where it differs.
     pub(super) fn of_whole_image(cx: &mut Cx) -> Farewell {
-        let allegiance = &cx.copy.allegiance;
-        let outlived = allegiance.in_force.as_ref().is_some_and(|it| it.id.era != cx.copy.era);
+        let acceptor = &cx.copy.acceptor;
+        let outlived =
+            acceptor.active_config.as_ref().is_some_and(|it| it.id.timeline != cx.copy.timeline);
         let is_unique = has_unique_writes(cx) || has_lost_volumes(cx);
-        if !outlived || !is_unique || allegiance.image == Image::Blank {
+        if !outlived || !is_unique || acceptor.image == Image::Blank {
             return Farewell::default();
         }
         // The tail may hold acknowledged writes, and only what is in the store is handed over.
@@ -141,7 +149,7 @@ impl Farewell {
         let given_up = GivenUp {
             group: cx.group,
             key: cx.copy.layout.key,
-            era: cx.copy.era,
+            timeline: cx.copy.timeline,
             volume: lot.volume,
             pieces,
         };

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use super::farewell::{Farewell, has_lost_volumes};
 use super::{StagingStep, survey};
-use crate::config::Era;
+use crate::config::Timeline;
 use crate::ids::{Lsn, NodeId};
 use crate::log::Index;
 use crate::membership::Image;
@@ -31,8 +31,8 @@ pub(in crate::node) struct Joiner {
     parting: Option<(Attempt, Farewell)>,
     /// A source's request to begin, which waits until an image of lost volumes has been handed over.
     postponed: Option<(NodeId, Attempt, ResyncNote)>,
-    /// The era of the last such image that this run has handed over.
-    handed_over: Option<Era>,
+    /// The timeline of the last such image that this run has handed over.
+    handed_over: Option<Timeline>,
 }
 
 fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, note: ResyncNote) {
@@ -67,7 +67,7 @@ impl Joiner {
 
     pub(in crate::node) fn advance(&mut self, cx: &mut Cx) {
         if self.postponed.is_some() && self.part(cx) {
-            self.handed_over = Some(cx.copy.era);
+            self.handed_over = Some(cx.copy.timeline);
             let (source, attempt, begin) = self.postponed.take().expect("it was just seen");
             self.handle_note(cx, source, attempt, begin);
         }
@@ -94,8 +94,8 @@ impl Joiner {
     ) {
         if let ResyncNote::Begin { config, staging, staged, basis, ref volumes } = note {
             // Knowing the source's configuration, we know whether our last seal was admitted.
-            let known = cx.copy.allegiance.in_force.as_ref().is_some_and(|it| it.id == config);
-            if known && has_lost_volumes(cx) && self.handed_over != Some(cx.copy.era) {
+            let known = cx.copy.acceptor.active_config.as_ref().is_some_and(|it| it.id == config);
+            if known && has_lost_volumes(cx) && self.handed_over != Some(cx.copy.timeline) {
                 // A parting from before the promotion was known has nothing to hand over.
                 self.parting.take_if(|(_, farewell)| farewell.is_over());
                 self.postponed = Some((from, attempt, note));
@@ -192,8 +192,8 @@ impl Intake {
             // The tail may hold acknowledged writes, and only what is in the store is handed over.
             (None, Some(Basis::Store)) if farewell.is_some() => start(copy.log.end().index),
             (None, Some(Basis::Store)) => start(Index(0)),
-            (None, Some(Basis::Log(era, position))) => {
-                let related = copy.allegiance.image != Image::Blank && era == copy.era;
+            (None, Some(Basis::Log(timeline, position))) => {
+                let related = copy.acceptor.image != Image::Blank && timeline == copy.timeline;
                 (related && copy.log.contains(position)).then(|| start(position.index))?
             }
             (None, None) => return None,

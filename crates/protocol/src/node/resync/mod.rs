@@ -4,7 +4,7 @@
 //! copies those blocks in passes while the shard carries on. The joiner puts them in a [`Staging`]
 //! layer beside its old image, which stays whole. When little remains, and the witness finds the
 //! same in every shard, the source **freezes** the shard, sends the rest and **seals** the layer
-//! with a copy of its log. The witness then grants the admission, and its coming into force is the
+//! with a copy of its log. The witness then proposals the admission, and its coming into force is the
 //! one commit point for the whole group. If that takes too long, the source thaws and tries later.
 //!
 //! The shards of a group keep together on the way: see [`place`].

@@ -8,7 +8,7 @@ use super::source::{Source, SourceQuery};
 use crate::config::{Config, Seal};
 use crate::extent::Extent;
 use crate::ids::{NodeId, VolumeId};
-use crate::membership::{Backlog, Ruling};
+use crate::membership::{Announcement, Backlog};
 use crate::message::{Attempt, Note, ResyncNote, Stance};
 use crate::node::host::Cx;
 use crate::node::ledger::Copy;
@@ -92,13 +92,17 @@ impl Sources {
         cx: &mut Cx,
         config: &Config,
         mates: &Mates,
-        ruling: Option<&Ruling>,
+        announcement: Option<&Announcement>,
         readmits: Option<NodeId>,
     ) {
         if mates.iter().all(|mate| config.has(mate.seat.node)) {
             return self.stop(cx);
         }
-        let sealing = ruling.iter().flat_map(|ruling| &ruling.sealing).copied().chain(readmits);
+        let sealing = announcement
+            .iter()
+            .flat_map(|announcement| &announcement.sealing)
+            .copied()
+            .chain(readmits);
         self.freeze_or_thaw(cx, &Vec::from_iter(sealing));
         let sharded = config.members.iter().any(|seat| seat.shard != cx.copy.seat.shard);
 
@@ -114,7 +118,7 @@ impl Sources {
             if let Some(source) = self.running.get_mut(&joiner) {
                 source.joiner_is_full = mate.full_since.is_some();
                 let mut place = source.place.take().unwrap_or_default();
-                place.convoy = ruling.and_then(|ruling| ruling.convoy);
+                place.convoy = announcement.and_then(|announcement| announcement.convoy);
                 source.place = (sharded && !config.has_site(mate.seat.site)).then_some(place);
                 if let Some(seal) = source.seal().filter(|_| readmits == Some(joiner)) {
                     let note = Box::new(ResyncNote::Readmit(seal));
@@ -210,7 +214,7 @@ impl Sources {
     }
 
     pub(in crate::node) fn status(&self, now: Instant, copy: &Copy) -> Vec<ResyncStatus> {
-        let Some(config) = copy.allegiance.membership() else { return Vec::new() };
+        let Some(config) = copy.acceptor.membership() else { return Vec::new() };
         let absent = copy.layout.seats.iter().filter(|seat| !config.has(seat.node));
         let fed = absent.filter(|seat| config.source_of(**seat) == Some(copy.seat.node));
         let status = |joiner| {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use super::Missed;
-use crate::config::{Era, Reach, Seal};
+use crate::config::{LogPoint, Seal, Timeline};
 use crate::extent::Piece;
 use crate::ids::{NodeId, VolumeId};
 use crate::log::{Index, Log};
@@ -44,7 +44,7 @@ const HANDOVER_MAP_MAX: usize = 4 << 20;
 /// The source's state, which becomes the joiner's if the sealed layer is admitted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Handover {
-    era: Era,
+    timeline: Timeline,
     log: Log,
     at_risk: AtRisk,
     /// So that the joiner can go on catching up the copies that are still absent.
@@ -88,7 +88,7 @@ impl Staging {
 impl Copy {
     pub(in crate::node) fn stage(&mut self, step: &StagingStep, changes: &mut Vec<Change>) {
         let group = self.layout.group;
-        self.allegiance.seal = None;
+        self.acceptor.seal = None;
         match (step, &mut self.staging) {
             (StagingStep::Begin { id, committed }, _) => {
                 self.discard_staged(changes);
@@ -111,7 +111,7 @@ impl Copy {
             }
             (StagingStep::Seal(seal, handover), Some(staging)) => {
                 staging.sealed = Some(handover.clone());
-                self.allegiance.seal = Some(*seal);
+                self.acceptor.seal = Some(*seal);
             }
             (StagingStep::Delete(volume), Some(staging)) => {
                 staging.sealed = None;
@@ -131,9 +131,9 @@ impl Copy {
             || self.staging.as_ref().is_some_and(|staging| staging.volumes.contains(&volume))
     }
 
-    pub(in crate::node) fn sealed_reach(&self) -> Option<(Seal, Reach)> {
-        let Handover { era, log, .. } = &**self.staging.as_ref()?.sealed.as_ref()?;
-        Some((self.allegiance.seal?, Reach { era: *era, index: log.end().index }))
+    pub(in crate::node) fn sealed_log_point(&self) -> Option<(Seal, LogPoint)> {
+        let Handover { timeline, log, .. } = &**self.staging.as_ref()?.sealed.as_ref()?;
+        Some((self.acceptor.seal?, LogPoint { timeline: *timeline, index: log.end().index }))
     }
 
     pub(in crate::node) fn discard_staged(&mut self, changes: &mut Vec<Change>) {
@@ -146,12 +146,12 @@ impl Copy {
         let Some(Staging { mut volumes, sealed: Some(handover), .. }) = self.staging.take() else {
             unreachable!("a seal without a sealed layer");
         };
-        let Handover { era, log, at_risk, missed } = *handover;
+        let Handover { timeline, log, at_risk, missed } = *handover;
         changes.push(Change::AdmitStaged { group: self.layout.group });
         volumes.extend(self.log.volumes().keys());
         let gone = volumes.into_iter().filter(|volume| !log.volumes().contains_key(volume));
         changes.extend(gone.map(|volume| Change::DropVolume { volume }));
-        (self.era, self.log, self.at_risk, self.missed) = (era, log, at_risk, missed);
+        (self.timeline, self.log, self.at_risk, self.missed) = (timeline, log, at_risk, missed);
         self.damage.start_afresh();
         // The pass went on without this copy.
         if self.rescrub == Rescrub::Running {
@@ -167,7 +167,7 @@ impl Copy {
         let missed = self.missed.iter().filter(|(node, it)| portable(**node, it));
         let missed = missed.map(|(node, it)| (*node, it.clone()));
         Handover {
-            era: self.era,
+            timeline: self.timeline,
             log: self.log.clone(),
             at_risk: self.at_risk,
             missed: missed.collect(),

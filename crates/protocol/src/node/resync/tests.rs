@@ -3,12 +3,12 @@
 
 use super::source::Source;
 use super::*;
-use crate::config::{Config, Era};
+use crate::config::{Config, Timeline};
 use crate::extent::{BLOCK, Content};
 use crate::ids::{GroupId, Lsn, NodeId, ShardIndex, Site, VolumeId};
 use crate::layout::{Layout, Resume, Seat, WhenStale};
 use crate::log::{Entry, Index};
-use crate::membership::Pledge;
+use crate::membership::AcceptorStep;
 use crate::message::{Attempt, Basis, ChunkId, Milestone, ResyncNote, StagingId};
 use crate::node::host::{Cx, Host};
 use crate::node::replica::Purpose;
@@ -49,8 +49,8 @@ fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
     let options = NodeOptions { id, witnesses: vec![], seed: 1 };
     let host = &mut Host::new(&options, Default::default(), Lsn(0), now);
     let cx = &mut Cx { now, group: GROUP, copy: ledger.copy_mut(GROUP).unwrap(), host };
-    cx.record(Step::Pledge(Box::new(Pledge::Adopt(alone.clone()))));
-    cx.record(Step::Pledge(Box::new(Pledge::InForce(alone.clone()))));
+    cx.record(Step::Acceptor(Box::new(AcceptorStep::Accept(alone.clone()))));
+    cx.record(Step::Acceptor(Box::new(AcceptorStep::Active(alone.clone()))));
     cx.record(Step::Append(Entry::Resize { volume: VOLUME, size: BLOCK }));
     cx.record(Step::Commit(Index(1)));
     test(cx, alone);
@@ -84,9 +84,9 @@ fn chunks_that_still_wait_for_the_link_go_with_their_attempt() {
 fn a_second_parting_does_not_take_what_was_read_for_the_first() {
     as_survivor(|cx, alone| {
         let mut promoted = alone.keeping(alone.absent.to_vec());
-        promoted.id.era = Era { promotions: 1, ..Era::default() };
+        promoted.id.timeline = Timeline { promotions: 1, ..Timeline::default() };
         let (config, staging, staged) = (promoted.id, StagingId(1), None);
-        cx.record(Step::Pledge(Box::new(Pledge::InForce(promoted))));
+        cx.record(Step::Acceptor(Box::new(AcceptorStep::Active(promoted))));
 
         let mut joiner = Joiner::default();
         assert!(!joiner.part(cx));

@@ -186,7 +186,7 @@ impl OpenView {
 mod tests {
     use super::*;
     use crate::extent::{Content, SECTOR};
-    use crate::ids::{Boot, GatewayId};
+    use crate::ids::{GatewayId, Incarnation};
     use crate::log::{Origin, RequestId, Write};
 
     #[test]
@@ -197,7 +197,7 @@ mod tests {
         let mut mender = Mender { jobs: [job].into() };
         let origin = Origin {
             gateway: GatewayId(0),
-            boot: Boot(0),
+            incarnation: Incarnation(0),
             id: RequestId(1),
             low_water: RequestId(0),
         };

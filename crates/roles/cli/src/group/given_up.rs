@@ -64,7 +64,7 @@ fn export(
     dir: &Path,
     bar: &ProgressBar,
 ) -> anyhow::Result<()> {
-    let folder = std::path::absolute(dir)?.join(&volume.node).join(volume.era.as_str());
+    let folder = std::path::absolute(dir)?.join(&volume.node).join(volume.timeline.as_str());
     let cannot_write = || format!("cannot write to {}", folder.display());
     let place = Place { folder: folder.clone(), name: volume.volume.to_string() };
     let create = || {

@@ -1,6 +1,6 @@
 //! `twinsite witness`.
 
-mod dockets;
+mod group_records;
 mod saver;
 
 use std::convert::Infallible;
@@ -15,11 +15,11 @@ use twinsite_protocol::ids::WitnessId;
 use twinsite_protocol::message::Message;
 use twinsite_protocol::status::GroupStatus;
 use twinsite_protocol::time::Instant;
-use twinsite_protocol::witness::{Docket, Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::witness::{GroupRecord, Witness, WitnessInput, WitnessOutput};
 use twinsite_settings::WitnessSettings;
 use twinsite_storage::{Folder, Owner};
 
-use self::dockets::Dockets;
+use self::group_records::GroupRecords;
 use self::saver::Saver;
 use crate::mailbox::{Courier, Mailbox, mailbox};
 use crate::monitor::Monitor;
@@ -36,10 +36,10 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
     let (address, chart) = (settings.manager, monitor.chart());
     let (removals, revocations) = removals::load(&settings.dir);
     let manager = Contact { address, credential: credential.clone(), chart, removals };
-    let (dockets, known) = Dockets::open(&settings.dir)
-        .with_context(|| format!("cannot read the dockets in {}", settings.dir.display()))?;
+    let (group_records, known) = GroupRecords::open(&settings.dir)
+        .with_context(|| format!("cannot read the group records in {}", settings.dir.display()))?;
     // redb verifies a file only if it was not closed, and otherwise panics on a damaged page.
-    let dockets = ManuallyDrop::new(dockets);
+    let group_records = ManuallyDrop::new(group_records);
     let network = Network::start(Options {
         credential,
         listener: Some(process::listen(&settings.listen).await?),
@@ -48,10 +48,10 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
         compression: Compression::Off,
         revocations,
     })?;
-    tracing::info!(dockets = known.len(), "the witness is up");
+    tracing::info!(group_records = known.len(), "the witness is up");
 
     let (courier, mailbox) = mailbox();
-    let saver = Saver::start(move |batch| dockets.save(batch))?;
+    let saver = Saver::start(move |batch| group_records.save(batch))?;
     let manager = follow_manager(&manager, settings.id, courier);
     let host = WitnessHost { saver, mailbox, manager, monitor };
     drive(Witness::new(settings.id, rand::random(), known, clock::now()), network, host).await
@@ -75,7 +75,7 @@ fn follow_manager(
 }
 
 struct WitnessHost {
-    saver: Saver<Docket>,
+    saver: Saver<GroupRecord>,
     mailbox: Mailbox<WitnessInput, Update<GroupStatus>>,
     manager: WitnessSync,
     monitor: Monitor,
@@ -91,7 +91,7 @@ impl Host<Witness> for WitnessHost {
         inputs: &mut Vec<WitnessInput>,
     ) -> anyhow::Result<()> {
         if let Poll::Ready(saved) = self.saver.poll_saved(cx) {
-            inputs.push(WitnessInput::Saved(saved.context("cannot save the dockets")?));
+            inputs.push(WitnessInput::Saved(saved.context("cannot save the group records")?));
         }
         self.mailbox.poll(cx, inputs, || Update::Since(witness.take_changes()));
         Ok(())
@@ -107,7 +107,9 @@ impl Host<Witness> for WitnessHost {
 
     fn output(&mut self, output: WitnessOutput) {
         match output {
-            WitnessOutput::Save(id, group, docket) => self.saver.queue(id, group, docket),
+            WitnessOutput::Save(id, group, group_record) => {
+                self.saver.queue(id, group, group_record)
+            }
             WitnessOutput::Arbitration(arbitration) => {
                 self.monitor.vitals.arbitrations += 1;
                 self.manager.arbitration(arbitration);

@@ -7,10 +7,10 @@ use tokio::sync::mpsc;
 use twinsite_protocol::ids::GroupId;
 use twinsite_protocol::witness::SaveId;
 
-use super::dockets::Batch;
+use super::group_records::Batch;
 
 pub(super) struct Saver<D> {
-    /// A group's newer docket replaces its older, so a slow disk cannot make this grow without end.
+    /// A group's newer group record replaces its older, so a slow disk cannot make this grow without end.
     gathering: Batch<D>,
     last_queued: SaveId,
     /// The last save of the batch that the thread has.
@@ -26,7 +26,7 @@ impl<D: Send + 'static> Saver<D> {
     ) -> io::Result<Saver<D>> {
         let (batches, mut to_save) = mpsc::channel(1);
         let (saved, outcomes) = mpsc::channel(1);
-        std::thread::Builder::new().name("dockets".into()).spawn(move || {
+        std::thread::Builder::new().name("group records".into()).spawn(move || {
             while let Some(batch) = to_save.blocking_recv() {
                 let _ = saved.blocking_send(save(batch));
             }
@@ -40,8 +40,8 @@ impl<D: Send + 'static> Saver<D> {
         })
     }
 
-    pub(super) fn queue(&mut self, id: SaveId, group: GroupId, docket: Option<D>) {
-        self.gathering.insert(group, docket);
+    pub(super) fn queue(&mut self, id: SaveId, group: GroupId, group_record: Option<D>) {
+        self.gathering.insert(group, group_record);
         self.last_queued = id;
     }
 

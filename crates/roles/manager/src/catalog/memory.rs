@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::config::{Config, Era};
+use twinsite_protocol::config::{Config, Timeline};
 use twinsite_protocol::ids::NodeId;
 use twinsite_protocol::status::{CopyStatus, Exposure};
 
@@ -32,7 +32,7 @@ pub(crate) enum Finding {
     Lost(u64),
     Different(u64),
     Unrepaired(u64),
-    GivenUp(Era),
+    GivenUp(Timeline),
 }
 
 impl Finding {

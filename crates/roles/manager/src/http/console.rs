@@ -82,7 +82,7 @@ async fn overview(
     inspect::await_introductions(&watcher.manager).await;
     // A census takes a while, and the roles' reports must not wait for a thread.
     let look = move || {
-        let points = watcher.manager.state().vitals.timeline.after(wish.after);
+        let points = watcher.manager.state().vitals.traffic_history.after(wish.after);
         Json(Overview::new(&watcher.census(), points, &wish)).into_response()
     };
     Ok(joined(tokio::task::spawn_blocking(look)).await)

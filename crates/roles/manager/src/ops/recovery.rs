@@ -73,7 +73,8 @@ async fn obtain_grant(
     loop {
         await_fences(manager, name, group, site, began).await?;
         let loss = inspect::loss(&manager.state(), name)?;
-        let known = manager.state().config(group).map(|config| config.id.era).unwrap_or_default();
+        let known =
+            manager.state().config(group).map(|config| config.id.timeline).unwrap_or_default();
         let promotion = Promotion { site, known, accept_older, emptied: emptied.clone() };
         let answer = match loss.plan(site).filter(|it| is_futile(&manager.state(), group, it)) {
             Some(_) => Err(None),

@@ -18,9 +18,10 @@ use crate::state::State;
 /// What members last said, however long ago. The takeovers of a history that a promotion has
 /// abandoned are left out, since they would fence the hosts of the new one.
 fn members<'a>(state: &'a State, group: &'a Group) -> impl Iterator<Item = &'a CopyStatus> {
-    let era = state.config(group.id).map(|config| config.id.era);
+    let timeline = state.config(group.id).map(|config| config.id.timeline);
     state.reports.copies(group).map(|copy| copy.status).filter(move |copy| {
-        copy.state != CopyState::Out && copy.config.as_ref().map(|config| config.id.era) == era
+        copy.state != CopyState::Out
+            && copy.config.as_ref().map(|config| config.id.timeline) == timeline
     })
 }
 

@@ -15,7 +15,7 @@ pub(crate) fn volumes(state: &State, group: &Group) -> Vec<GivenUpVolume> {
     let view = |node: NodeId, status: &ParcelStatus| GivenUpVolume {
         volume: volume_name(group, status.parcel.volume),
         node: state.fleet.name(node),
-        era: status.parcel.era_name(),
+        timeline: status.parcel.timeline_name(),
         bytes: status.bytes,
         extents: status.extents,
         path: status.path.clone(),
@@ -25,7 +25,8 @@ pub(crate) fn volumes(state: &State, group: &Group) -> Vec<GivenUpVolume> {
     for (node, status) in state.reports.given_up(group) {
         volumes.extend(status.parcels.iter().map(|parcel| view(node, parcel)));
     }
-    volumes.sort_by_cached_key(|it| (it.handle.parcel.era, it.volume.clone(), it.node.clone()));
+    volumes
+        .sort_by_cached_key(|it| (it.handle.parcel.timeline, it.volume.clone(), it.node.clone()));
     volumes
 }
 

@@ -18,10 +18,10 @@ impl State {
         let kept = self.reports.given_up(group).filter(|(keeper, _)| *keeper == node);
         let parcels = kept.flat_map(|(_, status)| &status.parcels);
         let found: BTreeSet<_> = (copy.iter().flat_map(|copy| Finding::of(copy.status)))
-            .chain(parcels.map(|status| Finding::GivenUp(status.parcel.era)))
+            .chain(parcels.map(|status| Finding::GivenUp(status.parcel.timeline)))
             .collect();
 
-        // Other findings can pass and come back, but an era is given up only once.
+        // Other findings can pass and come back, but a timeline is given up only once.
         memory.findings.retain(|(at, finding)| {
             *at != node || matches!(finding, Finding::GivenUp(_)) || found.contains(finding)
         });

@@ -13,7 +13,7 @@ mod orders;
 mod reports;
 mod resync;
 mod seats;
-mod timeline;
+mod traffic_history;
 mod vitals;
 mod wanted;
 
@@ -25,7 +25,7 @@ pub(crate) use fleet::Fleet;
 pub(crate) use meter::Meter;
 pub(crate) use reports::{Certificate, Reports};
 pub(crate) use resync::{is_moving, reading};
-pub(crate) use timeline::Point;
+pub(crate) use traffic_history::Point;
 use twinsite_api::Name;
 use twinsite_api::admin::{CatalogState, Event, EventKind, ResyncControl};
 use twinsite_api::sync::Removals;
@@ -202,7 +202,8 @@ impl State {
     fn remember(&mut self, id: GroupId) {
         let Some(group) = self.wanted.get(id) else { return };
         let of_copies = self.reports.all_copies(id).filter_map(|(_, copy)| copy.config.as_ref());
-        let of_witnesses = self.reports.dockets(id).map(|docket| &docket.status.config);
+        let of_witnesses =
+            self.reports.group_records(id).map(|group_record| &group_record.status.config);
         let Some(newest) = of_copies.chain(of_witnesses).max_by_key(|config| config.id) else {
             return;
         };
@@ -210,9 +211,9 @@ impl State {
         memory.see_config(newest);
         let counts = Site::BOTH.map(|site| counted_by_copies(&self.reports, group, memory, site));
         memory.see_counts_by_site(counts);
-        for docket in self.reports.dockets(id) {
-            if memory.is_exposure_of(&docket.status.config) {
-                memory.see_counts(docket.status.at_risk);
+        for group_record in self.reports.group_records(id) {
+            if memory.is_exposure_of(&group_record.status.config) {
+                memory.see_counts(group_record.status.at_risk);
             }
         }
         let copies = self.reports.copies(group).filter(|copy| copy.is_fresh(self.now));

@@ -169,7 +169,10 @@ impl Reports {
     }
 
     /// What the witnesses last said, however long ago.
-    pub(crate) fn dockets(&self, group: GroupId) -> impl Iterator<Item = Dated<'_, GroupStatus>> {
+    pub(crate) fn group_records(
+        &self,
+        group: GroupId,
+    ) -> impl Iterator<Item = Dated<'_, GroupStatus>> {
         self.witnesses.values().filter_map(move |account| account.of(group))
     }
 

@@ -8,7 +8,7 @@ use twinsite_api::sync::wire::Run;
 use twinsite_metrics::Histogram;
 use twinsite_protocol::ids::Peer;
 
-use super::timeline::Timeline;
+use super::traffic_history::TrafficHistory;
 use super::{Moment, SILENCE};
 use crate::clock;
 
@@ -18,7 +18,7 @@ const SYNC_WINDOW: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(crate) struct Measurements {
     processes: BTreeMap<Peer, Measured>,
-    pub timeline: Timeline,
+    pub traffic_history: TrafficHistory,
     plotted_at: Moment,
 }
 
@@ -43,7 +43,7 @@ impl Measurements {
         if now - self.plotted_at >= POINT_PERIOD {
             self.plotted_at = now;
             let steps = self.processes.values().map(|it| (&it.plotted, &it.latest));
-            self.timeline.add(clock::wall_time(), steps);
+            self.traffic_history.add(clock::wall_time(), steps);
             self.processes.values_mut().for_each(|it| it.plotted.clone_from(&it.latest));
         }
     }

@@ -58,7 +58,7 @@ fn a_node_is_not_believed_about_a_group_that_it_has_no_seat_in() {
     let (group, key) = (forged.group, GroupKey::default());
     forged.seat.node = stranger;
     let mut config = in_force.clone();
-    config.id.era.promotions = u32::MAX;
+    config.id.timeline.promotions = u32::MAX;
     config.members = [forged.seat].into_iter().collect();
     let forged = CopyStatus { key, config: Some(config), ..forged };
     let given_up = GivenUpStatus { group, key, parcels: Vec::new(), trouble: Some("lies".into()) };

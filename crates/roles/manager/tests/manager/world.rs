@@ -116,7 +116,7 @@ impl World {
     pub(crate) fn promote(&mut self, site: Site) -> Result<(), PromotionRefused> {
         self.refusal.clone().map_or(Ok(()), Err)?;
         self.arbitrate(&[site], Rule::Promotion);
-        self.only_group().config.id.era.promotions += 1;
+        self.only_group().config.id.timeline.promotions += 1;
         Ok(())
     }
 
@@ -130,7 +130,7 @@ impl World {
         config.note_exposure(at);
         if let Some(winner) = config.sole_site() {
             config.losses[winner.other().index()] += 1;
-            config.last_defeat = config.losses;
+            config.last_unclean_exit = config.losses;
         }
         (*at_risk, *at_risk_by_witness, *resyncs) = Default::default();
         Arbitration { group, at, config: config.clone(), rule }

@@ -22,17 +22,18 @@ use super::{GroupRecord, Promise, Violation};
 use crate::history::{Action, Op, Outcome, Time, Value, VolumeId};
 
 pub(super) fn check(record: &GroupRecord) -> Vec<Violation> {
-    // A promotion rewrites the past, so each era is judged with what was still true at its end.
-    let era_ends = record.accepted_losses.iter().map(|loss| loss.end).chain([Time::MAX]);
-    let eras = era_ends.flat_map(|end| record.group.volumes.iter().map(move |&id| (id, end)));
+    // A promotion rewrites the past, so each timeline is judged with what was still true at its end.
+    let timeline_ends = record.accepted_losses.iter().map(|loss| loss.end).chain([Time::MAX]);
+    let timelines =
+        timeline_ends.flat_map(|end| record.group.volumes.iter().map(move |&id| (id, end)));
     let check = |(volume, end)| {
         check_volume(record, volume, end, |_| Time::MAX)
             .or_else(|| check_fences(record, volume, end))
     };
-    eras.filter_map(check).collect()
+    timelines.filter_map(check).collect()
 }
 
-fn check_fences(record: &GroupRecord, volume: VolumeId, era_end: Time) -> Option<Violation> {
+fn check_fences(record: &GroupRecord, volume: VolumeId, timeline_end: Time) -> Option<Violation> {
     if record.history.fences.is_empty() {
         return None;
     }
@@ -42,7 +43,7 @@ fn check_fences(record: &GroupRecord, volume: VolumeId, era_end: Time) -> Option
         Some(late) => {
             format!("{}: {late} by a guest fenced at {:.4?}", record.name(volume), deadline(late))
         }
-        None => check_volume(record, volume, era_end, deadline)?.evidence,
+        None => check_volume(record, volume, timeline_end, deadline)?.evidence,
     };
     Some(Violation::of(Promise::FencedMeansFenced, evidence))
 }
@@ -50,16 +51,16 @@ fn check_fences(record: &GroupRecord, volume: VolumeId, era_end: Time) -> Option
 fn check_volume(
     record: &GroupRecord,
     volume: VolumeId,
-    era_end: Time,
+    timeline_end: Time,
     deadline: impl Fn(&Op) -> Time,
 ) -> Option<Violation> {
     let mut sectors: Vec<Sector> = Vec::new();
-    for op in record.ops_on(volume).filter(|op| op.start < era_end) {
+    for op in record.ops_on(volume).filter(|op| op.start < timeline_end) {
         if sectors.len() < op.sectors.end as usize {
             sectors.resize_with(op.sectors.end as usize, Sector::default);
         }
         let touched = &mut sectors[op.sectors.start as usize..op.sectors.end as usize];
-        let stands = op.succeeded() && !record.given_up(op, era_end - Time::from_nanos(1));
+        let stands = op.succeeded() && !record.given_up(op, timeline_end - Time::from_nanos(1));
         let deadline = deadline(op);
         match &op.action {
             Action::Write(_) if deadline < op.start => {}

@@ -70,14 +70,14 @@ fn episodes(stage: &Stage, rng: &mut StdRng, episodes: usize) -> Result<()> {
         let mut targets: Vec<_> = TARGETS.choose_multiple(rng, count).copied().collect();
         let mut link_taken = false;
         targets.retain(|t| !matches!(t, Target::Link) || !std::mem::replace(&mut link_taken, true));
-        let mut in_force = Vec::new();
+        let mut active_config = Vec::new();
         for target in targets {
             let fault = draw(rng, target, &names, &witnesses);
-            in_force.push((target, fault, stage.inject(fault)?));
+            active_config.push((target, fault, stage.inject(fault)?));
             stage.hold(a_while(rng));
         }
-        in_force.shuffle(rng);
-        for (target, fault, moment) in in_force {
+        active_config.shuffle(rng);
+        for (target, fault, moment) in active_config {
             if let Target::Link = target {
                 stage.owed(Rule::OneWinner, moment.after);
             }

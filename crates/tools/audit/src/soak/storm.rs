@@ -24,17 +24,17 @@ pub(super) fn forgetful_storm(stage: &mut Stage, cast: &Cast, rng: &mut StdRng) 
 }
 
 fn rage(stage: &Stage, cast: &Cast, rng: &mut StdRng, forgetful: &[&str]) -> Result<()> {
-    let mut in_force: Vec<(Fault, Moment)> = Vec::new();
+    let mut active_config: Vec<(Fault, Moment)> = Vec::new();
     for _ in 0..rng.random_range(2..=6) {
         let fault = draw(cast, rng);
-        if !in_force.iter().any(|&(other, _)| clash(fault, other)) {
-            in_force.push((fault, stage.inject(fault)?));
+        if !active_config.iter().any(|&(other, _)| clash(fault, other)) {
+            active_config.push((fault, stage.inject(fault)?));
             stage.hold(a_while(rng));
         }
     }
-    owe_isolation(stage, &in_force);
-    in_force.shuffle(rng);
-    for (fault, moment) in in_force {
+    owe_isolation(stage, &active_config);
+    active_config.shuffle(rng);
+    for (fault, moment) in active_config {
         if ends(fault) == Some(LINK) {
             stage.owed(Rule::OneWinner, moment.after);
         }
@@ -110,8 +110,8 @@ fn ends(fault: Fault<'_>) -> Option<[&str; 2]> {
 }
 
 /// A site that cannot both send to and hear its peer or the witness must refuse writes (P7).
-fn owe_isolation(stage: &Stage, in_force: &[(Fault, Moment)]) {
-    let cut_since = |pair| in_force.iter().find(|(fault, _)| ends(*fault) == Some(pair));
+fn owe_isolation(stage: &Stage, active_config: &[(Fault, Moment)]) {
+    let cut_since = |pair| active_config.iter().find(|(fault, _)| ends(*fault) == Some(pair));
     for site in Site::BOTH {
         if let (Some((_, one)), Some((_, other))) =
             (cut_since(LINK), cut_since([site.name(), "witness"]))

@@ -121,7 +121,7 @@ impl Hosts {
     fn operate(&mut self, world: &mut World, evidence: &mut Evidence, address: VolumeAddress) {
         let gateway = GatewayId(world.dice.within(0..=world.topology.gateways - 1));
         let may_roll_back = evidence.is_in_sync(address.group)
-            && evidence.membership(address.group).era_began().is_zero();
+            && evidence.membership(address.group).timeline_began().is_zero();
         let policy = policy(evidence, address);
         match world.dice.within(0..=19) {
             0..9 => {
@@ -249,9 +249,9 @@ impl Hosts {
         manager: &mut Manager,
         copy: &CopyStatus,
     ) {
-        let era = evidence.membership(copy.group).newest().id.era;
+        let timeline = evidence.membership(copy.group).newest().id.timeline;
         let is_member = copy.state != CopyState::Out
-            && copy.config.as_ref().is_some_and(|config| config.id.era == era);
+            && copy.config.as_ref().is_some_and(|config| config.id.timeline == timeline);
         if let Some((_, status)) = copy.fences.first().filter(|_| is_member)
             && let Some(address) = address(evidence)
             && !policy(evidence, address).includes(&status.policy)

@@ -98,7 +98,7 @@ fn take_over(world: &mut World, evidence: &mut Evidence, index: usize, write: &R
     let replaced = (0..connections.all.len()).filter(|it| is_replaced(&connections.all[*it]));
     // The lead reports before it answers. Two histories may count their takeovers differently.
     let heard = evidence.layout(group).fences[0].1.takeover.as_ref().map(|last| last.number);
-    let heard = heard.filter(|_| evidence.membership(group).era_began().is_zero());
+    let heard = heard.filter(|_| evidence.membership(group).timeline_began().is_zero());
     for other in Vec::from_iter(replaced) {
         fence(world, evidence, other, Cause::Takeover(heard));
     }
@@ -135,7 +135,7 @@ pub(crate) fn on_promotion(
     evidence: &mut Evidence,
     group: GroupId,
     shard: ShardIndex,
-    heirs: impl Iterator<Item = NodeId>,
+    candidates: impl Iterator<Item = NodeId>,
     split: Time,
 ) {
     let Some(volume) = evidence.connections.volume else { return };
@@ -144,7 +144,7 @@ pub(crate) fn on_promotion(
         return;
     }
     let policies =
-        Vec::from_iter(heirs.map(|node| world.salvage(node).wanted_fences(group, volume)));
+        Vec::from_iter(candidates.map(|node| world.salvage(node).wanted_fences(group, volume)));
     let is_in_layout = |cause| {
         policies.iter().all(|policy| match cause {
             Cause::Detachment(epoch) => policy.revoked.contains(epoch),
@@ -176,7 +176,7 @@ pub(crate) fn on_refusal(evidence: &Evidence, write: &Request, fenced: Fenced) -
         if fenced == Fenced::Detached {
             return connection.token.attachment.is_some_and(|it| connections.revoked.contains(it));
         }
-        let promoted = !evidence.membership(write.address.group).era_began().is_zero();
+        let promoted = !evidence.membership(write.address.group).timeline_began().is_zero();
         let is_fresh =
             is_fresh(connections, index) && connections.exclusive_since < connection.requested;
         let may_fence = |rival: &usize| {

@@ -105,13 +105,13 @@ fn lone_site(config: &Config, shard: ShardIndex) -> Option<Site> {
 
 /// Says whether a promotion takes a copy that left before the rest of those that it takes. That, and one that
 /// has been rolled back, take the operator's consent.
-pub(crate) fn on_heirs(
+pub(crate) fn on_candidates(
     evidence: &Evidence,
     group: GroupId,
     promoted: &Config,
 ) -> Result<bool, Violation> {
     let membership = evidence.membership(group);
-    let heirs = || promoted.members.iter().map(|seat| (seat.node, group));
+    let candidates = || promoted.members.iter().map(|seat| (seat.node, group));
     let with_images =
         promoted.members.iter().filter(|it| !promoted.started_empty.contains(&it.node));
     let is_mixed = Site::BOTH.iter().all(|site| with_images.clone().any(|it| it.site == *site));
@@ -120,9 +120,9 @@ pub(crate) fn on_heirs(
         let split = membership.out_since(seat.site).filter(|_| !is_mixed);
         left.is_some_and(|left| split.is_none_or(|split| left < split))
     });
-    let rolled_back =
-        heirs().any(|it| evidence.old_heirs.contains(&it) && evidence.harmed.contains(&it));
-    let accepted = evidence.accepted_older(group, promoted.id.era);
+    let rolled_back = candidates()
+        .any(|it| evidence.old_candidates.contains(&it) && evidence.harmed.contains(&it));
+    let accepted = evidence.accepted_older(group, promoted.id.timeline);
     require!(
         !(left_early || rolled_back) || accepted,
         "P2 an older image was promoted unannounced",
@@ -162,7 +162,7 @@ fn exposed_since(membership: &Membership) -> Option<Spell> {
     let since = |shard| {
         let site = lone_site(membership.newest(), shard)?;
         let since = membership.unbroken_since(|config| lone_site(config, shard) == Some(site))?;
-        Some((shard, since.max(membership.era_began())))
+        Some((shard, since.max(membership.timeline_began())))
     };
     let shards = membership.newest().members.iter().map(|seat| seat.shard);
     Some(shards.filter_map(since).collect::<Spell>()).filter(|spell| !spell.is_empty())

@@ -49,7 +49,7 @@ pub(crate) fn on_outcome(
 
 fn observe(evidence: &mut Evidence, read: &Request, piece: &Piece, now: Time) -> Verdict {
     // It was under way at a promotion, so it may have seen either history.
-    if read.issued < evidence.membership(read.address.group).era_began() {
+    if read.issued < evidence.membership(read.address.group).timeline_began() {
         return Ok(());
     }
     let registers = &mut evidence.history.volume_mut(read.address.volume).registers;

@@ -46,10 +46,10 @@ impl Split {
         if self.since.is_none_or(|since| write.issued < since + GRACE) {
             return Ok(());
         }
-        let era_began = evidence.membership(group).era_began();
+        let timeline_began = evidence.membership(group).timeline_began();
         if let Some(last) = self.writes.insert(group, *write) {
             require!(
-                last.site() == write.site() || last.issued < era_began,
+                last.site() == write.site() || last.issued < timeline_began,
                 "P5 both sites took writes in a split",
                 "{last} and {write}"
             );
@@ -99,7 +99,7 @@ pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) ->
     }
     let newest = membership.newest();
     let namesake = membership.reigns.iter().any(|reign| reign.config.id == config.id);
-    let rival = config.id.era == newest.id.era
+    let rival = config.id.timeline == newest.id.timeline
         && config.sole_site().is_some_and(|site| newest.sole_site() == Some(site.other()));
     require!(!namesake && !rival, "P5 two winners", "{group:?} {config:?} after {newest:?}");
     Ok(())
@@ -110,15 +110,17 @@ pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) ->
 pub(crate) fn on_succession(evidence: &Evidence, group: GroupId, new: &Config) -> Verdict {
     let (old, layout) = (evidence.membership(group).newest(), evidence.layout(group));
     for site in Site::BOTH {
-        let defeated = new.last_defeat[site.index()] == new.losses[site.index()];
+        let defeated = new.last_unclean_exit[site.index()] == new.losses[site.index()];
         let leaves =
             |node| evidence.departures.has(node, group) || evidence.full.explains(node, group, new);
         let departed = |seat: &Seat| seat.site == site && leaves(seat.node);
         let harmless = layout.when_stale == WhenStale::Forward
-            || (layout.resume != Resume::Auto && old.last_defeat[site.other().index()] > 0);
-        let excused = harmless && old.members.iter().any(departed) && new.id.era == old.id.era;
+            || (layout.resume != Resume::Auto && old.last_unclean_exit[site.other().index()] > 0);
+        let excused =
+            harmless && old.members.iter().any(departed) && new.id.timeline == old.id.timeline;
         let dropped_out = old.has_site(site) && !new.has_site(site);
-        let promoted = new.id.era != old.id.era && !old.has_site(site) && new.has_site(site);
+        let promoted =
+            new.id.timeline != old.id.timeline && !old.has_site(site) && new.has_site(site);
         require!(
             defeated || excused || !(dropped_out || promoted),
             "P5 a site that lost would not be held",
@@ -153,7 +155,8 @@ pub(crate) fn on_success(evidence: &Evidence, request: &Request) -> Verdict {
     );
     if let Resume::Manual { acknowledged } = layout.resume {
         require!(
-            configs().any(|config| config.last_defeat[site.index()] <= acknowledged[site.index()]),
+            configs()
+                .any(|config| config.last_unclean_exit[site.index()] <= acknowledged[site.index()]),
             "P5 a site resumed without the operator",
             "{request}"
         );

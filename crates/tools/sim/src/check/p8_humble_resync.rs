@@ -25,7 +25,7 @@ pub(crate) fn on_success(evidence: &Evidence, request: &Request, server: NodeId)
 pub(crate) fn on_succession(group: GroupId, old: &Config, new: &Config) -> Verdict {
     let carried = |shard| new.members_of(shard).any(|seat| old.has(seat.node));
     require!(
-        new.id.era != old.id.era || old.members.iter().all(|seat| carried(seat.shard)),
+        new.id.timeline != old.id.timeline || old.members.iter().all(|seat| carried(seat.shard)),
         "P8 a copy that was out won",
         "{group:?} {new:?} after {old:?}"
     );

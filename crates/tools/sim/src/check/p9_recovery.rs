@@ -105,7 +105,7 @@ impl Admissions {
 
 /// An error must be true.
 pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failure) -> Verdict {
-    let promoted = !evidence.membership(request.address.group).era_began().is_zero();
+    let promoted = !evidence.membership(request.address.group).timeline_began().is_zero();
     let possible = match failure {
         Failure::Unavailable => true,
         Failure::NoSpace => request.has_payload && met_a_full_member(evidence, request),
@@ -171,7 +171,7 @@ pub(crate) fn has_converged(evidence: &Evidence) -> bool {
     let mut known = copies.chain(evidence.verdicts.iter().flatten().map(|status| status.group));
     known.all(|group| !evidence.is_deleted(group))
         && evidence.layouts.iter().all(|layout| {
-            let losses = evidence.membership(layout.group).newest().last_defeat;
+            let losses = evidence.membership(layout.group).newest().last_unclean_exit;
             let is_held = matches!(layout.resume, Resume::Manual { acknowledged }
             if acknowledged[0] < losses[0] || acknowledged[1] < losses[1]);
             let obeys = |copy: &CopyStatus| {

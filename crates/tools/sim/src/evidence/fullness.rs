@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use twinsite_protocol::config::{Config, Era};
+use twinsite_protocol::config::{Config, Timeline};
 use twinsite_protocol::ids::{GroupId, NodeId};
 use twinsite_protocol::time::LEASE;
 
 use crate::agenda::{NEVER, Time};
 
-/// A later term grants the same change under a new id, but with the same era, losses and defeats.
-type Departure = (GroupId, Era, [u32; 2], [u32; 2]);
+/// A later term grants the same change under a new id, but with the same timeline, losses and defeats.
+type Departure = (GroupId, Timeline, [u32; 2], [u32; 2]);
 
 #[derive(Default)]
 pub(crate) struct Fullness {
@@ -58,5 +58,5 @@ impl Fullness {
 }
 
 fn departure(group: GroupId, config: &Config) -> Departure {
-    (group, config.id.era, config.losses, config.last_defeat)
+    (group, config.id.timeline, config.losses, config.last_unclean_exit)
 }

@@ -130,12 +130,18 @@ impl History {
 
     /// Notes an answer. A write that was under way at a promotion may belong to either history,
     /// so its acknowledgement proves nothing.
-    pub(crate) fn answer(&mut self, tag: Tag, result: Result<(), Failure>, now: Time, era: Time) {
+    pub(crate) fn answer(
+        &mut self,
+        tag: Tag,
+        result: Result<(), Failure>,
+        now: Time,
+        timeline: Time,
+    ) {
         self.open.retain(|open| *open != tag);
         self.requests[tag.0 as usize].answer = Some((now, result));
         let request = *self.request(tag);
         for register in self.written_by(request) {
-            if result.is_ok() && request.issued > era {
+            if result.is_ok() && request.issued > timeline {
                 register.acknowledge(tag, now);
             } else {
                 register.fence(tag, now);

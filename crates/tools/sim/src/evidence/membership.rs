@@ -48,8 +48,9 @@ impl Membership {
     }
 
     /// When the group last began a new history: at its founding, or at a promotion.
-    pub(crate) fn era_began(&self) -> Time {
-        self.unbroken_since(|config| config.id.era == self.newest().id.era).unwrap_or_default()
+    pub(crate) fn timeline_began(&self) -> Time {
+        self.unbroken_since(|config| config.id.timeline == self.newest().id.timeline)
+            .unwrap_or_default()
     }
 
     /// Since when every configuration has been one that `holds`, if the newest is.

@@ -12,7 +12,7 @@ pub(crate) mod sector;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use twinsite_protocol::config::{Config, Era};
+use twinsite_protocol::config::{Config, Timeline};
 use twinsite_protocol::ids::{GroupId, NodeId, Site, WitnessId};
 use twinsite_protocol::layout::{Layout, Seat};
 use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus};
@@ -47,10 +47,10 @@ pub(crate) struct Evidence {
     /// Each has the time when it was first omitted.
     pub(crate) omitted: BTreeMap<(NodeId, GroupId), Time>,
     /// Copies that are out, and have been rolled back by more than a witness could fail to see.
-    pub(crate) old_heirs: BTreeSet<(NodeId, GroupId)>,
-    /// Each time that the operator accepted an older image: the group, and the newest era that was
-    /// in force by then at any witness. The consent is for the first promotion after that era.
-    pub(crate) older_accepted: BTreeSet<(GroupId, Era)>,
+    pub(crate) old_candidates: BTreeSet<(NodeId, GroupId)>,
+    /// Each time that the operator accepted an older image: the group, and the newest timeline that was
+    /// in force by then at any witness. The consent is for the first promotion after that timeline.
+    pub(crate) older_accepted: BTreeSet<(GroupId, Timeline)>,
     pub(crate) departures: Departures,
     pub(crate) full: Fullness,
     /// Each time that bits rotted, and where.
@@ -71,7 +71,7 @@ impl Evidence {
             verdicts: scenario.topology.witnesses().map(|_| Vec::new()).collect(),
             harmed: BTreeSet::new(),
             omitted: BTreeMap::new(),
-            old_heirs: BTreeSet::new(),
+            old_candidates: BTreeSet::new(),
             older_accepted: BTreeSet::new(),
             departures: Departures::default(),
             full: Fullness::default(),
@@ -82,9 +82,9 @@ impl Evidence {
         }
     }
 
-    /// Whether the operator accepted an older image for the promotion that began `era`.
-    pub(crate) fn accepted_older(&self, group: GroupId, era: Era) -> bool {
-        self.older_accepted.iter().any(|(of, after)| *of == group && *after < era)
+    /// Whether the operator accepted an older image for the promotion that began `timeline`.
+    pub(crate) fn accepted_older(&self, group: GroupId, timeline: Timeline) -> bool {
+        self.older_accepted.iter().any(|(of, after)| *of == group && *after < timeline)
     }
 
     pub(crate) fn groups(&self) -> impl Iterator<Item = GroupId> + use<> {

@@ -22,7 +22,7 @@ use twinsite_protocol::ids::{GroupId, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::status::{CopyState, CopyStatus};
 
 use super::harm::Snapshot;
-use super::vouchers::Vouchers;
+use super::watermarks::Watermarks;
 use crate::agenda::ms;
 use crate::evidence::{Evidence, Image};
 use crate::world::{Route, World};
@@ -60,7 +60,7 @@ impl Budget {
             }
             Harm::WitnessDisk(_) => true,
             Harm::Promotion => informed,
-            // A witness that has never decided for a group takes no oath from an empty disk.
+            // A witness that has never decided for a group takes no promise from an empty disk.
             Harm::Calamity => {
                 informed && world.topology.witnesses().any(|id| knows_all(world, evidence, id))
             }
@@ -99,7 +99,7 @@ pub(super) fn may_destroy_site(evidence: &Evidence) -> bool {
 pub(super) fn rollback_shows(
     world: &World,
     evidence: &Evidence,
-    vouchers: &Vouchers,
+    watermarks: &Watermarks,
     site: Site,
     snapshot: &Snapshot,
 ) -> bool {
@@ -111,7 +111,7 @@ pub(super) fn rollback_shows(
                 writes.filter(|it| it.address.shard == seat.shard && it.issued > snapshot.taken)
             };
             let reported = world.now.saturating_sub(REPORTING_TIME);
-            undone().any(|write| vouchers.is_owed_for(evidence, write))
+            undone().any(|write| watermarks.is_owed_for(evidence, write))
                 || undone().any(|write| write.acknowledged_before(reported))
                     && knows_better(world, evidence, group, seat.node, snapshot)
         })
@@ -127,12 +127,14 @@ fn knows_better(
     node: NodeId,
     snapshot: &Snapshot,
 ) -> bool {
-    let (witness, era) = (WitnessId(0), evidence.membership(group).newest().id.era);
+    let (witness, timeline) = (WitnessId(0), evidence.membership(group).newest().id.timeline);
     let route = Route { from: Peer::Node(node), to: Peer::Witness(witness) };
     let has_saved_more = || {
-        let docket = world.saved_docket(witness, group).filter(|it| it.in_force().id.era == era);
+        let group_record = world
+            .saved_group_record(witness, group)
+            .filter(|it| it.active_config().id.timeline == timeline);
         let disk = &snapshot.nodes[node.0 as usize];
-        docket.and_then(|it| it.voucher(node)) > world.log_end_on(disk, node, group)
+        group_record.and_then(|it| it.watermark(node)) > world.log_end_on(disk, node, group)
     };
     world.is_awake(route.to)
         && world.has_saved_all(witness)
@@ -142,7 +144,7 @@ fn knows_better(
 }
 
 /// Whether the group can do without this node's disk. A lead that serves holds a lease from it,
-/// so the node cannot have adopted a configuration in which it stands alone.
+/// so the node cannot have accepted a configuration in which it stands alone.
 fn is_spare(world: &World, evidence: &Evidence, group: GroupId, node: NodeId) -> bool {
     let (config, shard) = (evidence.membership(group).newest(), evidence.seat(group, node).shard);
     let mut leads = Site::BOTH.into_iter().filter_map(|site| config.lead(shard, site));

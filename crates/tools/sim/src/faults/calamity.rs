@@ -58,7 +58,7 @@ impl Nemesis {
             let snapshot = &self.snapshots[*index];
             Site::BOTH
                 .into_iter()
-                .all(|site| rollback_shows(world, evidence, &self.vouchers, site, snapshot))
+                .all(|site| rollback_shows(world, evidence, &self.watermarks, site, snapshot))
         };
         let backups: Vec<_> = (0..self.snapshots.len()).filter(shows).collect();
         let common = world.dice.one_of(&Fate::RUINS);
@@ -91,7 +91,7 @@ impl Nemesis {
     /// The operator's round, at each site in turn. One promotion must be enough for a group.
     pub(super) fn rescue(&mut self, world: &mut World, evidence: &Evidence, site: Site) {
         let last_harm = evidence.calamity.unwrap_or(self.scenario.storm.end);
-        let promoted = |group| evidence.membership(group).era_began() > last_harm;
+        let promoted = |group| evidence.membership(group).timeline_began() > last_harm;
         let ruined =
             evidence.groups().filter(|it| !promoted(*it) && is_ruined(world, evidence, *it));
         let ruined: Vec<_> = ruined.collect();

@@ -10,7 +10,7 @@ use crate::evidence::Evidence;
 use crate::scenario::{Fault, Weather};
 use crate::topology::Name;
 use crate::trace::trace;
-use crate::world::{Death, Dockets, World};
+use crate::world::{Death, GroupRecords, World};
 
 const DECAY_FLIPS: usize = 40;
 
@@ -20,7 +20,7 @@ pub(super) type Snapshots = Vec<Snapshot>;
 pub(super) struct Snapshot {
     pub(super) taken: Time,
     pub(super) nodes: Vec<SimDisk>,
-    witnesses: Vec<Dockets>,
+    witnesses: Vec<GroupRecords>,
 }
 
 impl Nemesis {
@@ -60,7 +60,7 @@ impl Nemesis {
         self.snapshots.push(Snapshot {
             taken: world.now,
             nodes: topology.nodes().map(|node| world.copy_disk(node)).collect(),
-            witnesses: topology.witnesses().map(|id| world.dockets(id).clone()).collect(),
+            witnesses: topology.witnesses().map(|id| world.group_records(id).clone()).collect(),
         });
     }
 
@@ -74,8 +74,8 @@ impl Nemesis {
         let snapshot = snapshot.map(|index| &self.snapshots[index]);
         trace!(world, "fault", "{witness:?} gets the disk of {:?}", snapshot.map(|it| it.taken));
         let old = snapshot.map(|it| &it.witnesses[usize::from(witness.0)]);
-        *world.dockets(witness) = old.cloned().unwrap_or_default();
-        self.vouchers.forget();
+        *world.group_records(witness) = old.cloned().unwrap_or_default();
+        self.watermarks.forget();
     }
 
     /// Says whether the budget allowed it.

@@ -8,7 +8,7 @@ mod network;
 mod promotion;
 mod script;
 mod siege;
-mod vouchers;
+mod watermarks;
 
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use self::budget::Budget;
 use self::harm::Snapshots;
 use self::promotion::Promotions;
 use self::siege::Siege;
-use self::vouchers::Vouchers;
+use self::watermarks::Watermarks;
 use crate::agenda::{Agenda, NEVER, Time, ms, us};
 use crate::coverage::Mark;
 use crate::evidence::Evidence;
@@ -37,7 +37,7 @@ pub(crate) struct Nemesis {
     scenario: Scenario,
     budget: Budget,
     snapshots: Snapshots,
-    vouchers: Vouchers,
+    watermarks: Watermarks,
     siege: Option<Siege>,
     pub(crate) promotions: Promotions,
     ambushes: u32,
@@ -89,7 +89,7 @@ impl Nemesis {
             scenario: scenario.clone(),
             budget: Budget::default(),
             snapshots: Snapshots::default(),
-            vouchers: Vouchers::default(),
+            watermarks: Watermarks::default(),
             siege: None,
             promotions: Promotions::default(),
             ambushes: 0,
@@ -175,7 +175,7 @@ impl Nemesis {
 
     /// To be called several times a second.
     pub(crate) fn watch(&mut self, world: &World, evidence: &Evidence) {
-        self.vouchers.watch(world, evidence);
+        self.watermarks.watch(world, evidence);
     }
 
     /// Whoever runs the nodes starts one again that has stopped itself.

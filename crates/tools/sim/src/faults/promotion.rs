@@ -29,7 +29,7 @@ impl Promotions {
         group: GroupId,
         site: Site,
     ) {
-        let known = evidence.membership(group).newest().id.era;
+        let known = evidence.membership(group).newest().id.timeline;
         let layout = evidence.layout(group);
         let is_empty = |shard| layout.volumes.iter().all(|volume| volume.shard != shard);
         let emptied = layout.seats.iter().filter(|seat| is_empty(seat.shard)).map(|seat| seat.node);
@@ -76,11 +76,13 @@ impl Promotions {
             && (nothing_to_wait_for || world.dice.chance(0.5))
         {
             // A witness may have an earlier promotion in force that it has yet to save and announce.
-            let dockets =
-                world.topology.witnesses().filter_map(|id| world.latest_docket(id, group));
-            let announced = evidence.membership(group).newest().id.era;
-            let era = dockets.map(|docket| docket.in_force().id.era).fold(announced, Ord::max);
-            evidence.older_accepted.insert((group, era));
+            let group_records =
+                world.topology.witnesses().filter_map(|id| world.latest_group_record(id, group));
+            let announced = evidence.membership(group).newest().id.timeline;
+            let timeline = group_records
+                .map(|group_record| group_record.active_config().id.timeline)
+                .fold(announced, Ord::max);
+            evidence.older_accepted.insert((group, timeline));
             let promotion = Promotion { accept_older: true, ..round.promotion.clone() };
             self.begin(world, evidence, group, promotion);
         }

@@ -114,7 +114,9 @@ fn is_spare(world: &World, evidence: &Evidence, group: GroupId, node: NodeId) ->
     let has_other =
         |config: &Config| config.members_of(evidence.seat(group, node).shard).any(is_sound);
     has_other(evidence.membership(group).newest())
-        && world.latest_docket(WitnessId(0), group).is_none_or(|it| has_other(it.in_force()))
+        && world
+            .latest_group_record(WitnessId(0), group)
+            .is_none_or(|it| has_other(it.active_config()))
 }
 
 /// Whether some shard has no member that is running on a sound disk.

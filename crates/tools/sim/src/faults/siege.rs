@@ -41,7 +41,7 @@ impl Nemesis {
             if blow.aim.is_none() && world.topology.nodes > 2 && world.dice.chance(0.5) {
                 // Let one copy leave before the rest of its site.
                 let until = self.within_storm(world.now + ms(3000));
-                let aim = world.dice.pick(likely_early_leavers(evidence));
+                let aim = world.dice.pick(likely_early_removed_replicas(evidence));
                 self.disturb(world, Blow { fault: Fault::NodeKill, until, aim, ..blow });
                 self.agenda.add(world.now + ms(1500), Step::Strike(blow.fault, None));
                 return false;
@@ -59,7 +59,7 @@ impl Nemesis {
             return false;
         }
         let shows = |index: &usize| {
-            rollback_shows(world, evidence, &self.vouchers, site, &self.snapshots[*index])
+            rollback_shows(world, evidence, &self.watermarks, site, &self.snapshots[*index])
         };
         let snapshot = (0..self.snapshots.len()).rfind(shows);
         self.switch_off(world, site);
@@ -77,19 +77,19 @@ impl Nemesis {
             }
             self.siege = Some(Siege { site, off_since: None });
             self.switch_on(world, site);
-            self.hide_best_heirs(world, evidence, site.other());
+            self.hide_best_candidates(world, evidence, site.other());
             next += ms(2000);
         } else if world.dice.chance(0.4) {
-            self.roll_heirs_back(world, evidence, site.other());
+            self.roll_candidates_back(world, evidence, site.other());
         } else {
-            self.hide_best_heirs(world, evidence, site.other());
+            self.hide_best_candidates(world, evidence, site.other());
         }
         self.agenda.add(world.now + next, Step::Besiege);
         true
     }
 
     /// Switches off for a while the copies that left a site last, if it has one that left earlier.
-    fn hide_best_heirs(&mut self, world: &mut World, evidence: &Evidence, site: Site) {
+    fn hide_best_candidates(&mut self, world: &mut World, evidence: &Evidence, site: Site) {
         for config in evidence.groups().map(|group| evidence.membership(group).newest()) {
             let absent = || config.absent.iter().filter(|seat| seat.site == site);
             let is_best = |seat: &&Seat| config.fallback.contains(&seat.node);
@@ -101,7 +101,7 @@ impl Nemesis {
     }
 
     /// Gives a site that is out of every group old disks, as long as they have an image of each.
-    fn roll_heirs_back(&mut self, world: &mut World, evidence: &mut Evidence, site: Site) {
+    fn roll_candidates_back(&mut self, world: &mut World, evidence: &mut Evidence, site: Site) {
         let splits = evidence.groups().map(|group| evidence.membership(group).out_since(site));
         let Some(splits) = splits.collect::<Option<Vec<_>>>() else { return };
         let Some(index) = world.dice.pick(0..self.snapshots.len()) else { return };
@@ -113,16 +113,16 @@ impl Nemesis {
                 continue;
             }
             swap_disk(world, evidence, node, Some(snapshot));
-            world.coverage.count(Mark::new("fault", "HeirRolledBack"));
+            world.coverage.count(Mark::new("fault", "CandidateRolledBack"));
             for (group, split) in evidence.groups().zip(&splits) {
                 let shard = evidence.seat(group, node).shard;
                 let shows = evidence.history.writes(group).any(|write| {
                     write.address.shard == shard
                         && write.issued > snapshot.taken
                         && write.acknowledged_before(*split)
-                        && self.vouchers.is_owed_for(evidence, write)
+                        && self.watermarks.is_owed_for(evidence, write)
                 });
-                evidence.old_heirs.extend(shows.then_some((node, group)));
+                evidence.old_candidates.extend(shows.then_some((node, group)));
             }
         }
     }
@@ -133,11 +133,11 @@ impl Nemesis {
         let newest = |group| evidence.membership(group).newest();
         let stranded: Vec<_> =
             evidence.groups().filter(|group| newest(*group).has_site(site)).collect();
-        let is_heir = |node| site_of(Peer::Node(node)) != Some(site);
+        let is_candidate = |node| site_of(Peer::Node(node)) != Some(site);
         match off_since {
             // An admission that was under way has let it recover, and the next harm has struck the
             // other site. Switching it off for good would now leave nothing to promote.
-            None if evidence.harmed.iter().any(|(node, _)| is_heir(*node)) => {
+            None if evidence.harmed.iter().any(|(node, _)| is_candidate(*node)) => {
                 self.siege = None;
                 return;
             }
@@ -186,20 +186,20 @@ impl Nemesis {
 
 /// Whether the operator may switch on a site that has been off since `since`. Every witness must
 /// have had the chance to hear how each group stands. But a group that was not promoted may be unable
-/// to serve until the site is back: if its survivor has adopted an admission, a new term needs the
+/// to serve until the site is back: if its survivor has accepted an admission, a new term needs the
 /// joiner. The operator sees whom the witness waits for, and does not wait for that group.
 fn may_return(world: &World, evidence: &Evidence, site: Site, since: Time) -> bool {
     let needs_site = |group| {
         let statuses = world.topology.witnesses().filter_map(|id| evidence.verdict(group, id));
         let mut awaited = statuses.flat_map(|status| &status.waiting_for);
-        evidence.membership(group).era_began() < since
+        evidence.membership(group).timeline_began() < since
             && awaited.any(|node| site_of(Peer::Node(*node)) == Some(site))
     };
     evidence.groups().all(|it| could_inform_standbys(world, evidence, it) || needs_site(it))
 }
 
 /// The members that have a sibling, at the site that a cut would put out.
-fn likely_early_leavers(evidence: &Evidence) -> impl Iterator<Item = Peer> {
+fn likely_early_removed_replicas(evidence: &Evidence) -> impl Iterator<Item = Peer> {
     evidence.groups().map(|group| evidence.membership(group).newest()).flat_map(|config| {
         let outsiders = || config.members.iter().filter(|seat| seat.site != config.prefer);
         let has_sibling =

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use twinsite_protocol::ids::{GroupId, Peer, WitnessId};
 use twinsite_protocol::time::Instant;
-use twinsite_protocol::witness::{Docket, SaveId, Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::witness::{GroupRecord, SaveId, Witness, WitnessInput, WitnessOutput};
 
 use super::{DiskHealth, Happening, Input, Notice, World};
 use crate::agenda::Time;
@@ -12,12 +12,12 @@ use crate::coverage::Mark;
 use crate::topology::Name;
 use crate::trace::trace;
 
-pub(crate) type Dockets = BTreeMap<GroupId, Docket>;
+pub(crate) type GroupRecords = BTreeMap<GroupId, GroupRecord>;
 
 #[derive(Default)]
 pub(super) struct Cabinet {
-    durable: Dockets,
-    unsaved: VecDeque<(SaveId, GroupId, Option<Docket>)>,
+    durable: GroupRecords,
+    unsaved: VecDeque<(SaveId, GroupId, Option<GroupRecord>)>,
     /// The end of the last save that a sick disk had a part in.
     sluggish_until: Time,
 }
@@ -26,9 +26,9 @@ impl Cabinet {
     /// Makes the oldest `count` saves durable, and names the last of them.
     fn save(&mut self, count: usize) -> Option<SaveId> {
         let mut last = None;
-        for (id, group, docket) in self.unsaved.drain(..count) {
-            match docket {
-                Some(docket) => self.durable.insert(group, docket),
+        for (id, group, group_record) in self.unsaved.drain(..count) {
+            match group_record {
+                Some(group_record) => self.durable.insert(group, group_record),
                 None => self.durable.remove(&group),
             };
             last = Some(id);
@@ -38,20 +38,28 @@ impl Cabinet {
 }
 
 impl World {
-    pub(crate) fn dockets(&mut self, witness: WitnessId) -> &mut Dockets {
+    pub(crate) fn group_records(&mut self, witness: WitnessId) -> &mut GroupRecords {
         &mut self.cabinets[usize::from(witness.0)].durable
     }
 
-    pub(crate) fn saved_docket(&self, witness: WitnessId, group: GroupId) -> Option<&Docket> {
+    pub(crate) fn saved_group_record(
+        &self,
+        witness: WitnessId,
+        group: GroupId,
+    ) -> Option<&GroupRecord> {
         self.cabinets[usize::from(witness.0)].durable.get(&group)
     }
 
-    /// The last docket that the witness has written, whether or not it is durable yet.
-    pub(crate) fn latest_docket(&self, witness: WitnessId, group: GroupId) -> Option<&Docket> {
+    /// The last group record that the witness has written, whether or not it is durable yet.
+    pub(crate) fn latest_group_record(
+        &self,
+        witness: WitnessId,
+        group: GroupId,
+    ) -> Option<&GroupRecord> {
         let mut unsaved = self.cabinets[usize::from(witness.0)].unsaved.iter();
         match unsaved.rfind(|(_, of, _)| *of == group) {
-            Some((.., docket)) => docket.as_ref(),
-            None => self.saved_docket(witness, group),
+            Some((.., group_record)) => group_record.as_ref(),
+            None => self.saved_group_record(witness, group),
         }
     }
 
@@ -65,18 +73,18 @@ impl World {
     }
 
     pub(super) fn boot_witness(&mut self, id: WitnessId, seed: u64, now: Instant) -> Witness {
-        Witness::new(id, seed, self.dockets(id).clone().into_iter().collect(), now)
+        Witness::new(id, seed, self.group_records(id).clone().into_iter().collect(), now)
     }
 
     pub(super) fn file(&mut self, witness: WitnessId, output: WitnessOutput) {
         let peer = Peer::Witness(witness);
         trace!(self, "witness", "{} {output:?}", Name(peer));
         match output {
-            WitnessOutput::Save(id, group, docket) => {
+            WitnessOutput::Save(id, group, group_record) => {
                 if self.has_saved_all(witness) {
                     self.schedule_save(witness);
                 }
-                self.cabinets[usize::from(witness.0)].unsaved.push_back((id, group, docket));
+                self.cabinets[usize::from(witness.0)].unsaved.push_back((id, group, group_record));
                 self.notices.push_back(Notice::Did(peer, Mark::new("witness", "Save")));
             }
             WitnessOutput::Arbitration(arbitration) => {

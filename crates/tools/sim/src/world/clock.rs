@@ -14,7 +14,7 @@ pub(super) struct Clock {
 
 impl Clock {
     /// Leases fail at the edges of the allowed drift, so most clocks run there.
-    pub(super) fn boot(dice: &mut Dice, now: Time) -> Clock {
+    pub(super) fn incarnation(dice: &mut Dice, now: Time) -> Clock {
         let between = dice.within(990_000..=1_010_000);
         let rate = dice.one_of(&[990_000, 1_010_000, between]);
         let reading = if dice.chance(0.3) { 0 } else { dice.within(0..=1u64 << 40) };

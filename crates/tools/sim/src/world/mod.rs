@@ -24,7 +24,7 @@ use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
 use twinsite_protocol::time::WallTime;
 use twinsite_protocol::witness::PromotionRefused;
 
-pub(crate) use self::cabinet::Dockets;
+pub(crate) use self::cabinet::GroupRecords;
 pub(crate) use self::drive::FileDamage;
 pub(crate) use self::journal_watch::JournalWatch;
 pub(crate) use self::network::{Obstacle, Route};
@@ -73,7 +73,7 @@ pub(crate) enum Notice {
     },
     /// A process sent a message or wrote a record.
     Did(Peer, Mark),
-    /// A witness or a member sent a ruling with this grant in it.
+    /// A witness or a member sent an announcement with this grant in it.
     Granted(GroupId, Config),
     Copies(NodeId, Vec<CopyStatus>),
     /// A node's store has made a staged layer part of its image.

@@ -100,7 +100,7 @@ impl World {
         {
             return self.notices.push_back(Notice::Aborted(node));
         }
-        let clock = Clock::boot(&mut self.dice, self.now);
+        let clock = Clock::incarnation(&mut self.dice, self.now);
         let (seed, now) = (self.dice.seed(), clock.read(self.now));
         trace!(self, "process", "{} starts at {now:?}", Name(peer));
         let program = match peer {
@@ -237,8 +237,8 @@ impl World {
                     trace!(self, "send", "{}>{} {message:?}", Name(from), Name(to));
                     self.notices.push_back(Notice::Did(from, Mark::of("message", &message)));
                 }
-                if let Message::Note(group, Note::Ruling(ruling)) = &message
-                    && let Some(grant) = &ruling.grant
+                if let Message::Note(group, Note::Announcement(announcement)) = &message
+                    && let Some(grant) = &announcement.proposal
                 {
                     self.notices.push_back(Notice::Granted(*group, grant.clone()));
                 }

@@ -62,8 +62,8 @@ impl Saver {
 
     fn save(&mut self, unsaved: &[(GiveUpId, GivenUp)]) -> io::Result<()> {
         let mut parcels = BTreeMap::<Parcel, (GroupKey, Vec<&Piece>)>::new();
-        for (_, GivenUp { group, key, era, volume, pieces }) in unsaved {
-            let parcel = Parcel { group: *group, era: *era, volume: *volume };
+        for (_, GivenUp { group, key, timeline, volume, pieces }) in unsaved {
+            let parcel = Parcel { group: *group, timeline: *timeline, volume: *volume };
             parcels.entry(parcel).or_insert((*key, Vec::new())).1.extend(pieces);
         }
         parcels.into_iter().try_for_each(|(parcel, (key, pieces))| {
@@ -94,7 +94,7 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
     use std::sync::mpsc::channel;
 
-    use twinsite_protocol::config::{Era, Term};
+    use twinsite_protocol::config::{Term, Timeline};
     use twinsite_protocol::extent::Content;
     use twinsite_protocol::ids::VolumeId;
 
@@ -102,12 +102,14 @@ mod tests {
 
     fn block(offset: u64) -> GivenUp {
         let pieces = vec![Piece { offset, content: Content::Data(vec![7; 4096].into()) }];
-        let era =
-            Era { promotions: 12, term: Term { counter: 3, nonce: 0xfeed, ..Term::default() } };
+        let timeline = Timeline {
+            promotions: 12,
+            term: Term { counter: 3, nonce: 0xfeed, ..Term::default() },
+        };
         GivenUp {
             group: GroupId(0xab),
             key: GroupKey([9; 16]),
-            era,
+            timeline,
             volume: VolumeId(0xcd),
             pieces,
         }

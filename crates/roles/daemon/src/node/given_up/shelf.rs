@@ -1,4 +1,4 @@
-//! The folder `given-up`, which holds `GROUP/ERA/VOLUME.extents` and the data beside each list.
+//! The folder `given-up`, which holds `GROUP/TIMELINE/VOLUME.extents` and the data beside each list.
 //!
 //! `GROUP/key` holds the group's key. The node may drop its copy of the group, and still has to show
 //! the key when it tells the manager of these extents.
@@ -10,7 +10,7 @@ use std::{fs, io};
 
 use twinsite_api::sync::{Parcel, ParcelStatus};
 use twinsite_extents::{LIST_SUFFIX, Place, Writer, sync_folder};
-use twinsite_protocol::config::{Era, Term};
+use twinsite_protocol::config::{Term, Timeline};
 use twinsite_protocol::extent::Piece;
 use twinsite_protocol::ids::{GroupId, GroupKey, VolumeId, WitnessId};
 
@@ -103,7 +103,7 @@ impl Shelf {
 }
 
 pub(super) fn place(root: &Path, parcel: Parcel) -> Place {
-    let folder = group_folder(root, parcel.group).join(parcel.era_name().as_str());
+    let folder = group_folder(root, parcel.group).join(parcel.timeline_name().as_str());
     Place { folder, name: format!("{:016x}", parcel.volume.0) }
 }
 
@@ -114,13 +114,13 @@ fn group_folder(root: &Path, group: GroupId) -> PathBuf {
 fn parcel_at(list: &Path) -> Option<Parcel> {
     let mut names = list.iter().rev().map(|name| name.to_str());
     let volume = u64::from_str_radix(names.next()??.strip_suffix(LIST_SUFFIX)?, 16).ok()?;
-    let mut words = names.next()??.strip_prefix("era-")?.split('-');
+    let mut words = names.next()??.strip_prefix("timeline-")?.split('-');
     let (promotions, counter) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
     let witness = WitnessId(words.next()?.parse().ok()?);
     let nonce = u32::from_str_radix(words.next()?, 16).ok()?;
-    let era = Era { promotions, term: Term { counter, witness, nonce } };
+    let timeline = Timeline { promotions, term: Term { counter, witness, nonce } };
     let group = u64::from_str_radix(names.next()??, 16).ok()?;
-    Some(Parcel { group: GroupId(group), era, volume: VolumeId(volume) })
+    Some(Parcel { group: GroupId(group), timeline, volume: VolumeId(volume) })
 }
 
 fn children(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {

@@ -45,7 +45,7 @@ impl Evidence<'_> {
     }
 
     fn is_heard_by_witness(&self, node: NodeId) -> bool {
-        self.docket.is_some_and(|docket| docket.heard.contains(&node))
+        self.group_record.is_some_and(|group_record| group_record.heard.contains(&node))
     }
 
     fn condition(&self, seat: Seat) -> Condition {
@@ -102,8 +102,10 @@ impl Evidence<'_> {
             None | Some(CopyState::Waiting(Wait::Disk)) => names(&[member]),
             Some(CopyState::Waiting(Wait::Members(members))) => names(members),
             Some(CopyState::Waiting(Wait::OtherSite)) => vec!["link".to_owned()],
-            Some(CopyState::Waiting(Wait::Witness)) => match self.docket {
-                Some(docket) if !docket.waiting_for.is_empty() => names(&docket.waiting_for),
+            Some(CopyState::Waiting(Wait::Witness)) => match self.group_record {
+                Some(group_record) if !group_record.waiting_for.is_empty() => {
+                    names(&group_record.waiting_for)
+                }
                 _ => vec!["witness".to_owned()],
             },
             Some(CopyState::Out) if self.another_member_may_be_current(shard) => Vec::new(),

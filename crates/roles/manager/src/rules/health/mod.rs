@@ -32,7 +32,7 @@ pub(crate) struct Evidence<'a> {
     /// From fresh reports only.
     copies: Vec<&'a CopyStatus>,
     /// From a fresh report of the witness in charge.
-    docket: Option<&'a GroupStatus>,
+    group_record: Option<&'a GroupStatus>,
     /// As last reported, because it stays on a node's disk when the node is down.
     given_up: Vec<(NodeId, &'a GivenUpStatus)>,
     meter: Option<&'a Meter>,
@@ -86,7 +86,7 @@ impl<'a> Evidence<'a> {
             group,
             memory: state.memories.get(&group.id),
             copies: copies.map(|copy| copy.status).collect(),
-            docket: witness.and_then(|(_, docket)| docket),
+            group_record: witness.and_then(|(_, group_record)| group_record),
             given_up: state.reports.given_up(group).collect(),
             meter: state.meters.get(&group.id),
             just_served: state.interludes.just_served(group.id, state.now),
@@ -126,7 +126,9 @@ impl<'a> Evidence<'a> {
                 GroupState::Unavailable => self.promotions(),
                 _ => Vec::new(),
             },
-            witness_ready: self.docket.is_some_and(|docket| docket.waiting_for.is_empty()),
+            witness_ready: self
+                .group_record
+                .is_some_and(|group_record| group_record.waiting_for.is_empty()),
             held_sites,
             fenced_volumes: fences::barring(group, &self.copies),
             warnings: self.warnings(),

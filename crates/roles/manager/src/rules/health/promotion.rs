@@ -12,9 +12,10 @@ impl Evidence<'_> {
     /// believed only if it knows the newest.
     pub(crate) fn promotions(&self) -> Vec<PromotionPlan> {
         let newest = self.config().map(|config| config.id);
-        let docket = self.docket.filter(|it| Some(it.config.id) == newest && !self.serves());
+        let group_record =
+            self.group_record.filter(|it| Some(it.config.id) == newest && !self.serves());
         let plan = |site: Site| {
-            let images = &docket?.promoted_images[site.index()];
+            let images = &group_record?.promoted_images[site.index()];
             let shards = self.group.shards().map(|shard| self.shard_plan(shard, images));
             (!images.is_empty()).then(|| PromotionPlan { site, shards: shards.collect() })
         };

@@ -21,7 +21,7 @@ struct Scene {
     group: Group,
     memory: Memory,
     copies: Vec<CopyStatus>,
-    docket: Option<GroupStatus>,
+    group_record: Option<GroupStatus>,
     just_served: &'static [Site],
 }
 
@@ -42,7 +42,7 @@ fn scene(copies_per_site: u8, shards: u16, members: &str) -> Scene {
         group,
         memory: Memory::new(&config),
         copies: Vec::new(),
-        docket: None,
+        group_record: None,
         just_served: &[],
     }
 }
@@ -88,7 +88,7 @@ impl Scene {
     }
 
     fn witness_awaits(mut self, name: &str) -> Scene {
-        self.docket = Some(GroupStatus {
+        self.group_record = Some(GroupStatus {
             group: self.group.id,
             config: self.memory.config.clone(),
             waiting_for: vec![node(name)],
@@ -116,7 +116,7 @@ impl Scene {
             group: &self.group,
             memory: Some(&self.memory),
             copies: self.copies.iter().collect(),
-            docket: self.docket.as_ref(),
+            group_record: self.group_record.as_ref(),
             given_up: Vec::new(),
             meter: None,
             just_served: self.just_served,
@@ -248,7 +248,7 @@ fn counts_last_as_long_as_their_exposure() {
     let changes: [(&str, Change, u64); 5] = [
         ("the same members again", |_| (), 7),
         ("a later split", |config| config.exposed.clear(), 0),
-        ("the survivor's own promotion", |config| config.id.era.promotions += 1, 7),
+        ("the survivor's own promotion", |config| config.id.timeline.promotions += 1, 7),
         (
             "the other site's promotion",
             |config| config.members = pair("b0").memory.config.members.clone(),
@@ -278,7 +278,7 @@ fn a_site_is_held_until_its_loss_is_acknowledged() {
         (ResumeMode::Manual, 2, false),
     ] {
         let mut scene = pair("a0 b0").says("a0 b0", Serving);
-        scene.memory.config.last_defeat = [0, 2];
+        scene.memory.config.last_unclean_exit = [0, 2];
         (scene.group.options.resume, scene.group.acknowledged) = (resume, [0, acknowledged]);
         let view = scene.view();
         assert_eq!(view.state, InSync);

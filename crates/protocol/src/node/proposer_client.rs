@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use super::host::Cx;
 use super::ledger::Step;
-use crate::config::{Config, Era, Reach, Term};
+use crate::config::{Config, LogPoint, Term, Timeline};
 use crate::ids::{Lsn, NodeId, Peer, WitnessId};
 use crate::log::Index;
-use crate::membership::{Pledge, Poll, Report, Ruling};
+use crate::membership::{AcceptorStep, Announcement, HealthCheck, Report};
 use crate::message::{Note, Progress};
 use crate::status::Exposure;
 use crate::tables::{Few, FewMap};
@@ -23,59 +23,61 @@ const INDECISION: Duration = Duration::from_secs(3);
 const PROGRESS_PERIOD_EXPOSED: Duration = Duration::from_millis(100);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
 
-pub(super) struct Petition {
-    /// The latest ruling of the term that we are sworn to, on the present connection.
-    ruling: Option<Ruling>,
+pub(super) struct ProposerClient {
+    /// The latest announcement of the term that we are promised to, on the present connection.
+    announcement: Option<Announcement>,
     /// Whether this run knows that its configuration is the newest, from a witness that can decide or
     /// from all the other members.
     confirmed: bool,
-    /// Whether this run has heard a witness decide, and has sworn to no other since.
+    /// Whether this run has heard a witness decide, and has promised to no other since.
     witness_has_decided: bool,
     /// The furthest that a witness that can decide has said the log reached. It outlasts the connection.
-    voucher: Option<(Era, Option<Index>)>,
+    watermark: Option<(Timeline, Option<Index>)>,
     /// Since when our own witness has been unable to decide.
     undecided_since: Option<Instant>,
     /// The highest term that any witness has told this run of.
     highest_term: Option<Term>,
-    answered: Poll,
-    /// What was committed at that poll.
-    committed: Reach,
-    /// The other copies of the shard that have connected since that poll.
+    answered: HealthCheck,
+    /// What was committed at that health check.
+    committed: LogPoint,
+    /// The other copies of the shard that have connected since that health check.
     reconnected: Few<NodeId>,
     /// A report speaks only of what is durable, so none goes out before this is.
-    pledged: Lsn,
+    acceptor_lsn: Lsn,
     reported: FewMap<WitnessId, Report, 1>,
     progress: Option<Progress>,
     next_progress: Instant,
 }
 
-impl Petition {
-    pub(super) fn new() -> Petition {
-        Petition {
-            ruling: None,
+impl ProposerClient {
+    pub(super) fn new() -> ProposerClient {
+        ProposerClient {
+            announcement: None,
             confirmed: false,
             witness_has_decided: false,
-            voucher: None,
+            watermark: None,
             undecided_since: None,
             highest_term: None,
-            answered: Poll(0),
-            committed: Reach::default(),
+            answered: HealthCheck(0),
+            committed: LogPoint::default(),
             reconnected: Few::new(),
-            pledged: Lsn(0),
+            acceptor_lsn: Lsn(0),
             reported: FewMap::default(),
             progress: None,
             next_progress: Instant(0),
         }
     }
 
-    pub(super) fn ruling(&self) -> Option<&Ruling> {
-        self.ruling.as_ref()
+    pub(super) fn announcement(&self) -> Option<&Announcement> {
+        self.announcement.as_ref()
     }
 
-    /// The ruling, if it comes from a witness that can decide and has `config` in force.
-    pub(super) fn ruling_on(&self, config: &Config) -> Option<&Ruling> {
-        let agrees = |ruling: &Ruling| ruling.in_force.as_ref().is_some_and(|c| c.id == config.id);
-        self.ruling().filter(|ruling| ruling.decides && agrees(ruling))
+    /// The announcement, if it comes from a witness that can decide and has `config` in force.
+    pub(super) fn announcement_on(&self, config: &Config) -> Option<&Announcement> {
+        let agrees = |announcement: &Announcement| {
+            announcement.active_config.as_ref().is_some_and(|c| c.id == config.id)
+        };
+        self.announcement().filter(|announcement| announcement.decides && agrees(announcement))
     }
 
     pub(super) fn is_confirmed(&self) -> bool {
@@ -88,7 +90,7 @@ impl Petition {
 
     /// Whether a witness that can decide is within reach.
     pub(super) fn has_witness(&self) -> bool {
-        self.ruling().is_some_and(|ruling| ruling.decides)
+        self.announcement().is_some_and(|announcement| announcement.decides)
     }
 
     /// Whether no other witness can still be deciding with this copy's peers.
@@ -96,36 +98,36 @@ impl Petition {
         self.witness_has_decided || cx.host.witnesses.len() == 1
     }
 
-    /// What the witnesses know of how far the log got in `era`, once one of them has spoken.
-    pub(super) fn voucher(&self, era: Era) -> Option<Option<Index>> {
-        self.voucher.filter(|(theirs, _)| *theirs == era).map(|(_, reached)| reached)
+    /// What the witnesses know of how far the log got in `timeline`, once one of them has spoken.
+    pub(super) fn watermark(&self, timeline: Timeline) -> Option<Option<Index>> {
+        self.watermark.filter(|(theirs, _)| *theirs == timeline).map(|(_, reached)| reached)
     }
 
-    pub(super) fn answered(&self) -> Poll {
+    pub(super) fn answered(&self) -> HealthCheck {
         self.answered
     }
 
-    pub(super) fn committed(&self) -> Reach {
+    pub(super) fn committed(&self) -> LogPoint {
         self.committed
     }
 
-    pub(super) fn pledged(&self) -> Lsn {
-        self.pledged
+    pub(super) fn acceptor_lsn(&self) -> Lsn {
+        self.acceptor_lsn
     }
 
     /// Holds reports back until everything recorded so far is durable.
     pub(super) fn probe(&mut self, cx: &mut Cx) {
-        self.pledged = cx.record_and_wait(Step::Probe);
+        self.acceptor_lsn = cx.record_and_wait(Step::Probe);
     }
 
-    pub(super) fn pledge(&mut self, cx: &mut Cx, pledge: Pledge) {
-        if let Pledge::Swear(term) = pledge {
+    pub(super) fn persist(&mut self, cx: &mut Cx, step: AcceptorStep) {
+        if let AcceptorStep::Promise(term) = step {
             self.witness_has_decided &=
-                cx.copy.allegiance.sworn.is_some_and(|last| last.witness == term.witness);
-            (self.ruling, self.undecided_since, self.answered) = (None, None, Poll(0));
+                cx.copy.acceptor.promised.is_some_and(|last| last.witness == term.witness);
+            (self.announcement, self.undecided_since, self.answered) = (None, None, HealthCheck(0));
             self.repeat_progress();
         }
-        self.pledged = cx.record_and_wait(Step::Pledge(Box::new(pledge)));
+        self.acceptor_lsn = cx.record_and_wait(Step::Acceptor(Box::new(step)));
     }
 
     pub(super) fn note_reconnection(&mut self, peer: NodeId) {
@@ -138,45 +140,48 @@ impl Petition {
         &self.reconnected
     }
 
-    /// Takes in a ruling, and returns what it says is in force if we are bound to listen.
+    /// Takes in an announcement, and returns what it says is active if we are bound to listen.
     pub(super) fn hear(
         &mut self,
         cx: &mut Cx,
         from: WitnessId,
-        mut ruling: Ruling,
+        mut announcement: Announcement,
     ) -> Option<Config> {
-        if let Some(config) = &mut ruling.in_force {
-            config.share_with(cx.copy.allegiance.in_force.as_ref());
-            config.share_with(cx.copy.allegiance.adopted.as_ref());
+        if let Some(config) = &mut announcement.active_config {
+            config.share_with(cx.copy.acceptor.active_config.as_ref());
+            config.share_with(cx.copy.acceptor.accepted.as_ref());
         }
-        self.highest_term = self.highest_term.max(Some(ruling.term));
-        if let Some(oath) = cx.copy.allegiance.swear(&ruling) {
-            self.pledge(cx, oath);
+        self.highest_term = self.highest_term.max(Some(announcement.term));
+        if let Some(promise) = cx.copy.acceptor.promise(&announcement) {
+            self.persist(cx, promise);
         }
-        let sworn = cx.copy.allegiance.sworn.filter(|sworn| sworn.witness == from)?;
-        self.ruling = Some(ruling).filter(|ruling| ruling.term == sworn);
-        let Ruling { decides, poll, in_force, voucher, .. } = self.ruling.clone()?;
-        if let Some(config) = in_force.as_ref().filter(|_| decides) {
+        let promised = cx.copy.acceptor.promised.filter(|promised| promised.witness == from)?;
+        self.announcement = Some(announcement).filter(|announcement| announcement.term == promised);
+        let Announcement { decides, health_check, active_config, watermark, .. } =
+            self.announcement.clone()?;
+        if let Some(config) = active_config.as_ref().filter(|_| decides) {
             (self.confirmed, self.witness_has_decided) = (true, true);
-            self.voucher = self.voucher.max(Some((config.id.era, voucher)));
+            self.watermark = self.watermark.max(Some((config.id.timeline, watermark)));
         }
-        if poll > self.answered {
-            self.answered = poll;
+        if health_check > self.answered {
+            self.answered = health_check;
             self.reconnected.clear();
-            self.committed = Reach { era: cx.copy.era, index: cx.copy.log.committed().index };
+            self.committed =
+                LogPoint { timeline: cx.copy.timeline, index: cx.copy.log.committed().index };
             self.probe(cx);
         }
-        in_force
+        active_config
     }
 
     pub(super) fn lose(&mut self, witness: WitnessId) {
         self.reported.remove(witness);
-        self.ruling.take_if(|ruling| ruling.term.witness == witness);
+        self.announcement.take_if(|announcement| announcement.term.witness == witness);
     }
 
     /// Sends `report` wherever it is news.
     pub(super) fn report(&mut self, cx: &mut Cx, report: &Report) {
-        let own = report.sworn.map(|sworn| sworn.witness).or(cx.host.witnesses.first().copied());
+        let own =
+            report.promised.map(|promised| promised.witness).or(cx.host.witnesses.first().copied());
         let turning = cx.host.witnesses.len() > 1 && self.has_lost_faith(cx, own)
             || own.is_some_and(|own| !cx.host.witnesses.contains(&own));
         let successor = self.successor(cx);
@@ -195,8 +200,9 @@ impl Petition {
     /// The witness that the members may have gone to before they were lost. A copy that is out
     /// reports there as well, since a promotion needs one witness to hear all of a site's images.
     fn successor(&self, cx: &Cx) -> Option<WitnessId> {
-        let ruling = self.ruling().filter(|it| !it.hears_all && cx.membership().is_none())?;
-        self.highest_term.filter(|term| *term > ruling.term).map(|term| term.witness)
+        let announcement =
+            self.announcement().filter(|it| !it.hears_all && cx.membership().is_none())?;
+        self.highest_term.filter(|term| *term > announcement.term).map(|term| term.witness)
     }
 
     fn has_lost_faith(&mut self, cx: &mut Cx, own: Option<WitnessId>) -> bool {
@@ -231,10 +237,10 @@ impl Petition {
         let urgent = self
             .progress
             .is_none_or(|last| last.config != config.id || last.committed.is_some() != trusted);
-        let news = urgent.then(|| Note::InForce {
+        let news = urgent.then(|| Note::Active {
             key: cx.copy.layout.key,
             config: config.clone(),
-            sworn: cx.copy.allegiance.sworn,
+            promised: cx.copy.acceptor.promised,
         });
         if self.progress != Some(progress) && (urgent || cx.has_passed(self.next_progress)) {
             // The first write after a change is worth telling of at once.

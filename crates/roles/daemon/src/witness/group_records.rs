@@ -1,4 +1,4 @@
-//! The witness's disk: one checksummed docket for each group.
+//! The witness's disk: one checksummed group record for each group.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -12,21 +12,21 @@ use twinsite_protocol::ids::GroupId;
 
 use crate::sealed::{seal, unseal};
 
-const FILE: &str = "dockets.redb";
-const DRAFT: &str = "dockets.draft";
-const SET_ASIDE: &str = "dockets.unreadable";
-const TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("dockets");
+const FILE: &str = "group records.redb";
+const DRAFT: &str = "group records.draft";
+const SET_ASIDE: &str = "group records.unreadable";
+const TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("group records");
 
-/// Dockets to store, or with `None` to remove.
+/// Group records to store, or with `None` to remove.
 pub(super) type Batch<D> = BTreeMap<GroupId, Option<D>>;
 
-pub(super) struct Dockets<D> {
+pub(super) struct GroupRecords<D> {
     database: Database,
-    docket: PhantomData<D>,
+    group_record: PhantomData<D>,
 }
 
-impl<D: Serialize + DeserializeOwned> Dockets<D> {
-    /// Also returns the dockets. A damaged one is left out, and an unreadable file is set aside,
+impl<D: Serialize + DeserializeOwned> GroupRecords<D> {
+    /// Also returns the group records. A damaged one is left out, and an unreadable file is set aside,
     /// since a witness takes what its disk says only as a lower bound.
     pub(super) fn open(dir: &Path) -> Result<(Self, Vec<(GroupId, D)>), redb::Error> {
         Self::load(dir).or_else(|error| {
@@ -48,20 +48,22 @@ impl<D: Serialize + DeserializeOwned> Dockets<D> {
             let (key, value) = entry?;
             match unseal(value.value()) {
                 Ok(entry) => known.push(entry),
-                Err(damage) => tracing::warn!(group = key.value(), %damage, "ignored a docket"),
+                Err(damage) => {
+                    tracing::warn!(group = key.value(), %damage, "ignored a group record")
+                }
             }
         }
-        Ok((Dockets { database, docket: PhantomData }, known))
+        Ok((GroupRecords { database, group_record: PhantomData }, known))
     }
 
     /// All or nothing, and durable when it returns.
     pub(super) fn save(&self, batch: Batch<D>) -> Result<(), redb::Error> {
         let transaction = self.database.begin_write()?;
         let mut table = transaction.open_table(TABLE)?;
-        for (group, docket) in batch {
-            match docket {
-                // The group is sealed in too, so that a damaged key cannot misfile the docket.
-                Some(docket) => table.insert(group.0, &*seal(&(group, docket)))?,
+        for (group, group_record) in batch {
+            match group_record {
+                // The group is sealed in too, so that a damaged key cannot misfile the group record.
+                Some(group_record) => table.insert(group.0, &*seal(&(group, group_record)))?,
                 None => table.remove(group.0)?,
             };
         }
@@ -83,23 +85,26 @@ fn create(dir: &Path) -> Result<(), redb::Error> {
 mod tests {
     use super::*;
 
-    fn open(dir: &Path) -> (Dockets<String>, Vec<(GroupId, String)>) {
-        Dockets::open(dir).unwrap()
+    fn open(dir: &Path) -> (GroupRecords<String>, Vec<(GroupId, String)>) {
+        GroupRecords::open(dir).unwrap()
     }
 
     fn batch(entries: &[(u64, Option<&str>)]) -> Batch<String> {
-        entries.iter().map(|(group, docket)| (GroupId(*group), docket.map(Into::into))).collect()
+        entries
+            .iter()
+            .map(|(group, group_record)| (GroupId(*group), group_record.map(Into::into)))
+            .collect()
     }
 
     #[test]
     fn saves_and_removals_outlive_a_restart() {
         let dir = tempfile::tempdir().unwrap();
         std::fs::write(dir.path().join(DRAFT), "left by a crash").unwrap();
-        let (dockets, known) = open(dir.path());
+        let (group_records, known) = open(dir.path());
         assert!(known.is_empty());
-        dockets.save(batch(&[(1, Some("old")), (2, Some("gone"))])).unwrap();
-        dockets.save(batch(&[(1, Some("new")), (2, None)])).unwrap();
-        drop(dockets);
+        group_records.save(batch(&[(1, Some("old")), (2, Some("gone"))])).unwrap();
+        group_records.save(batch(&[(1, Some("new")), (2, None)])).unwrap();
+        drop(group_records);
         assert_eq!(open(dir.path()).1, [(GroupId(1), "new".to_owned())]);
     }
 
@@ -110,17 +115,17 @@ mod tests {
         let good = std::fs::read(dir.path().join(FILE)).unwrap();
         for damaged in [&[], &good[..good.len() / 2], &vec![0xaa; good.len()]] {
             std::fs::write(dir.path().join(FILE), damaged).unwrap();
-            let (dockets, known) = open(dir.path());
+            let (group_records, known) = open(dir.path());
             assert!(known.is_empty());
             assert!(std::fs::read(dir.path().join(SET_ASIDE)).unwrap() == damaged);
-            dockets.save(batch(&[(1, Some("new"))])).unwrap();
-            drop(dockets);
+            group_records.save(batch(&[(1, Some("new"))])).unwrap();
+            drop(group_records);
             assert_eq!(open(dir.path()).1, [(GroupId(1), "new".to_owned())]);
         }
     }
 
     #[test]
-    fn a_damaged_docket_is_left_out() {
+    fn a_damaged_group_record_is_left_out() {
         let dir = tempfile::tempdir().unwrap();
         open(dir.path()).0.save(batch(&[(1, Some("to be damaged")), (2, Some("fine"))])).unwrap();
         let mut bytes = std::fs::read(dir.path().join(FILE)).unwrap();

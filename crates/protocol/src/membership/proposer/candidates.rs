@@ -1,17 +1,17 @@
 //! Which images a promotion would go on from, and which of them are older than they should be.
 //!
-//! The group's own figures say what is lost if the heirs have all that was written while their site
+//! The group's own figures say what is lost if the candidates have all that was written while their site
 //! was in. Three kinds of image have less: that of a copy which left before the rest of its site, one
 //! whose disk has been rolled back, and one that the other members omitted. The configuration's
-//! [`Leaver`]s tell these from a sound one.
+//! [`RemovedReplica`]s tell these from a sound one.
 //!
 //! Where the site has no image of a shard, the other site's is taken. The shards then stand at different
 //! moments, so every image that is not current counts as an older one.
 
 use std::cmp::Reverse;
 
-use super::{Case, Circumstances, Vouchers};
-use crate::config::{Config, Leaver, Reach};
+use super::{Proposer, StepContext, Watermarks};
+use crate::config::{Config, LogPoint, RemovedReplica};
 use crate::ids::{NodeId, ShardIndex, Site};
 use crate::layout::Seat;
 use crate::membership::{Fitness, Report};
@@ -20,9 +20,9 @@ use crate::status::{ImageAge, OlderImage, PromotedImage};
 use crate::time::WallTime;
 
 /// An image within the witness's reach.
-pub(super) struct Heir {
+pub(super) struct Candidate {
     pub(super) seat: Seat,
-    pub(super) reach: Reach,
+    pub(super) log_point: LogPoint,
     damaged: bool,
     /// Whether another image at its site is known to have writes that were committed without it.
     behind_sibling: bool,
@@ -39,7 +39,7 @@ enum Age {
     Omitted,
 }
 
-impl Heir {
+impl Candidate {
     pub(super) fn as_older(&self) -> Option<OlderImage> {
         match self.age {
             Age::Latest => None,
@@ -48,50 +48,60 @@ impl Heir {
         }
     }
 
-    /// Whether the copy that left as `leaver` may have writes that this image lacks.
-    pub(super) fn may_be_behind(&self, leaver: &Leaver) -> bool {
-        self.reach < leaver.reach || self.age == Age::Omitted
+    /// Whether the copy that left as `removed_replica` may have writes that this image lacks.
+    pub(super) fn may_be_behind(&self, removed_replica: &RemovedReplica) -> bool {
+        self.log_point < removed_replica.log_point || self.age == Age::Omitted
     }
 }
 
-/// The shards of `base` that none of `heirs` has an image of.
-pub(super) fn shards_without(base: &Config, heirs: &[Heir]) -> Vec<ShardIndex> {
+/// The shards of `base` that none of `candidates` has an image of.
+pub(super) fn shards_without(base: &Config, candidates: &[Candidate]) -> Vec<ShardIndex> {
     let mut shards: Vec<_> = base.members.iter().map(|seat| seat.shard).collect();
     shards.dedup();
-    shards.retain(|shard| heirs.iter().all(|heir| heir.seat.shard != *shard));
+    shards.retain(|shard| candidates.iter().all(|candidate| candidate.seat.shard != *shard));
     shards
 }
 
-impl Case {
+impl Proposer {
     /// The best images at `site`, and the other site's for the shards that it lacks. A shard may
     /// still be left without.
-    pub(super) fn heirs(&self, base: &Config, site: Site, vouchers: Vouchers) -> Vec<Heir> {
-        let mut heirs = self.best_images(base, site, vouchers);
-        let mut borrowed = self.best_images(base, site.other(), vouchers);
-        borrowed.retain(|it| heirs.iter().all(|heir| heir.seat.shard != it.seat.shard));
-        if !heirs.is_empty() && !borrowed.is_empty() {
-            heirs.append(&mut borrowed);
-            for heir in heirs.iter_mut().filter(|heir| heir.age == Age::Latest) {
-                heir.age =
-                    base.leaver(heir.seat.node).map_or(heir.age, |it| Age::LeftEarlier(it.at));
+    pub(super) fn candidates(
+        &self,
+        base: &Config,
+        site: Site,
+        watermarks: Watermarks,
+    ) -> Vec<Candidate> {
+        let mut candidates = self.best_images(base, site, watermarks);
+        let mut borrowed = self.best_images(base, site.other(), watermarks);
+        borrowed
+            .retain(|it| candidates.iter().all(|candidate| candidate.seat.shard != it.seat.shard));
+        if !candidates.is_empty() && !borrowed.is_empty() {
+            candidates.append(&mut borrowed);
+            for candidate in candidates.iter_mut().filter(|candidate| candidate.age == Age::Latest)
+            {
+                candidate.age = base
+                    .removed_replica(candidate.seat.node)
+                    .map_or(candidate.age, |it| Age::LeftEarlier(it.at));
             }
         }
-        heirs
+        candidates
     }
 
-    fn best_images(&self, base: &Config, site: Site, vouchers: Vouchers) -> Vec<Heir> {
+    fn best_images(&self, base: &Config, site: Site, watermarks: Watermarks) -> Vec<Candidate> {
         let at_site = base.seats().filter(|seat| seat.site == site);
-        let mut heirs: Vec<_> = at_site.filter_map(|it| self.heir(base, it, vouchers)).collect();
-        heirs.sort_by_key(|heir| {
-            let older =
-                (heir.age != Age::Latest).then_some((heir.behind_sibling, Reverse(heir.reach)));
-            (heir.seat.shard, older, heir.damaged)
+        let mut candidates: Vec<_> =
+            at_site.filter_map(|it| self.candidate(base, it, watermarks)).collect();
+        candidates.sort_by_key(|candidate| {
+            let older = (candidate.age != Age::Latest)
+                .then_some((candidate.behind_sibling, Reverse(candidate.log_point)));
+            (candidate.seat.shard, older, candidate.damaged)
         });
         // An image that is older, or is known to have lost records, is taken alone or not at all.
-        heirs.dedup_by(|heir, better| {
-            heir.seat.shard == better.seat.shard && (heir.damaged || heir.age != Age::Latest)
+        candidates.dedup_by(|candidate, better| {
+            candidate.seat.shard == better.seat.shard
+                && (candidate.damaged || candidate.age != Age::Latest)
         });
-        heirs
+        candidates
     }
 
     /// An empty copy among `nodes` with which `shard` could start again, at `site` if there is one.
@@ -123,83 +133,89 @@ impl Case {
             || (report.omissions.may_be_omitted && !is_ruled_out)
     }
 
-    fn heir(&self, base: &Config, seat: Seat, vouchers: Vouchers) -> Option<Heir> {
+    fn candidate(&self, base: &Config, seat: Seat, watermarks: Watermarks) -> Option<Candidate> {
         let report = self.live(seat.node).filter(|report| report.fitness != Fitness::Blank)?;
-        let leaver = base.leaver(seat.node);
-        let owed = leaver.map(|it| it.reach).or_else(|| vouchers(seat.node)).unwrap_or_default();
-        let reach = match report.sealed {
-            Some((seal, reach)) if base.admission_of(seat.node) == Some(seal) => reach,
+        let removed_replica = base.removed_replica(seat.node);
+        let owed = removed_replica
+            .map(|it| it.log_point)
+            .or_else(|| watermarks(seat.node))
+            .unwrap_or_default();
+        let log_point = match report.sealed {
+            Some((seal, log_point)) if base.admission_of(seat.node) == Some(seal) => log_point,
             _ if report.fitness == Fitness::Trusted => owed,
-            _ => report.reach,
+            _ => report.log_point,
         };
         let among_last = !base.has_site(seat.site) && base.fallback.contains(&seat.node);
-        let age = match leaver {
-            Some(leaver) if leaver.omitted && !sabotage::active(Bug::PromoteOmitted) => {
+        let age = match removed_replica {
+            Some(removed_replica)
+                if removed_replica.omitted && !sabotage::active(Bug::PromoteOmitted) =>
+            {
                 Age::Omitted
             }
             None if self.may_have_been_omitted(base, report) => Age::Omitted,
-            _ if reach < owed && !sabotage::active(Bug::TrustOldHeir) => Age::RolledBack,
-            // Nothing says how much a member should have beyond its voucher.
+            _ if log_point < owed && !sabotage::active(Bug::TrustOldCandidate) => Age::RolledBack,
+            // Nothing says how much a member should have beyond its watermark.
             None if report.damaged => Age::RolledBack,
-            Some(leaver) if !among_last => Age::LeftEarlier(leaver.at),
+            Some(removed_replica) if !among_last => Age::LeftEarlier(removed_replica.at),
             _ => Age::Latest,
         };
         // An omitted log may end in entries that never committed, so its length proves nothing.
         let mut siblings = self.peer_reports(base, seat).filter(|it| it.seat.site == seat.site);
         let behind_sibling = siblings.any(|it| it.omissions.omitted.contains(&seat.node));
-        Some(Heir { seat, reach, damaged: report.damaged, behind_sibling, age })
+        Some(Candidate { seat, log_point, damaged: report.damaged, behind_sibling, age })
     }
 
     /// The images that a promotion of each site would take now. There are none while every member
     /// is well, unless the group needs both sites and so may be stopped by a cut link.
-    pub fn promoted_images(&self, vouchers: Vouchers) -> [Vec<PromotedImage>; 2] {
+    pub fn promoted_images(&self, watermarks: Watermarks) -> [Vec<PromotedImage>; 2] {
         let is_well = |node| self.live(node).is_some_and(|it| it.fitness == Fitness::Trusted);
         let is_troubled = |config: &&Config| {
             config.is_crossed() || !config.members.iter().all(|it| is_well(it.node))
         };
-        let Some(base) = self.in_force.as_ref().filter(is_troubled) else {
+        let Some(base) = self.active_config.as_ref().filter(is_troubled) else {
             return Default::default();
         };
-        let describe = |heir: Heir| {
-            let age = match (heir.age, base.leaver(heir.seat.node)) {
+        let describe = |candidate: Candidate| {
+            let age = match (candidate.age, base.removed_replica(candidate.seat.node)) {
                 (Age::Latest, None) => ImageAge::Current,
-                (Age::Latest, Some(leaver)) => ImageAge::LeftWithSite(leaver.at),
+                (Age::Latest, Some(removed_replica)) => ImageAge::LeftWithSite(removed_replica.at),
                 (Age::LeftEarlier(at), _) => ImageAge::LeftEarlier(at),
                 (Age::RolledBack | Age::Omitted, _) => ImageAge::Unknown,
             };
-            PromotedImage { seat: heir.seat, age }
+            PromotedImage { seat: candidate.seat, age }
         };
-        Site::BOTH.map(|site| self.heirs(base, site, vouchers).into_iter().map(describe).collect())
+        Site::BOTH
+            .map(|site| self.candidates(base, site, watermarks).into_iter().map(describe).collect())
     }
 
-    /// Brings the leavers of `next` into line with its absent copies. Whatever any member has
+    /// Brings the removed replicas of `next` into line with its absent copies. Whatever any member has
     /// committed is durable at those who now leave, unless they were omitted. A member that learns of an
-    /// omission after its report refuses the grant.
-    pub(super) fn note_leavers(&self, next: &mut Config, circumstances: &Circumstances) {
-        let leaver = |seat: &Seat| {
-            next.leaver(seat.node).copied().unwrap_or_else(|| {
+    /// omission after its report refuses the proposal.
+    pub(super) fn note_removed_replicas(&self, next: &mut Config, context: &StepContext) {
+        let removed_replica = |seat: &Seat| {
+            next.removed_replica(seat.node).copied().unwrap_or_else(|| {
                 let knows =
                     |it: &Report| it.seat.shard == seat.shard && it.fitness == Fitness::Trusted;
                 let told =
-                    self.members_present().filter(|(_, it)| knows(it)).map(|(_, it)| it.reach);
-                let reach =
-                    told.chain((circumstances.vouchers)(seat.node)).max().unwrap_or_default();
+                    self.members_present().filter(|(_, it)| knows(it)).map(|(_, it)| it.log_point);
+                let log_point =
+                    told.chain((context.watermarks)(seat.node)).max().unwrap_or_default();
                 let mut kept = next.members_of(seat.shard).filter_map(|it| self.live(it.node));
                 let omitted = kept.any(|it| it.omissions.omitted.contains(&seat.node));
-                Leaver {
+                RemovedReplica {
                     node: seat.node,
-                    at: circumstances.wall,
-                    reach,
+                    at: context.wall,
+                    log_point,
                     omitted,
                     passed_over: false,
                 }
             })
         };
-        next.leavers = next.absent.iter().map(leaver).collect();
+        next.removed_replicas = next.absent.iter().map(removed_replica).collect();
     }
 
-    /// The report of a copy that is connected now, whomever it is sworn to.
+    /// The report of a copy that is connected now, whomever it is promised to.
     pub(super) fn live(&self, node: NodeId) -> Option<&Report> {
-        self.testimonies.get(node).filter(|it| it.live).map(|testimony| &testimony.report)
+        self.replicas.get(node).filter(|it| it.live).map(|record| &record.report)
     }
 }

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::heirs::{Heir, shards_without};
-use super::{Case, Circumstances};
-use crate::config::{Era, Roster};
+use super::candidates::{Candidate, shards_without};
+use super::{Proposer, StepContext};
+use crate::config::{ConfigInner, Timeline};
 use crate::ids::{NodeId, ShardIndex, Site};
 use crate::layout::Seat;
 use crate::membership::Fitness;
@@ -14,8 +14,8 @@ use crate::status::{OlderImage, Rule};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Promotion {
     pub site: Site,
-    /// The newest era that the manager has seen, of which the witness may not have heard.
-    pub known: Era,
+    /// The newest timeline that the manager has seen, of which the witness may not have heard.
+    pub known: Timeline,
     /// Whether the word extends to an [`OlderImage`].
     pub accept_older: bool,
     /// Empty copies whose layout deletes every volume of their shard. A shard that has no image
@@ -37,14 +37,14 @@ pub enum PromotionRefused {
     OlderImages(Vec<OlderImage>),
 }
 
-impl Case {
-    /// Grants the group to the images at a site, in a new era that outranks every term.
+impl Proposer {
+    /// Proposals the group to the images at a site, in a new timeline that outranks every term.
     pub fn promote(
         &mut self,
         Promotion { site, known, accept_older, emptied }: Promotion,
-        circumstances: &Circumstances,
+        context: &StepContext,
     ) -> Result<(), PromotionRefused> {
-        let base = self.in_force.as_ref().ok_or(PromotionRefused::UnknownGroup)?;
+        let base = self.active_config.as_ref().ok_or(PromotionRefused::UnknownGroup)?;
         let fitness = |seat: Seat| self.live(seat.node).map(|report| report.fitness);
         let is_omitted = |node| {
             let mut reports = base.members.iter().filter_map(|seat| self.live(seat.node));
@@ -54,14 +54,14 @@ impl Case {
             |seat: Seat| fitness(seat) == Some(Fitness::Trusted) && !is_omitted(seat.node);
         let current = |seat| trusted(seat) || fitness(seat) == Some(Fitness::Unvouched);
 
-        // A site that is whole still waits for a member whose last run never swore to this term.
+        // A site that is whole still waits for a member whose last run never promised to this term.
         let can_go_on = |site| {
             let at_site = base.members.iter().copied().filter(|seat| seat.site == site);
             let winners: Vec<_> = at_site.filter(|seat| trusted(*seat)).collect();
             // Any other member that is present makes up the quorum, even if it is then removed.
             base.is_current_in(&winners, |node| self.live(node))
                 && base.could_go_on_with(|node| self.present(node).is_some())
-                && self.oaths_cover(&winners, |_| true)
+                && self.promises_cover(&winners, |_| true)
         };
         let serves_crossed = |seat: Seat| {
             trusted(seat) && self.present(seat.node).is_some_and(|it| it.reaches_other_site)
@@ -76,43 +76,45 @@ impl Case {
             return Err(PromotionRefused::CurrentCopyReachable(seat.node));
         }
 
-        let heirs = self.heirs(base, site, circumstances.vouchers);
-        if heirs.is_empty() {
+        let candidates = self.candidates(base, site, context.watermarks);
+        if candidates.is_empty() {
             return Err(PromotionRefused::NoImage);
         }
-        let lost = shards_without(base, &heirs);
+        let lost = shards_without(base, &candidates);
         let restart = |shard| self.empty_copy(shard, site, &emptied);
         let Some(empty) = lost.iter().copied().map(restart).collect::<Option<Vec<_>>>() else {
             return Err(PromotionRefused::ShardsWithoutImage(lost));
         };
-        let older: Vec<_> = heirs.iter().filter_map(Heir::as_older).collect();
+        let older: Vec<_> = candidates.iter().filter_map(Candidate::as_older).collect();
         if !older.is_empty() && !accept_older {
             return Err(PromotionRefused::OlderImages(older));
         }
 
         let mut promoted =
-            base.keeping(heirs.iter().map(|it| it.seat).chain(empty.clone()).collect());
+            base.keeping(candidates.iter().map(|it| it.seat).chain(empty.clone()).collect());
         promoted.started_empty = empty.iter().map(|seat| seat.node).collect();
-        self.note_leavers(&mut promoted, circumstances);
-        let Roster { absent, leavers, .. } = &mut *promoted;
-        for (seat, leaver) in absent.iter().zip(leavers) {
-            let mut older = heirs.iter().filter(|heir| heir.as_older().is_some());
-            leaver.passed_over |=
-                older.any(|heir| heir.seat.shard == seat.shard && heir.may_be_behind(leaver));
+        self.note_removed_replicas(&mut promoted, context);
+        let ConfigInner { absent, removed_replicas, .. } = &mut *promoted;
+        for (seat, removed_replica) in absent.iter().zip(removed_replicas) {
+            let mut older = candidates.iter().filter(|candidate| candidate.as_older().is_some());
+            removed_replica.passed_over |= older.any(|candidate| {
+                candidate.seat.shard == seat.shard && candidate.may_be_behind(removed_replica)
+            });
         }
         // However the site left, its hosts may have seen writes that its images lack.
         for site in Site::BOTH {
             if promoted.has_site(site) && !base.has_site(site) {
-                promoted.defeat(site);
+                promoted.mark_unclean_exit(site);
             }
         }
-        let promotions = base.id.era.max(known).promotions.saturating_add(1);
-        self.start_term(circumstances);
-        promoted.id.era = Era { promotions, term: self.term.expect("a term has just begun") };
-        let era = promoted.id.era;
+        let promotions = base.id.timeline.max(known).promotions.saturating_add(1);
+        self.start_term(context);
+        promoted.id.timeline =
+            Timeline { promotions, term: self.term.expect("a term has just begun") };
+        let timeline = promoted.id.timeline;
         promoted.restarts.retain(|(shard, _)| !lost.contains(shard));
-        promoted.restarts.extend(lost.iter().map(|shard| (*shard, era)));
-        self.grant(promoted, Rule::Promotion, circumstances);
+        promoted.restarts.extend(lost.iter().map(|shard| (*shard, timeline)));
+        self.propose(promoted, Rule::Promotion, context);
         Ok(())
     }
 }

@@ -11,7 +11,7 @@ use twinsite_protocol::time::WallTime;
 const POINTS_MAX: usize = 900;
 
 #[derive(Default)]
-pub(crate) struct Timeline(VecDeque<Point>);
+pub(crate) struct TrafficHistory(VecDeque<Point>);
 
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Point {
@@ -33,7 +33,7 @@ struct Traffic {
     write_p99_seconds: Option<f32>,
 }
 
-impl Timeline {
+impl TrafficHistory {
     /// Takes each process's earlier and later vitals. Rates go by its own clock, since reports
     /// come at no fixed times.
     pub(super) fn add<'a>(
@@ -100,18 +100,18 @@ mod tests {
             (gateway(9000, 0, 0), gateway(11_000, 30, 10)),
             (gateway(100, 5, 5), gateway(100, 5, 5)),
         ];
-        let mut timeline = Timeline::default();
-        timeline.add(WallTime(1), steps.iter().map(|(earlier, later)| (earlier, later)));
-        let [Some(a), None] = &timeline.after(WallTime(0))[0].sites else { panic!() };
+        let mut traffic_history = TrafficHistory::default();
+        traffic_history.add(WallTime(1), steps.iter().map(|(earlier, later)| (earlier, later)));
+        let [Some(a), None] = &traffic_history.after(WallTime(0))[0].sites else { panic!() };
         assert_eq!((a.served, a.failed), (110.0, 5.0));
         assert!((0.0018..=0.0021).contains(&a.write_p99_seconds.unwrap()));
     }
 
     #[test]
     fn only_the_latest_points_are_kept() {
-        let mut timeline = Timeline::default();
-        (1..=2000).for_each(|at| timeline.add(WallTime(at), std::iter::empty()));
-        assert_eq!(timeline.after(WallTime(0)).len(), POINTS_MAX);
-        assert_eq!(timeline.after(WallTime(1998)).len(), 2);
+        let mut traffic_history = TrafficHistory::default();
+        (1..=2000).for_each(|at| traffic_history.add(WallTime(at), std::iter::empty()));
+        assert_eq!(traffic_history.after(WallTime(0)).len(), POINTS_MAX);
+        assert_eq!(traffic_history.after(WallTime(1998)).len(), 2);
     }
 }

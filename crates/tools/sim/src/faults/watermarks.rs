@@ -1,4 +1,4 @@
-//! The writes that the first witness has had the time to save a voucher for.
+//! The writes that the first witness has had the time to save a watermark for.
 //!
 //! What it did save is not asked, so that a failure to tell it, or to save, shows as a rollback that
 //! goes unnoticed. The times are those of `docs/promises.md`, with room for ticks and latency.
@@ -24,7 +24,7 @@ const AFTERMATH: Duration = ms(1200);
 
 const WATCH_PERIOD: Duration = ms(100);
 
-/// A time in which every write that was both issued and acknowledged is owed a voucher.
+/// A time in which every write that was both issued and acknowledged is owed a watermark.
 struct Spell {
     group: GroupId,
     config: ConfigId,
@@ -32,12 +32,12 @@ struct Spell {
 }
 
 #[derive(Default)]
-pub(super) struct Vouchers {
+pub(super) struct Watermarks {
     spells: Vec<Spell>,
     watched: Time,
 }
 
-impl Vouchers {
+impl Watermarks {
     pub(super) fn watch(&mut self, world: &World, evidence: &Evidence) {
         if world.now < self.watched + WATCH_PERIOD {
             return;
@@ -77,9 +77,9 @@ impl Vouchers {
 
     pub(super) fn is_owed_for(&self, evidence: &Evidence, write: &Request) -> bool {
         let group = write.address.group;
-        let era = evidence.membership(group).newest().id.era;
-        self.spells.iter().filter(|it| (it.group, it.config.era) == (group, era)).any(|spell| {
-            spell.times.start <= write.issued && write.acknowledged_before(spell.times.end)
-        })
+        let timeline = evidence.membership(group).newest().id.timeline;
+        self.spells.iter().filter(|it| (it.group, it.config.timeline) == (group, timeline)).any(
+            |spell| spell.times.start <= write.issued && write.acknowledged_before(spell.times.end),
+        )
     }
 }

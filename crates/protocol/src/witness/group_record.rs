@@ -2,19 +2,19 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::config::{Config, Reach};
+use crate::config::{Config, LogPoint};
 use crate::ids::{NodeId, ShardIndex};
 use crate::log::Index;
-use crate::membership::Case;
+use crate::membership::Proposer;
 use crate::message::Progress;
 use crate::status::Exposure;
 use crate::tables::FewMap;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Docket {
-    in_force: Config,
+pub struct GroupRecord {
+    active_config: Config,
     /// Whether this witness has decided for the group, or has only been told about it.
-    familiar: bool,
+    has_decided: bool,
     shards: FewMap<ShardIndex, ShardProgress, 1>,
 }
 
@@ -32,33 +32,42 @@ impl ShardProgress {
     }
 }
 
-impl Docket {
-    /// What the disk should hold before any ruling on `case` goes out, if that is not `old`.
-    pub(super) fn updated(old: Option<&Docket>, case: &Case) -> Option<Docket> {
-        let (in_force, familiar) = (case.in_force()?, case.to_remember().is_some());
-        if old.is_some_and(|old| (old.in_force.id, old.familiar) == (in_force.id, familiar)) {
+impl GroupRecord {
+    /// What the disk should hold before any announcement on `proposer` goes out, if that is not `old`.
+    pub(super) fn updated(old: Option<&GroupRecord>, proposer: &Proposer) -> Option<GroupRecord> {
+        let (active_config, has_decided) =
+            (proposer.active_config()?, proposer.to_remember().is_some());
+        if old.is_some_and(|old| {
+            (old.active_config.id, old.has_decided) == (active_config.id, has_decided)
+        }) {
             return None;
         }
-        let mut docket = Docket { in_force: in_force.clone(), familiar, shards: FewMap::default() };
-        old.into_iter().for_each(|old| docket.inherit(old));
-        Some(docket)
+        let mut group_record = GroupRecord {
+            active_config: active_config.clone(),
+            has_decided,
+            shards: FewMap::default(),
+        };
+        old.into_iter().for_each(|old| group_record.inherit(old));
+        Some(group_record)
     }
 
-    pub(super) fn reopen(&self) -> Case {
-        let reopen = if self.familiar { Case::remembered } else { Case::overheard };
-        reopen(self.in_force.clone())
+    pub(super) fn reopen(&self) -> Proposer {
+        let reopen = if self.has_decided { Proposer::restored } else { Proposer::learned };
+        reopen(self.active_config.clone())
     }
 
-    pub fn in_force(&self) -> &Config {
-        &self.in_force
+    pub fn active_config(&self) -> &Config {
+        &self.active_config
     }
 
-    /// Takes over as much of an older docket's progress as still holds.
-    pub(super) fn inherit(&mut self, older: &Docket) {
-        for (shard, old) in
-            older.shards.iter().filter(|_| older.in_force.id.era == self.in_force.id.era)
+    /// Takes over as much of an older group record's progress as still holds.
+    pub(super) fn inherit(&mut self, older: &GroupRecord) {
+        for (shard, old) in older
+            .shards
+            .iter()
+            .filter(|_| older.active_config.id.timeline == self.active_config.id.timeline)
         {
-            let exposed = self.in_force.continues_exposure_of(&older.in_force, shard);
+            let exposed = self.active_config.continues_exposure_of(&older.active_config, shard);
             let at_risk = if exposed { old.at_risk } else { Exposure::default() };
             self.shards.get_or_insert_with(shard, Default::default).raise(old.committed, at_risk);
         }
@@ -66,7 +75,7 @@ impl Docket {
 
     /// Takes a member's word on its shard's progress, and says whether it counted.
     pub(super) fn note(&mut self, node: NodeId, progress: Progress) -> bool {
-        let current = progress.config == self.in_force.id && self.in_force.has(node);
+        let current = progress.config == self.active_config.id && self.active_config.has(node);
         let Some(shard) = self.shard_of(node).filter(|_| current) else { return false };
         self.shards
             .get_or_insert_with(shard, Default::default)
@@ -75,13 +84,13 @@ impl Docket {
     }
 
     /// How far the log of `node` must reach if its disk has not been rolled back.
-    pub fn voucher(&self, node: NodeId) -> Option<Index> {
+    pub fn watermark(&self, node: NodeId) -> Option<Index> {
         let progress = self.shard_of(node).and_then(|shard| self.shards.get(shard));
         progress?.committed
     }
 
-    pub(super) fn reach(&self, node: NodeId) -> Option<Reach> {
-        Some(Reach { era: self.in_force.id.era, index: self.voucher(node)? })
+    pub(super) fn log_point(&self, node: NodeId) -> Option<LogPoint> {
+        Some(LogPoint { timeline: self.active_config.id.timeline, index: self.watermark(node)? })
     }
 
     pub(super) fn at_risk(&self) -> Exposure {
@@ -92,6 +101,6 @@ impl Docket {
     }
 
     fn shard_of(&self, node: NodeId) -> Option<ShardIndex> {
-        self.in_force.seats().find(|seat| seat.node == node).map(|seat| seat.shard)
+        self.active_config.seats().find(|seat| seat.node == node).map(|seat| seat.shard)
     }
 }

@@ -1,0 +1,144 @@
+//! A copy's side of membership.
+
+use serde::{Deserialize, Serialize};
+
+use super::Announcement;
+use crate::config::{Config, Seal, Term};
+use crate::ids::NodeId;
+
+/// What a copy durably knows and has promised.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Acceptor {
+    pub node: NodeId,
+    pub promised: Option<Term>,
+    /// The newest configuration known to have become active.
+    pub active_config: Option<Config>,
+    /// A newer one, which may or may not have.
+    pub accepted: Option<Config>,
+    pub image: Image,
+    /// Set while the staged layer is complete and waits to hear whether it was admitted.
+    pub seal: Option<Seal>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Image {
+    Blank,
+    Stale,
+    /// A member's. Whether the disk has been rolled back is a separate question.
+    Current,
+}
+
+/// One durable step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AcceptorStep {
+    Promise(Term),
+    Accept(Config),
+    Active(Config),
+    /// The log has turned out to be too old for a new view to bring it up to date.
+    Resign,
+    /// A member that had resigned, or had an empty disk, takes its sealed layer as its image.
+    Readmit,
+}
+
+impl Acceptor {
+    pub fn founder(node: NodeId, first: Config) -> Acceptor {
+        Acceptor { active_config: Some(first), image: Image::Current, ..Acceptor::blank(node) }
+    }
+
+    pub fn blank(node: NodeId) -> Acceptor {
+        let image = Image::Blank;
+        Acceptor { node, promised: None, active_config: None, accepted: None, image, seal: None }
+    }
+
+    /// The active configuration, if this copy is a member of it.
+    pub fn membership(&self) -> Option<&Config> {
+        self.active_config.as_ref().filter(|_| self.image == Image::Current)
+    }
+
+    /// Promising to a witness that cannot hear every member would only disarm the one we have.
+    pub fn promise(&self, announcement: &Announcement) -> Option<AcceptorStep> {
+        let worthwhile = announcement.hears_all
+            || self.promised.is_none_or(|promised| promised.witness == announcement.term.witness)
+            || announcement.proposal.as_ref().is_some_and(|proposal| self.is_promotion(proposal));
+        (Some(announcement.term) > self.promised && worthwhile)
+            .then_some(AcceptorStep::Promise(announcement.term))
+    }
+
+    pub fn learn(&self, config: &Config) -> Option<AcceptorStep> {
+        let known = self.active_config.as_ref().map(|known| known.id);
+        (Some(config.id) > known).then(|| AcceptorStep::Active(config.clone()))
+    }
+
+    /// The proposal that this copy should accept. The caller first waits out its leases and, if it is
+    /// a joiner's source, checks that it has stood still since the seal.
+    pub fn proposal_to_accept<'a>(&self, announcement: &'a Announcement) -> Option<&'a Config> {
+        let proposal = announcement.proposal.as_ref().filter(|proposal| proposal.has(self.node))?;
+        let same_base = self.active_config.as_ref().map(|config| config.id)
+            == announcement.active_config.as_ref().map(|config| config.id);
+        let qualified = match self.image {
+            Image::Current => true,
+            Image::Stale if self.is_promotion(proposal) => true,
+            Image::Blank if self.is_promotion(proposal) => {
+                proposal.started_empty.contains(&self.node)
+            }
+            Image::Stale | Image::Blank => {
+                self.is_admitted_by(proposal) || self.is_founded_by(proposal)
+            }
+        };
+        let new = self.accepted.as_ref() != Some(proposal);
+        (self.promised == Some(announcement.term) && same_base && qualified && new)
+            .then_some(proposal)
+    }
+
+    pub fn is_promotion(&self, config: &Config) -> bool {
+        self.active_config.as_ref().is_some_and(|known| config.id.timeline > known.id.timeline)
+    }
+
+    /// Whether `config`, once in force, makes the staged layer part of the image.
+    pub fn is_admitted_by(&self, config: &Config) -> bool {
+        self.seal.is_some() && self.seal == config.admission_of(self.node)
+    }
+
+    /// Whether `config` gives this empty copy a shard that has never had any contents.
+    pub fn is_founded_by(&self, config: &Config) -> bool {
+        let seat = config.members.iter().find(|seat| seat.node == self.node);
+        let known = self.active_config.as_ref().filter(|_| self.image == Image::Blank);
+        known.zip(seat).is_some_and(|(known, seat)| !known.has_shard(seat.shard))
+    }
+
+    pub fn apply(&mut self, step: &AcceptorStep) {
+        match step {
+            AcceptorStep::Promise(term) => self.promised = Some(*term),
+            AcceptorStep::Accept(config) => self.accepted = Some(config.clone()),
+            AcceptorStep::Active(config) => self.come_under(config),
+            AcceptorStep::Resign => self.image = Image::Stale,
+            AcceptorStep::Readmit => (self.image, self.seal) = (Image::Current, None),
+        }
+    }
+
+    /// The image stays or becomes current only if we accepted `config`, and the image was complete.
+    fn come_under(&mut self, config: &Config) {
+        let admitted = self.is_admitted_by(config);
+        // A configuration that names us cannot be active unless we accepted it. If we do not
+        // remember doing so, the disk has been rolled back.
+        let accepted = self.accepted.as_ref() == Some(config);
+        let complete = self.image == Image::Current
+            || admitted
+            || self.is_promotion(config)
+            || self.is_founded_by(config);
+        // An empty log is a true old image of a shard that we were about to found.
+        let founder = self.accepted.as_ref().filter(|proposal| self.is_founded_by(proposal));
+        let founded =
+            founder.is_some_and(|it| it.members.iter().all(|it| config.has_shard(it.shard)));
+        self.image = match self.image {
+            _ if accepted && complete => Image::Current,
+            Image::Blank if !admitted && !founded => Image::Blank,
+            _ => Image::Stale,
+        };
+        if admitted || self.image == Image::Current {
+            self.seal = None;
+        }
+        self.accepted.take_if(|accepted| accepted.id <= config.id);
+        self.active_config = Some(config.clone());
+    }
+}

@@ -1,0 +1,112 @@
+//! Removing members, after a roll call.
+//!
+//! A copy answers a health check only after a write to its disk, so no group is left to one whose disk has
+//! hung. The health check waits for every member that is connected, but only briefly for one that is
+//! complained of. That wait is the preferred site's head start.
+
+use super::choice::{self, Choice};
+use super::{Phase, Proposer, StepContext, Timeout};
+use crate::config::Config;
+use crate::ids::Site;
+use crate::layout::Seat;
+use crate::membership::Report;
+use crate::sabotage::{self, Bug};
+use crate::status::Rule;
+
+impl Proposer {
+    pub(super) fn start_health_check(&mut self) {
+        self.health_check.0 += 1;
+        self.phase = Phase::Checking;
+    }
+
+    /// Whether `report` is the first from a member's run, and the other members answered before it. One
+    /// of them may have been omitted since, and this member may have been rolled back and forgotten that.
+    pub(super) fn is_outdated_by(&self, report: &Report) -> bool {
+        let Seat { node, shard, .. } = report.seat;
+        let is_awaited = match &self.phase {
+            Phase::Checking => true,
+            Phase::Proposed(proposal, rule) => proposal.has(node) && *rule != Rule::Promotion,
+            Phase::Preparing | Phase::Stable => false,
+        };
+        is_awaited
+            && self
+                .active_config
+                .as_ref()
+                .is_some_and(|it| it.has(node) && it.has_two_a_site(shard))
+            && self
+                .replicas
+                .get(node)
+                .is_none_or(|last| last.report.incarnation != report.incarnation)
+            && !sabotage::active(Bug::PollAcrossRestart)
+    }
+
+    pub(super) fn follow_health_check(&mut self, context: &StepContext) {
+        let answered = |report: &Report| report.answered == self.health_check;
+        let suspected =
+            |node| self.members_present().any(|(_, r)| answered(r) && r.suspects.contains(&node));
+        let excused = |node| match context.timeout {
+            Timeout::None => false,
+            Timeout::Grace => suspected(node),
+            Timeout::Expired => true,
+        };
+        let mut members =
+            self.active_config.iter().flat_map(|config| &config.members).map(|s| s.node);
+        let awaited = |node| (context.connected)(node) && !excused(node);
+        if members.any(|node| !self.present(node).is_some_and(answered) && awaited(node)) {
+            return;
+        }
+        let choice = self.choose(answered).filter(|choice| {
+            self.is_troubled()
+                && self.is_worth_proposing(choice)
+                && self.promises_cover(&choice.members, answered)
+        });
+        match (choice, &self.active_config) {
+            (Some(choice), Some(base)) => {
+                let mut kept = base.keeping(choice.members);
+                // An image that was rolled back does not go with those of the other shards.
+                let sharded = base.members.iter().any(|seat| seat.shard != base.members[0].shard);
+                let knows = |report: &Report| report.active_config_id() == Some(base.id);
+                let unfit = |node| {
+                    base.has(node) && self.promise(node).is_some_and(|it| knows(it) && it.is_out())
+                };
+                kept.fallback.retain(|node| !(sharded && unfit(*node)));
+                if kept.sole_site().is_some_and(|site| self.exits_cleanly(base, site.other())) {
+                    kept.last_unclean_exit = base.last_unclean_exit;
+                }
+                self.propose(kept, choice.rule, context);
+            }
+            // Waiting out the health check keeps a hopeless case from being polled without pause.
+            _ if self.is_troubled() && context.timeout == Timeout::None => {}
+            _ => self.phase = Phase::Stable,
+        }
+    }
+
+    /// Whether nothing is wrong but that `site` is leaving, at no risk to its hosts.
+    fn exits_cleanly(&self, base: &Config, site: Site) -> bool {
+        let reports = || base.members.iter().map(|seat| self.present(seat.node));
+        reports().all(|it| {
+            it.is_some_and(|it| it.answered == self.health_check && it.suspects.is_empty())
+        }) && reports().flatten().any(|it| it.seat.site == site && it.clean_exit)
+    }
+
+    pub(super) fn is_troubled(&self) -> bool {
+        let Some(active_config) = &self.active_config else { return false };
+        self.members_present().any(|(_, report)| {
+            report.active_config_id() == Some(active_config.id)
+                && (report.is_out() || !report.is_fully_connected() || report.accepted.is_some())
+        })
+    }
+
+    /// A member that accepted a dead proposal is stuck until a newer one is active.
+    pub(super) fn is_worth_proposing(&self, choice: &Choice) -> bool {
+        choice.rule != Rule::Reissue || self.members_present().any(|(_, r)| r.accepted.is_some())
+    }
+
+    pub(super) fn choose(&self, counts: impl Fn(&Report) -> bool) -> Option<Choice> {
+        let active_config = self.active_config.as_ref()?;
+        let current = |report: &&Report| report.active_config_id() == Some(active_config.id);
+        choice::choose(active_config, |node| {
+            self.present(node).filter(current).filter(|r| counts(r))
+        })
+    }
+}

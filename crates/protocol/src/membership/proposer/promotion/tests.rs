@@ -1,0 +1,270 @@
+use super::*;
+use crate::config::{Config, ConfigId, ConfigInner, LogPoint, RemovedReplica, Term};
+use crate::ids::{Incarnation, ShardIndex, WitnessId};
+use crate::log::Index;
+use crate::membership::{Acceptor, AcceptorStep, HealthCheck, Image, Report, Timeout};
+use crate::status::ImageAge;
+use crate::tables::Few;
+use crate::time::WallTime;
+
+fn seat(node: u32) -> Seat {
+    let site = if node == 0 { Site::B } else { Site::A };
+    Seat { shard: ShardIndex(0), site, node: NodeId(node) }
+}
+
+fn log_point(index: u64) -> LogPoint {
+    LogPoint { timeline: Timeline::default(), index: Index(index) }
+}
+
+/// It left at the time that its log had got to.
+fn removed_replica(node: u32, index: u64) -> RemovedReplica {
+    RemovedReplica {
+        node: NodeId(node),
+        at: WallTime(index),
+        log_point: log_point(index),
+        omitted: false,
+        passed_over: false,
+    }
+}
+
+/// Node 0 is the survivor, and has gone.
+fn base() -> Config {
+    Config::from(ConfigInner {
+        id: ConfigId { term: Term { counter: 1, ..Term::default() }, ..ConfigId::default() },
+        prefer: Site::B,
+        members: Few::from_slice(&[seat(0)]),
+        absent: Few::from_slice(&[seat(1), seat(2)]),
+        removed_replicas: [1, 2].map(|node| removed_replica(node, 20)).into_iter().collect(),
+        fallback: Few::from_slice(&[NodeId(1), NodeId(2)]),
+        admissions: Few::new(),
+        leader_seed: 0,
+        losses: [1, 0],
+        last_unclean_exit: [0; 2],
+        exposed: Few::new(),
+        started_empty: Few::new(),
+        restarts: Few::new(),
+    })
+}
+
+fn left_behind(node: u32) -> Acceptor {
+    Acceptor { image: Image::Stale, ..Acceptor::founder(NodeId(node), base()) }
+}
+
+fn context(witness: u8, nonce: u32) -> StepContext<'static> {
+    StepContext {
+        witness: WitnessId(witness),
+        nonce,
+        wall: Default::default(),
+        connected: &|node| node != NodeId(0),
+        watermarks: &|_| None,
+        timeout: Timeout::None,
+    }
+}
+
+fn report(copy: &Acceptor, index: u64) -> Report {
+    Report {
+        seat: seat(copy.node.0),
+        incarnation: Incarnation(1),
+        promised: copy.promised,
+        omissions: Default::default(),
+        active_config: copy.active_config.clone(),
+        accepted: copy.accepted.clone(),
+        fitness: Fitness::Stale,
+        damaged: false,
+        log_point: log_point(index),
+        sealed: None,
+        answered: HealthCheck(0),
+        suspects: Few::new(),
+        has_sole_witness: true,
+        reaches_other_site: false,
+        met: Few::new(),
+        joiners: Vec::new(),
+        backlog: None,
+        departing: false,
+        clean_exit: false,
+        target: None,
+    }
+}
+
+/// A witness that hears only `copy` is told to promote it, and the copy accepts the proposal.
+fn promote(copy: &mut Acceptor, witness: u8, nonce: u32, known: Timeline) -> Timeline {
+    let (mut proposer, node) = (Proposer::restored(base()), copy.node);
+    let context = context(witness, nonce);
+    proposer.hear(node, report(copy, 20));
+    proposer
+        .promote(
+            Promotion { site: Site::A, known, accept_older: false, emptied: Vec::new() },
+            &context,
+        )
+        .unwrap();
+    let announcement = proposer.announcement(node, context.connected).unwrap();
+    copy.apply(&copy.promise(&announcement).unwrap());
+    let proposal = copy.proposal_to_accept(&announcement).unwrap().clone();
+    copy.apply(&AcceptorStep::Accept(proposal.clone()));
+    proposal.id.timeline
+}
+
+#[test]
+fn of_two_promotions_of_one_copy_the_later_wins_whatever_the_nonces() {
+    let mut copy = left_behind(1);
+    let first = promote(&mut copy, 1, u32::MAX, Timeline::default());
+    assert!(promote(&mut copy, 0, 0, Timeline::default()) > first);
+}
+
+#[test]
+fn a_promotion_outranks_one_that_only_the_manager_has_heard_of() {
+    let first = promote(&mut left_behind(1), 1, u32::MAX, Timeline::default());
+    assert!(promote(&mut left_behind(2), 0, 0, first) > first);
+}
+
+#[test]
+fn the_newest_image_is_taken_and_an_older_one_only_by_consent() {
+    let mut base = base();
+    base.fallback.pop();
+    base.removed_replicas[1] = removed_replica(2, 10);
+    // Where the logs of nodes 1 and 2 end; the candidate; if it is older, when it left; and whether the
+    // other is passed over.
+    for (ends, candidate, older, passed_over) in [
+        ([Some(20), Some(10)], 1, None, false),
+        ([None, Some(10)], 2, Some(Some(WallTime(10))), true),
+        ([Some(19), Some(10)], 1, Some(None), false),
+        ([Some(9), Some(10)], 2, Some(Some(WallTime(10))), true),
+        ([None, Some(9)], 2, Some(None), true),
+    ] {
+        let (mut proposer, context) = (Proposer::restored(base.clone()), context(0, 0));
+        for (node, end) in (1..).zip(ends).filter_map(|(node, end)| Some((node, end?))) {
+            proposer.hear(NodeId(node), report(&left_behind(node), end));
+        }
+        let older = Vec::from_iter(older.map(|left| OlderImage { seat: seat(candidate), left }));
+        let [at_a, _] = proposer.promoted_images(context.watermarks);
+        let foreseen = at_a.iter().filter_map(|image| match image.age {
+            ImageAge::Current | ImageAge::LeftWithSite(_) => None,
+            ImageAge::LeftEarlier(at) => Some(OlderImage { seat: image.seat, left: Some(at) }),
+            ImageAge::Unknown => Some(OlderImage { seat: image.seat, left: None }),
+        });
+        assert_eq!(Vec::from_iter(foreseen), older, "{ends:?}");
+
+        let order = |accept_older| Promotion {
+            site: Site::A,
+            known: Timeline::default(),
+            accept_older,
+            emptied: Vec::new(),
+        };
+        if !older.is_empty() {
+            let refusal = proposer.promote(order(false), &context);
+            assert_eq!(refusal, Err(PromotionRefused::OlderImages(older.clone())), "{ends:?}");
+        }
+        proposer.promote(order(!older.is_empty()), &context).unwrap();
+        let proposal =
+            proposer.announcement(NodeId(candidate), context.connected).unwrap().proposal.unwrap();
+        assert_eq!(proposal.members[..], [seat(candidate)], "{ends:?}");
+        assert_eq!(
+            proposal.removed_replica(NodeId(3 - candidate)).unwrap().passed_over,
+            passed_over,
+            "{ends:?}"
+        );
+    }
+}
+
+/// Admitting the other shards alone would leave nothing that could be promoted in order.
+#[test]
+fn a_report_from_before_a_copy_joined_does_not_show_that_its_image_is_gone() {
+    let before_joining = base();
+    let mut active_config = base();
+    active_config.id.epoch += 2;
+    active_config.fallback.pop();
+    let mut proposer = Proposer::restored(active_config.clone());
+    for (known, has_ordered_image) in [(before_joining, true), (active_config.clone(), false)] {
+        let stale = report(&left_behind(1), 0);
+        proposer.hear(
+            NodeId(1),
+            Report { active_config: Some(known), fitness: Fitness::Blank, ..stale },
+        );
+        assert_eq!(proposer.has_ordered_image(&active_config), has_ordered_image);
+    }
+}
+
+/// Nodes 1 and 2 are at site a, and nodes 0 and 3 at site b.
+fn four_members() -> Config {
+    let seats = [seat(1), seat(2), seat(0), Seat { node: NodeId(3), ..seat(0) }];
+    let mut config = base();
+    config.members = Few::from_slice(&seats);
+    (config.absent, config.removed_replicas, config.fallback) = Default::default();
+    config
+}
+
+fn member_report(node: u32, fitness: Fitness, omitted: &[NodeId]) -> Report {
+    let config = four_members();
+    let seat = config.seats().find(|seat| seat.node == NodeId(node)).unwrap();
+    let mut report = Report { seat, fitness, ..report(&Acceptor::founder(seat.node, config), 20) };
+    report.omissions.may_be_omitted = true;
+    report.omissions.omitted = Few::from_slice(omitted);
+    report
+}
+
+fn images_at_a(proposer: &Proposer) -> Vec<(u32, ImageAge)> {
+    let [at_a, _] = proposer.promoted_images(&|_| None);
+    at_a.iter().map(|image| (image.seat.node.0, image.age)).collect()
+}
+
+#[test]
+fn a_copy_that_was_omitted_before_its_site_left_is_an_older_image() {
+    let mut proposer = Proposer::restored(four_members());
+    let winner = member_report(0, Fitness::Trusted, &[NodeId(1)]);
+    let mut next = four_members().keeping(four_members().members[2..].to_vec());
+    let mut unaware = next.clone();
+    proposer.note_removed_replicas(&mut unaware, &context(0, 0));
+    assert!(!winner.omissions.are_recorded_in(&unaware));
+    proposer.hear(NodeId(0), winner.clone());
+    proposer.note_removed_replicas(&mut next, &context(0, 0));
+    assert!(winner.omissions.are_recorded_in(&next));
+
+    let mut proposer = Proposer::restored(next.clone());
+    let stale =
+        |node| Report { active_config: Some(next.clone()), ..report(&left_behind(node), 20) };
+    proposer.hear(NodeId(1), stale(1));
+    assert_eq!(images_at_a(&proposer), [(1, ImageAge::Unknown)]);
+    proposer.hear(NodeId(2), stale(2));
+    assert_eq!(images_at_a(&proposer), [(2, ImageAge::LeftWithSite(WallTime::default()))]);
+}
+
+#[test]
+fn one_sibling_that_may_have_been_rolled_back_does_not_rule_out_an_omission() {
+    let mut proposer = Proposer::restored(four_members());
+    for node in [1, 2] {
+        proposer.hear(NodeId(node), member_report(node, Fitness::Unvouched, &[]));
+    }
+    assert_eq!(images_at_a(&proposer), [(1, ImageAge::Unknown)]);
+    proposer.hear(NodeId(0), member_report(0, Fitness::Unvouched, &[]));
+    assert_eq!(images_at_a(&proposer), [(1, ImageAge::Current), (2, ImageAge::Current)]);
+}
+
+#[test]
+fn an_omitted_member_is_passed_over_however_long_its_log_is() {
+    let mut proposer = Proposer::restored(four_members());
+    proposer.hear(
+        NodeId(1),
+        Report { log_point: log_point(30), ..member_report(1, Fitness::Unvouched, &[]) },
+    );
+    proposer.hear(NodeId(2), member_report(2, Fitness::Unvouched, &[NodeId(1)]));
+    assert_eq!(images_at_a(&proposer), [(2, ImageAge::Unknown)]);
+}
+
+/// The witness would never leave the shard to that member, so only a promotion can restart it.
+#[test]
+fn one_trusted_member_that_may_have_been_omitted_does_not_prevent_a_promotion() {
+    let (mut proposer, context) = (Proposer::restored(four_members()), context(0, 0));
+    proposer.start_term(&context);
+    proposer.phase = crate::membership::proposer::Phase::Stable;
+    let trusted = member_report(1, Fitness::Trusted, &[]);
+    proposer
+        .hear(NodeId(1), Report { promised: proposer.term, reaches_other_site: true, ..trusted });
+    let order = Promotion {
+        site: Site::A,
+        known: Timeline::default(),
+        accept_older: true,
+        emptied: Vec::new(),
+    };
+    assert!(proposer.decides());
+    assert_eq!(proposer.promote(order, &context), Ok(()));
+}

@@ -1,0 +1,55 @@
+//! A configuration between its proposal and its coming into force.
+
+use super::{Phase, Proposer, StepContext, Timeout};
+use crate::config::{Config, ConfigId};
+use crate::ids::NodeId;
+use crate::membership::Report;
+use crate::status::Rule;
+
+impl Proposer {
+    pub(super) fn propose(&mut self, mut config: Config, rule: Rule, context: &StepContext) {
+        self.epoch += 1;
+        let term = self.term.expect("a proposal without a term");
+        config.id = ConfigId { timeline: config.id.timeline, term, epoch: self.epoch };
+        config.note_exposure(context.wall);
+        self.note_removed_replicas(&mut config, context);
+        self.phase = Phase::Proposed(config, rule);
+    }
+
+    pub(super) fn follow_proposal(&mut self, context: &StepContext) -> Option<Rule> {
+        let Phase::Proposed(proposal, rule) = &self.phase else { return None };
+        let rule = *rule;
+        if self.is_accepted_by_all(proposal) {
+            self.active_config = Some(proposal.clone());
+            (self.phase, self.has_decided) = (Phase::Stable, true);
+            return Some(rule);
+        }
+        let gone = |node| match self.present(node) {
+            Some(report) => self.has_backed_out(node, report, proposal),
+            None => rule != Rule::Promotion || !(context.connected)(node),
+        };
+        if context.timeout == Timeout::Expired || proposal.members.iter().any(|s| gone(s.node)) {
+            match rule {
+                Rule::Promotion => self.phase = Phase::Preparing,
+                _ => self.start_health_check(),
+            }
+        }
+        None
+    }
+
+    /// Whether a member will never accept `proposal`: its disk has turned out to be old, it knows of an
+    /// omission, or it is a source that has not stood still since the seal.
+    fn has_backed_out(&self, node: NodeId, report: &Report, proposal: &Config) -> bool {
+        let Some(base) =
+            self.active_config.as_ref().filter(|base| base.id.timeline == proposal.id.timeline)
+        else {
+            return false;
+        };
+        let mut joiners = proposal.joiners_of(node, base);
+        report.accepted_id() != Some(proposal.id)
+            && ((base.has(node) && report.is_out())
+                || !report.omissions.allow(base, proposal, report.seat.shard)
+                || !report.omissions.are_recorded_in(proposal)
+                || joiners.any(|j| !report.joiners.contains(&(j, proposal.admission_of(j)))))
+    }
+}

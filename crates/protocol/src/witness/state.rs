@@ -1,0 +1,102 @@
+//! What a witness holds for one group: the case, its group record, its timer, and what each copy was told.
+
+use std::time::Duration;
+
+use super::{GroupRecord, SaveId};
+use crate::config::Term;
+use crate::ids::{GroupId, NodeId, Peer};
+use crate::membership::{Announcement, HealthCheck, Proposer, Timeout};
+use crate::message::{Note, Progress};
+use crate::session::Sessions;
+use crate::tables::FewMap;
+use crate::time::Instant;
+
+/// How long the preferred site has to answer a health check once the other has complained of it.
+const HEAD_START: Duration = Duration::from_millis(700);
+
+/// How long a health check or a proposal may wait for a member that is connected. A hung disk falls silent
+/// sooner, so a slow one is never taken for it.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct GroupState {
+    pub(super) proposer: Proposer,
+    pub(super) group_record: Option<GroupRecord>,
+    /// The last save of something that an announcement would tell.
+    pub(super) save: SaveId,
+    /// Until that is durable no announcement goes out, and status shows this older group record.
+    pub(super) shown: Option<Option<GroupRecord>>,
+    /// The health check or proposal that is being timed, and when it began.
+    timed: Option<((Term, HealthCheck, u32), Instant)>,
+    /// The last announcement sent on each open connection.
+    pub(super) told: FewMap<NodeId, Announcement>,
+}
+
+impl GroupState {
+    pub(super) fn reopen(group_record: GroupRecord) -> GroupState {
+        GroupState {
+            proposer: group_record.reopen(),
+            group_record: Some(group_record),
+            ..GroupState::default()
+        }
+    }
+
+    /// Counts progress under the configuration that status shows, or the one that is being saved.
+    pub(super) fn note(&mut self, node: NodeId, progress: Progress) -> bool {
+        let Some(group_record) = &mut self.group_record else { return false };
+        if let Some(Some(shown)) = &mut self.shown
+            && shown.note(node, progress)
+        {
+            group_record.inherit(shown);
+            return true;
+        }
+        group_record.note(node, progress)
+    }
+
+    fn waiting_since(&self, awake_since: Instant) -> Option<Instant> {
+        let timed = self.timed.filter(|(awaited, _)| Some(*awaited) == self.proposer.awaited());
+        timed.map(|(_, since)| since.max(awake_since))
+    }
+
+    pub(super) fn timeout(&self, now: Instant, awake_since: Instant) -> Timeout {
+        match self.waiting_since(awake_since).map(|since| now.since(since)) {
+            Some(waited) if waited >= PATIENCE => Timeout::Expired,
+            Some(waited) if waited >= HEAD_START => Timeout::Grace,
+            _ => Timeout::None,
+        }
+    }
+
+    /// Times whatever the case waits for, and returns when its patience next changes.
+    pub(super) fn time(&mut self, now: Instant, awake_since: Instant) -> Option<Instant> {
+        let since = self.waiting_since(awake_since).unwrap_or(now);
+        self.timed = self.proposer.awaited().map(|awaited| (awaited, since));
+        self.timed?;
+        [since + HEAD_START, since + PATIENCE].into_iter().find(|alarm| *alarm > now)
+    }
+
+    /// The announcement that is due cannot be saved, so the members had better try a standby.
+    pub(super) fn step_aside(&mut self, group: GroupId, sessions: &mut Sessions) {
+        for (node, told) in self.told.iter_mut().filter(|(_, told)| told.decides) {
+            told.decides = false;
+            sessions.revoke(Peer::Node(node), group, Note::Announcement(Box::new(told.clone())));
+        }
+    }
+
+    pub(super) fn announce(&mut self, group: GroupId, sessions: &mut Sessions) {
+        for node in self.proposer.audience() {
+            let connected = &|node| sessions.is_up(Peer::Node(node));
+            let announcement =
+                self.proposer.announcement(node, connected).filter(|_| connected(node));
+            let Some(announcement) =
+                announcement.filter(|announcement| self.told.get(node) != Some(announcement))
+            else {
+                continue;
+            };
+            let watermark =
+                self.group_record.as_ref().and_then(|group_record| group_record.watermark(node));
+            let vouched = Announcement { watermark, ..announcement.clone() };
+            sessions.revoke(Peer::Node(node), group, Note::Announcement(Box::new(vouched)));
+            self.told.insert(node, announcement);
+        }
+    }
+}
