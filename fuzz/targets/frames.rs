@@ -7,7 +7,7 @@ use twinsite_protocol::message::{Lane, Message};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let [lane, step, parts @ ..] = input else { return };
-    let lane = if lane % 2 == 0 { Lane::Data } else { Lane::Beat };
+    let lane = if lane % 2 == 0 { Lane::Data } else { Lane::Heartbeat };
     let stream = forge(parts);
     assert_eq!(read(lane, &stream, usize::from(*step) + 1), read(lane, &stream, usize::MAX));
 });

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::dice::Dice;
 use crate::ids::{NodeId, ShardIndex, Site, WitnessId, newtype};
-use crate::layout::{Layout, Resume, Seat};
+use crate::layout::{Layout, Placement, Resume};
 use crate::log::Index;
-use crate::tables::Few;
+use crate::rng::Rng;
+use crate::tables::SmallVec;
 use crate::time::WallTime;
 
 /// One witness's spell as a group's arbiter. The nonce tells apart two runs of a witness that
@@ -82,7 +82,7 @@ pub struct ExposedShard {
     pub began: ConfigId,
 }
 
-/// Nearly every note and record about a group names one, so clones share their [`ConfigInner`] until
+/// Nearly every message and record about a group names one, so clones share their [`ConfigInner`] until
 /// one of them is changed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Config(Arc<ConfigInner>);
@@ -96,28 +96,28 @@ pub struct ConfigInner {
     pub leader_seed: u32,
     /// The in-sync copies, sorted. A site normally has members for every shard or for none. It has
     /// some only where that gives up no ordered image of the group: see `journal/crossed-shards.md`.
-    pub members: Few<Seat, 4>,
+    pub members: SmallVec<Placement, 4>,
     /// Copies that have been members, sorted.
-    pub absent: Few<Seat, 4>,
+    pub absent: SmallVec<Placement, 4>,
     /// One for each absent copy.
-    pub removed_replicas: Few<RemovedReplica, 1>,
+    pub removed_replicas: SmallVec<RemovedReplica, 1>,
     /// While a site is out, the copies that it had when it dropped out. Only together do their
     /// images keep the order of writes.
-    pub fallback: Few<NodeId>,
+    pub fallback: SmallVec<NodeId>,
     /// Each copy's latest admission. It is how a copy learns that its staged layer counts.
-    pub admissions: Few<(NodeId, Seal)>,
+    pub admissions: SmallVec<(NodeId, Seal)>,
     /// How often each site has dropped out.
     pub losses: [u32; 2],
     /// The last of each site's `losses` that may have left its hosts with stale caches. A clean
     /// handover does not, since they go on through the other site.
     pub last_unclean_exit: [u32; 2],
     /// The shards whose members all lie in one site, sorted.
-    pub exposed: Few<ExposedShard, 1>,
+    pub exposed: SmallVec<ExposedShard, 1>,
     /// The empty copies with which this very promotion restarts shards that had lost every image.
-    pub started_empty: Few<NodeId>,
+    pub started_empty: SmallVec<NodeId>,
     /// The timeline in which each such shard last started again. An image from an earlier timeline holds
     /// volumes that the group no longer has anywhere.
-    pub restarts: Few<(ShardIndex, Timeline), 1>,
+    pub restarts: SmallVec<(ShardIndex, Timeline), 1>,
 }
 
 impl From<ConfigInner> for Config {
@@ -143,22 +143,22 @@ impl DerefMut for Config {
 impl Config {
     /// The configuration that a group is founded with.
     pub fn first(layout: &Layout) -> Config {
-        let mut members = Few::from_slice(&layout.seats);
+        let mut members = SmallVec::from_slice(&layout.placements);
         members.sort();
         Config::from(ConfigInner {
             id: ConfigId::default(),
             prefer: layout.prefer,
-            leader_seed: Dice::new(layout.group.0).narrow(),
+            leader_seed: Rng::new(layout.group.0).narrow(),
             members,
-            absent: Few::new(),
-            removed_replicas: Few::new(),
-            fallback: Few::new(),
-            admissions: Few::new(),
+            absent: SmallVec::new(),
+            removed_replicas: SmallVec::new(),
+            fallback: SmallVec::new(),
+            admissions: SmallVec::new(),
             losses: [0; 2],
             last_unclean_exit: [0; 2],
-            exposed: Few::new(),
-            started_empty: Few::new(),
-            restarts: Few::new(),
+            exposed: SmallVec::new(),
+            started_empty: SmallVec::new(),
+            restarts: SmallVec::new(),
         })
     }
 
@@ -170,11 +170,11 @@ impl Config {
     }
 
     pub fn has(&self, node: NodeId) -> bool {
-        self.members.iter().any(|seat| seat.node == node)
+        self.members.iter().any(|placement| placement.node == node)
     }
 
     pub fn has_site(&self, site: Site) -> bool {
-        self.members.iter().any(|seat| seat.site == site)
+        self.members.iter().any(|placement| placement.site == site)
     }
 
     pub fn has_shard(&self, shard: ShardIndex) -> bool {
@@ -188,7 +188,7 @@ impl Config {
 
     /// Whether `site` has a member for every shard.
     pub fn is_whole_at(&self, site: Site) -> bool {
-        self.is_covered_by(&self.members, |seat| seat.site == site)
+        self.is_covered_by(&self.members, |placement| placement.site == site)
     }
 
     /// Whether neither site has every shard, so that the group needs both of them.
@@ -196,12 +196,12 @@ impl Config {
         !Site::BOTH.into_iter().any(|site| self.is_whole_at(site))
     }
 
-    /// Whether `seat` may have its site's last image of its shard, in a group that needs both sites.
+    /// Whether `placement` may have its site's last image of its shard, in a group that needs both sites.
     /// Such a copy is no [fallback](Roster::fallback), but a promotion of its site would need it.
-    pub fn may_need_for_promotion(&self, seat: Seat) -> bool {
+    pub fn may_need_for_promotion(&self, placement: Placement) -> bool {
         self.is_crossed()
-            && self.absent.contains(&seat)
-            && self.lead(seat.shard, seat.site).is_none()
+            && self.absent.contains(&placement)
+            && self.site_leader(placement.shard, placement.site).is_none()
     }
 
     pub fn exposure_of(&self, shard: ShardIndex) -> Option<&ExposedShard> {
@@ -217,10 +217,11 @@ impl Config {
 
     /// Brings [`ConfigInner::exposed`] into line with the members, once the id is known.
     pub fn note_exposure(&mut self, now: WallTime) {
-        let mut shards: Few<_, 4> = self.members.iter().map(|seat| seat.shard).collect();
+        let mut shards: SmallVec<_, 4> =
+            self.members.iter().map(|placement| placement.shard).collect();
         shards.dedup();
         let exposure = |shard| {
-            let lacks = |site: &Site| self.lead(shard, site.other()).is_none();
+            let lacks = |site: &Site| self.site_leader(shard, site.other()).is_none();
             let site = Site::BOTH.into_iter().find(lacks)?;
             let earlier = self.exposure_of(shard).filter(|it| it.site == site).copied();
             Some(earlier.unwrap_or(ExposedShard { shard, site, since: now, began: self.id }))
@@ -229,31 +230,31 @@ impl Config {
     }
 
     /// Members and absent copies alike.
-    pub fn seats(&self) -> impl Iterator<Item = Seat> + '_ {
+    pub fn placements(&self) -> impl Iterator<Item = Placement> + '_ {
         self.members.iter().chain(&self.absent).copied()
     }
 
-    pub fn members_of(&self, shard: ShardIndex) -> impl Iterator<Item = Seat> + Clone + '_ {
-        self.members.iter().copied().filter(move |seat| seat.shard == shard)
+    pub fn members_of(&self, shard: ShardIndex) -> impl Iterator<Item = Placement> + Clone + '_ {
+        self.members.iter().copied().filter(move |placement| placement.shard == shard)
     }
 
     /// The copy that a site's gateways use for a shard, if they can. It has most of the work, so it is drawn
     /// by lot, and every node leads about half of the groups in which it has a sibling.
-    pub fn lead(&self, shard: ShardIndex, site: Site) -> Option<NodeId> {
+    pub fn site_leader(&self, shard: ShardIndex, site: Site) -> Option<NodeId> {
         let draw =
-            |node: &NodeId| Dice::new(u64::from(self.leader_seed) << 32 | u64::from(node.0)).wide();
-        let at_site = self.members_of(shard).filter(|seat| seat.site == site);
-        at_site.map(|seat| seat.node).min_by_key(draw)
+            |node: &NodeId| Rng::new(u64::from(self.leader_seed) << 32 | u64::from(node.0)).wide();
+        let at_site = self.members_of(shard).filter(|placement| placement.site == site);
+        at_site.map(|placement| placement.node).min_by_key(draw)
     }
 
     /// The lead of `site`, or else of the other site.
-    pub fn lead_nearest(&self, shard: ShardIndex, site: Site) -> Option<NodeId> {
-        self.lead(shard, site).or_else(|| self.lead(shard, site.other()))
+    pub fn nearest_leader(&self, shard: ShardIndex, site: Site) -> Option<NodeId> {
+        self.site_leader(shard, site).or_else(|| self.site_leader(shard, site.other()))
     }
 
     /// The copy that numbers a shard's log.
     pub fn sequencer(&self, shard: ShardIndex) -> Option<NodeId> {
-        self.lead_nearest(shard, self.prefer)
+        self.nearest_leader(shard, self.prefer)
     }
 
     pub fn removed_replica(&self, node: NodeId) -> Option<&RemovedReplica> {
@@ -265,49 +266,58 @@ impl Config {
     }
 
     /// The member that catches up an absent copy.
-    pub fn source_of(&self, joiner: Seat) -> Option<NodeId> {
-        self.lead_nearest(joiner.shard, joiner.site)
+    pub fn source_of(&self, joiner: Placement) -> Option<NodeId> {
+        self.nearest_leader(joiner.shard, joiner.site)
     }
 
     /// The copies that this configuration adds to `base` and that `source` caught up.
     pub(crate) fn joiners_of(&self, source: NodeId, base: &Config) -> impl Iterator<Item = NodeId> {
-        let added = self.members.iter().filter(|seat| !base.has(seat.node));
-        added.filter(move |seat| base.source_of(**seat) == Some(source)).map(|seat| seat.node)
+        let added = self.members.iter().filter(|placement| !base.has(placement.node));
+        added
+            .filter(move |placement| base.source_of(**placement) == Some(source))
+            .map(|placement| placement.node)
     }
 
-    /// Whether every shard has one of `seats` that `counts`.
-    pub(crate) fn is_covered_by(&self, seats: &[Seat], counts: impl Fn(Seat) -> bool) -> bool {
+    /// Whether every shard has one of `placements` that `counts`.
+    pub(crate) fn is_covered_by(
+        &self,
+        placements: &[Placement],
+        counts: impl Fn(Placement) -> bool,
+    ) -> bool {
         self.members
             .iter()
-            .all(|member| seats.iter().any(|s| s.shard == member.shard && counts(*s)))
+            .all(|member| placements.iter().any(|s| s.shard == member.shard && counts(*s)))
     }
 
     /// This configuration as a view that omits `node` sees it.
     pub(crate) fn without(&self, node: NodeId) -> Config {
         let mut reduced = self.clone();
-        reduced.members.retain(|seat| seat.node != node);
+        reduced.members.retain(|placement| placement.node != node);
         reduced
     }
 
     /// The successor with these members. It still has to be given an id.
-    pub(crate) fn keeping(&self, mut members: Vec<Seat>) -> Config {
+    pub(crate) fn keeping(&self, mut members: Vec<Placement>) -> Config {
         members.sort();
-        let mut absent: Few<_, 4> =
-            self.seats().filter(|seat| members.iter().all(|it| it.node != seat.node)).collect();
+        let mut absent: SmallVec<_, 4> = self
+            .placements()
+            .filter(|placement| members.iter().all(|it| it.node != placement.node))
+            .collect();
         absent.sort();
-        let members = Few::from_slice(&members);
+        let members = SmallVec::from_slice(&members);
         let mut next = Config::from(ConfigInner {
             members,
             absent,
-            started_empty: Few::new(),
+            started_empty: SmallVec::new(),
             ..ConfigInner::clone(self)
         });
         match next.sole_site().map(Site::other) {
             Some(lost) if self.has_site(lost) => {
                 next.losses[lost.index()] += 1;
                 next.mark_unclean_exit(lost);
-                let removed_replicas = self.members.iter().filter(|seat| seat.site == lost);
-                next.fallback = removed_replicas.map(|seat| seat.node).collect();
+                let removed_replicas =
+                    self.members.iter().filter(|placement| placement.site == lost);
+                next.fallback = removed_replicas.map(|placement| placement.node).collect();
             }
             Some(_) => {}
             None => next.fallback.clear(),
@@ -326,13 +336,13 @@ impl Config {
     }
 
     /// The successor that adds these sealed copies.
-    pub(crate) fn admitting(&self, sealed: &[(Seat, Seal)]) -> Config {
-        let joiners = sealed.iter().map(|(seat, _)| *seat);
+    pub(crate) fn admitting(&self, sealed: &[(Placement, Seal)]) -> Config {
+        let joiners = sealed.iter().map(|(placement, _)| *placement);
         let mut next = self.keeping(self.members.iter().copied().chain(joiners).collect());
-        let still_known = |node| self.seats().any(|seat| seat.node == node);
-        let joins = |node| sealed.iter().any(|(seat, _)| seat.node == node);
+        let still_known = |node| self.placements().any(|placement| placement.node == node);
+        let joins = |node| sealed.iter().any(|(placement, _)| placement.node == node);
         next.admissions.retain(|(node, _)| still_known(*node) && !joins(*node));
-        next.admissions.extend(sealed.iter().map(|(seat, seal)| (seat.node, *seal)));
+        next.admissions.extend(sealed.iter().map(|(placement, seal)| (placement.node, *seal)));
         next
     }
 }
@@ -350,22 +360,22 @@ mod tests {
                 prefer: site,
                 leader_seed,
                 members: [0, 1]
-                    .map(|node| Seat { shard, site, node: NodeId(node) })
+                    .map(|node| Placement { shard, site, node: NodeId(node) })
                     .into_iter()
                     .collect(),
-                absent: Few::new(),
-                removed_replicas: Few::new(),
-                fallback: Few::new(),
-                admissions: Few::new(),
+                absent: SmallVec::new(),
+                removed_replicas: SmallVec::new(),
+                fallback: SmallVec::new(),
+                admissions: SmallVec::new(),
                 losses: [0; 2],
                 last_unclean_exit: Default::default(),
-                exposed: Few::new(),
-                started_empty: Few::new(),
-                restarts: Few::new(),
+                exposed: SmallVec::new(),
+                started_empty: SmallVec::new(),
+                restarts: SmallVec::new(),
             })
         };
         let led = (0..1000)
-            .filter(|leader_seed| config(*leader_seed).lead(shard, site) == Some(NodeId(0)))
+            .filter(|leader_seed| config(*leader_seed).site_leader(shard, site) == Some(NodeId(0)))
             .count();
         assert!((450..550).contains(&led), "{led}");
     }

@@ -46,7 +46,7 @@ newtype! {
     Lsn(u64)
 }
 
-/// A group's secret, which the manager gives only to nodes that it gives a seat. The [`GroupId`] is
+/// A group's secret, which the manager gives only to nodes that it gives a placement. The [`GroupId`] is
 /// a hash of it, so anybody can check a key without having heard of the group. The drivers do that
 /// check; the state machines only carry the key.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

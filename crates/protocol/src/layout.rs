@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use crate::extent::{SECTOR, VOLUME_SIZE_MAX};
 use crate::fence::FencePolicy;
 use crate::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
-use crate::tables::Few;
+use crate::tables::SmallVec;
 
 /// The place of one copy. A node holds at most one copy in a group, so the node names the copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Seat {
+pub struct Placement {
     pub shard: ShardIndex,
     pub site: Site,
     pub node: NodeId,
@@ -27,13 +27,13 @@ pub struct Layout {
     pub prefer: Site,
     pub when_stale: WhenStale,
     pub resume: Resume,
-    /// Every shard has at least one seat in each site. Seats may be replaced and shards added at
-    /// any time. A member gives up its seat only when all who replace it have been admitted.
-    pub seats: Vec<Seat>,
-    /// Seats that are no longer wanted but may still be members. A node drops its copy once it is
+    /// Every shard has at least one placement in each site. Placements may be replaced and shards added at
+    /// any time. A member gives up its placement only when all who replace it have been admitted.
+    pub placements: Vec<Placement>,
+    /// Placements that are no longer wanted but may still be members. A node drops its copy once it is
     /// in neither list and the group no longer needs it.
-    pub vacating: Vec<Seat>,
-    /// False only until every seat has reported the first configuration. Until then the group has
+    pub vacating: Vec<Placement>,
+    /// False only until every placement has reported the first configuration. Until then the group has
     /// no volumes. Afterwards, a node that does not know the group has lost its disk.
     pub founded: bool,
     /// Volumes to create or grow. Absence from this list deletes nothing.
@@ -100,8 +100,8 @@ pub struct LayoutSettings {
     pub prefer: Site,
     pub when_stale: WhenStale,
     pub resume: Resume,
-    pub seats: Few<Seat, 4>,
-    pub vacating: Few<Seat, 1>,
+    pub placements: SmallVec<Placement, 4>,
+    pub vacating: SmallVec<Placement, 1>,
     pub verify: u64,
     pub scrub_period: Duration,
     pub resync: ResyncPolicy,
@@ -131,18 +131,20 @@ impl VolumeSpec {
 impl Layout {
     /// Checks what the rest of the code assumes of every layout.
     pub fn check(&self) -> Result<(), InvalidLayout> {
-        let last_shard = self.seats.iter().map(|seat| seat.shard).max().unwrap_or_default();
+        let last_shard =
+            self.placements.iter().map(|placement| placement.shard).max().unwrap_or_default();
         for shard in (0..=last_shard.0).map(ShardIndex) {
-            let is_missing = |site: &Site| self.seats_in(shard).all(|seat| seat.site != *site);
+            let is_missing =
+                |site: &Site| self.placements_in(shard).all(|placement| placement.site != *site);
             if let Some(site) = Site::BOTH.into_iter().find(is_missing) {
                 return Err(InvalidLayout::MissingCopy { shard, site });
             }
         }
         let mut nodes = BTreeSet::new();
-        if let Some(seat) =
-            self.seats.iter().chain(&self.vacating).find(|it| !nodes.insert(it.node))
+        if let Some(placement) =
+            self.placements.iter().chain(&self.vacating).find(|it| !nodes.insert(it.node))
         {
-            return Err(InvalidLayout::RepeatedNode(seat.node));
+            return Err(InvalidLayout::RepeatedNode(placement.node));
         }
         let mut ids = BTreeSet::from_iter(&self.deleted_volumes);
         for volume in &self.volumes {
@@ -163,7 +165,7 @@ impl Layout {
             prefer,
             when_stale,
             resume,
-            ref seats,
+            ref placements,
             ref vacating,
             verify,
             scrub_period,
@@ -176,20 +178,34 @@ impl Layout {
             deleted_volumes: _,
             fences: _,
         } = *self;
-        let (seats, vacating) = (Few::from_slice(seats), Few::from_slice(vacating));
-        LayoutSettings { prefer, when_stale, resume, seats, vacating, verify, scrub_period, resync }
+        let (placements, vacating) =
+            (SmallVec::from_slice(placements), SmallVec::from_slice(vacating));
+        LayoutSettings {
+            prefer,
+            when_stale,
+            resume,
+            placements,
+            vacating,
+            verify,
+            scrub_period,
+            resync,
+        }
     }
 
-    pub fn seat_of(&self, node: NodeId) -> Option<Seat> {
-        self.seats.iter().chain(&self.vacating).copied().find(|seat| seat.node == node)
+    pub fn placement_of(&self, node: NodeId) -> Option<Placement> {
+        self.placements
+            .iter()
+            .chain(&self.vacating)
+            .copied()
+            .find(|placement| placement.node == node)
     }
 
     /// Whether `node` is meant to hold a copy.
     pub fn wants(&self, node: NodeId) -> bool {
-        self.seats.iter().any(|seat| seat.node == node)
+        self.placements.iter().any(|placement| placement.node == node)
     }
 
-    pub fn seats_in(&self, shard: ShardIndex) -> impl Iterator<Item = Seat> + '_ {
-        self.seats.iter().copied().filter(move |seat| seat.shard == shard)
+    pub fn placements_in(&self, shard: ShardIndex) -> impl Iterator<Item = Placement> + '_ {
+        self.placements.iter().copied().filter(move |placement| placement.shard == shard)
     }
 }

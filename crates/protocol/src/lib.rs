@@ -4,10 +4,9 @@
 //! [`gateway::Gateway`]. Each takes events and gives effects. The daemons and the simulator drive
 //! the very same code.
 
-mod alarms;
 pub mod class;
 pub mod config;
-mod dice;
+pub mod connections;
 pub mod extent;
 pub mod fence;
 pub mod gateway;
@@ -17,16 +16,17 @@ pub mod log;
 pub mod machine;
 pub mod membership;
 pub mod message;
+pub mod mutants;
 pub mod node;
-pub mod sabotage;
+mod ready_queue;
+mod rng;
 pub mod scrub;
-pub mod session;
 mod slab;
 pub mod status;
 pub mod store;
 pub mod tables;
 pub mod time;
-mod turns;
+mod timers;
 mod window;
 pub mod witness;
 

@@ -1,4 +1,4 @@
-//! A shard's numbered log: an unsettled tail, on top of the state that the rest has built.
+//! A shard's numbered log: an unapplied tail, on top of the state that the rest has built.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -8,7 +8,7 @@ use crate::extent::{Extent, Piece};
 use crate::fence::{FencePolicy, Fences, FencingToken, SessionChange, SessionId, SessionNumber};
 use crate::gateway::Failure;
 use crate::ids::{GatewayId, Incarnation, NodeId, VolumeId, newtype};
-use crate::sabotage::{self, Bug};
+use crate::mutants::{self, Mutant};
 use crate::scrub::ScrubState;
 
 newtype! {
@@ -111,7 +111,7 @@ pub struct Origin {
 }
 
 impl Entry {
-    /// Whether settling it could change what a read of `extent` returns.
+    /// Whether applying it could change what a read of `extent` returns.
     pub fn affects(&self, target: VolumeId, extent: Extent) -> bool {
         match self {
             Entry::Write(write) => write.volume == target && write.piece.extent().overlaps(extent),
@@ -131,8 +131,8 @@ impl Entry {
     }
 }
 
-/// What settling an entry comes to.
-pub(crate) enum Settled {
+/// What applying an entry comes to.
+pub(crate) enum Applied {
     Write(View, Write),
     Created(VolumeId),
     Deleted(VolumeId),
@@ -144,18 +144,18 @@ pub(crate) enum Settled {
 
 /// The writes of one gateway that have been applied and might yet be sent again.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Applied {
+struct RequestHistory {
     incarnation: Incarnation,
     low_water: RequestId,
     ids: BTreeSet<RequestId>,
 }
 
-impl Applied {
+impl RequestHistory {
     /// Notes a write, and says whether it is new.
     fn admit(&mut self, origin: Origin) -> bool {
         // A gateway outwaits its last run's writes, so runs never interleave in a log.
         if self.incarnation != origin.incarnation {
-            *self = Applied { incarnation: origin.incarnation, ..Applied::default() };
+            *self = RequestHistory { incarnation: origin.incarnation, ..RequestHistory::default() };
         }
         self.low_water = self.low_water.max(origin.low_water);
         while self.ids.first().is_some_and(|id| *id < self.low_water) {
@@ -199,7 +199,7 @@ pub struct Log {
     deleted: BTreeSet<VolumeId>,
     /// Those of `deleted` for which this log has no entry. See [`Log::delete_early`].
     deleted_early: BTreeSet<VolumeId>,
-    applied: BTreeMap<GatewayId, Applied>,
+    request_histories: BTreeMap<GatewayId, RequestHistory>,
     scrub: Box<ScrubState>,
     fences: BTreeMap<VolumeId, Fences>,
     quorum: Quorum,
@@ -232,7 +232,7 @@ impl Log {
     }
 
     pub(crate) fn last_entry(&self) -> Position {
-        self.unsettled().next_back().map_or(self.tail.base, |(position, _)| position)
+        self.unapplied().next_back().map_or(self.tail.base, |(position, _)| position)
     }
 
     /// Our tail, without the entries that a log which ends with `last_entry` is known to have.
@@ -308,15 +308,15 @@ impl Log {
         self.volumes.get(&volume).is_some_and(|size| extent.fits(*size))
     }
 
-    /// Whether the volume will hold `extent` once the tail has settled, unless it is deleted.
+    /// Whether the volume will hold `extent` once the tail has applied, unless it is deleted.
     pub(crate) fn will_hold(&self, target: VolumeId, extent: Extent) -> bool {
         self.holds(target, extent)
-            || self.unsettled().any(|(_, entry)| {
+            || self.unapplied().any(|(_, entry)| {
                 matches!(entry, Entry::Resize { volume, size } if *volume == target && extent.fits(*size))
             })
     }
 
-    pub(crate) fn unsettled(&self) -> impl DoubleEndedIterator<Item = (Position, &Entry)> {
+    pub(crate) fn unapplied(&self) -> impl DoubleEndedIterator<Item = (Position, &Entry)> {
         let first = self.tail.base.index.0 + 1;
         self.tail.entries.iter().enumerate().map(move |(n, (view, entry))| {
             (Position { view: *view, index: Index(first + n as u64) }, entry)
@@ -325,7 +325,7 @@ impl Log {
 
     /// The entry that must commit before `extents` can be read.
     pub(crate) fn barrier(&self, volume: VolumeId, extents: &[Extent]) -> Index {
-        let mut newest_first = self.unsettled().rev();
+        let mut newest_first = self.unapplied().rev();
         newest_first
             .find(|(_, entry)| extents.iter().any(|extent| entry.affects(volume, *extent)))
             .map_or(self.tail.base.index, |(position, _)| position.index)
@@ -336,7 +336,7 @@ impl Log {
     }
 
     /// Enters `view` with the log that ends in `tail`. Either log may have committed further: we keep
-    /// our own entries up to its base, and skip those of its entries that have settled here.
+    /// our own entries up to its base, and skip those of its entries that have applied here.
     pub(crate) fn enter(&mut self, view: View, tail: &Tail) {
         assert!(self.contains(tail.base) && self.is_kept_by(tail), "the logs do not meet");
         let (ours, theirs) = (self.tail.base.index.0, tail.base.index.0);
@@ -348,12 +348,12 @@ impl Log {
 
     /// Commits the next entry. Every member reaches the same verdict on it, so repeats, fenced
     /// writes and writes to deleted volumes are dropped here and the sequencer need check nothing.
-    pub(crate) fn settle_next(&mut self) -> Option<Settled> {
+    pub(crate) fn apply_next(&mut self) -> Option<Applied> {
         let (view, entry) = self.tail.entries.pop_front().expect("committed beyond the log");
         self.tail.base = Position { view, index: self.tail.base.index.next() };
         match entry {
-            Entry::Write(write) => self.settle_write(view, write),
-            Entry::Session(update) => self.settle_session(&update).err().map(Settled::Refused),
+            Entry::Write(write) => self.apply_write(view, write),
+            Entry::Session(update) => self.apply_session(&update).err().map(Applied::Refused),
             Entry::Resize { volume, .. } | Entry::Fence { volume, .. }
                 if self.is_deleted(volume) =>
             {
@@ -366,18 +366,18 @@ impl Log {
             Entry::Resize { volume, size } => {
                 let before = self.volumes.get(&volume).copied();
                 self.volumes.insert(volume, size.max(before.unwrap_or(0)));
-                before.is_none().then_some(Settled::Created(volume))
+                before.is_none().then_some(Applied::Created(volume))
             }
             Entry::Delete { volume } => {
                 self.deleted.insert(volume);
                 self.fences.remove(&volume);
                 self.deleted_early.remove(&volume);
-                self.volumes.remove(&volume).map(|_| Settled::Deleted(volume))
+                self.volumes.remove(&volume).map(|_| Applied::Deleted(volume))
             }
             Entry::Compare { .. } => None,
             Entry::Rescrub(node) => {
                 self.scrub.restart_after_damage();
-                Some(Settled::Rescrub(node))
+                Some(Applied::Rescrub(node))
             }
             Entry::Quorum(quorum) => {
                 self.quorum = quorum;
@@ -391,32 +391,32 @@ impl Log {
     }
 
     /// The token is checked first, or the repeat of a refused write would be taken for applied.
-    fn settle_write(&mut self, view: View, write: Write) -> Option<Settled> {
+    fn apply_write(&mut self, view: View, write: Write) -> Option<Applied> {
         let Write { origin, volume, token, .. } = write;
         let fits = self.holds(volume, write.piece.extent());
         let fences = self.fences.get_mut(&volume);
         if let Some(Err(fenced)) = fences.as_ref().map(|fences| fences.check(origin, token)) {
-            return Some(Settled::Refused(Failure::Fenced(fenced)));
+            return Some(Applied::Refused(Failure::Fenced(fenced)));
         }
-        let new = self.applied.entry(origin.gateway).or_default().admit(origin)
-            || sabotage::active(Bug::ApplyRetryTwice);
+        let new = self.request_histories.entry(origin.gateway).or_default().admit(origin)
+            || mutants::active(Mutant::ApplyRetryTwice);
         if !(new && fits) {
             return None;
         }
         if let Some(fences) = fences {
             fences.note_write(view, origin, token);
         }
-        Some(Settled::Write(view, write))
+        Some(Applied::Write(view, write))
     }
 
-    fn settle_session(&mut self, update: &SessionUpdate) -> Result<(), Failure> {
+    fn apply_session(&mut self, update: &SessionUpdate) -> Result<(), Failure> {
         let SessionUpdate { origin, volume, number, change } = update;
         if !self.volumes.contains_key(volume) {
             return Err(Failure::OutOfRange);
         }
         let (fences, id) =
             (self.fences.entry(*volume).or_default(), SessionId::of(*origin, *number));
-        if self.applied.entry(origin.gateway).or_default().admit(*origin) {
+        if self.request_histories.entry(origin.gateway).or_default().admit(*origin) {
             fences.change_session(id, change);
         }
         fences.outcome_of(id, change)

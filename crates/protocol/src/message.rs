@@ -1,6 +1,6 @@
 //! What peers say to each other.
 //!
-//! Most notes state the sender's whole position on a group rather than a step from the last one.
+//! Most messages state the sender's whole position on a group rather than a step from the last one.
 //! They are sent whenever it changes and on every new connection, so nothing needs a retry timer.
 
 use std::collections::BTreeSet;
@@ -8,18 +8,18 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{Config, ConfigId, Seal, Term, Timeline};
+use crate::connections::Heartbeat;
 use crate::extent::{Extent, Piece};
 use crate::fence::FencePolicy;
 use crate::gateway::{Failure, Outcome};
 use crate::ids::{GroupId, GroupKey, Incarnation, NodeId, Site, VolumeId, newtype};
-use crate::layout::Seat;
+use crate::layout::Placement;
 use crate::log::{Entry, Index, Position, RequestId, SessionUpdate, Tail, View, Write};
 use crate::membership::{Announcement, Report};
 use crate::node::Handover;
-use crate::session::Beat;
 use crate::status::Exposure;
 use crate::store::Digests;
-use crate::tables::Few;
+use crate::tables::SmallVec;
 use crate::time::Instant;
 
 /// The most data that one request or one resync chunk carries.
@@ -29,16 +29,16 @@ pub const PART_MAX: u64 = 256 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Lane {
     /// Heartbeats, which must never queue behind data.
-    Beat,
+    Heartbeat,
     Data,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    Beat(Beat),
-    Note(GroupId, Note),
-    /// A copy of a beat, for when the beats' own lane may be stuck.
-    SpareBeat(Beat),
+    Heartbeat(Heartbeat),
+    Group(GroupId, GroupMessage),
+    /// A copy of a heartbeat, for when the heartbeats' own lane may be stuck.
+    RedundantHeartbeat(Heartbeat),
 }
 
 impl Message {
@@ -47,17 +47,17 @@ impl Message {
 
     pub fn lane(&self) -> Lane {
         match self {
-            Message::Beat(_) => Lane::Beat,
-            Message::Note(..) | Message::SpareBeat(_) => Lane::Data,
+            Message::Heartbeat(_) => Lane::Heartbeat,
+            Message::Group(..) | Message::RedundantHeartbeat(_) => Lane::Data,
         }
     }
 }
 
 /// A message about one group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Note {
+pub enum GroupMessage {
     // Between a gateway and a node.
-    /// Asks for a [`Note::Route`] now and whenever it changes.
+    /// Asks for a [`GroupMessage::Route`] now and whenever it changes.
     Watch {
         site: Site,
     },
@@ -65,7 +65,7 @@ pub enum Note {
     Request(RequestId, Request),
     Reply(RequestId, Reply),
 
-    // Between a node and a witness. The key proves that the node has been given a seat.
+    // Between a node and a witness. The key proves that the node has been given a placement.
     Report(GroupKey, Box<Report>),
     /// For every witness, so that a standby is never far behind.
     Active {
@@ -78,26 +78,26 @@ pub enum Note {
 
     // Between the copies of a shard.
     /// `asks` for the receiver's in return.
-    Standing {
-        standing: Box<Standing>,
+    PeerStatus {
+        peer_status: Box<PeerStatus>,
         asks: bool,
     },
     Open(Box<Opening>),
-    InView(View, ViewNote),
-    Resync(Attempt, Box<ResyncNote>),
+    InView(View, ViewMessage),
+    Resync(Attempt, Box<ResyncMessage>),
     /// A resync chunk or a probe has arrived, whatever becomes of it.
     Receipt,
     /// Asks only for a receipt, to time the path.
     Probe,
 }
 
-impl Note {
-    /// The key in a note that a witness takes from nodes that it has never heard of. A driver must
-    /// not deliver the note unless this is the group's key. Every other note that can change a group
+impl GroupMessage {
+    /// The key in a message that a witness takes from nodes that it has never heard of. A driver must
+    /// not deliver the message unless this is the group's key. Every other message that can change a group
     /// is taken only from peers that the receiver's configuration or layout names.
     pub fn group_key(&self) -> Option<GroupKey> {
         match self {
-            Note::Report(key, _) | Note::Active { key, .. } => Some(*key),
+            GroupMessage::Report(key, _) | GroupMessage::Active { key, .. } => Some(*key),
             _ => None,
         }
     }
@@ -115,7 +115,7 @@ pub enum Route {
 /// Which of a site's open copies a gateway should use, the best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Preference {
-    Lead,
+    Leader,
     /// Its writes pass through the lead, which costs one more hop within the site.
     Sibling,
     /// Its disk is nearly full, so it takes reads and trims but refuses data.
@@ -157,35 +157,35 @@ pub struct Progress {
 
 /// Where a copy stands, as told to the other copies of its shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
-    pub seat: Seat,
-    pub ticket: Ticket,
+pub struct PeerStatus {
+    pub placement: Placement,
+    pub view_nonce: ViewNonce,
     pub promised: Option<Term>,
     pub active_config: Option<Config>,
     /// Whether it has accepted a newer configuration, which may or may not have become active.
     pub has_accepted: bool,
-    pub stance: Stance,
+    pub member_state: MemberState,
     /// Whether its disk has no room for more data.
     pub full: bool,
     /// Whether a witness that can decide is within its reach.
     pub has_witness: bool,
 }
 
-/// Good for entering one view. A newer ticket says that its holder has left that view.
+/// Good for entering one view. A newer view nonce says that its holder has left that view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ticket {
+pub struct ViewNonce {
     pub incarnation: Incarnation,
     pub serial: u64,
 }
 
-impl Ticket {
-    pub fn supersedes(self, other: Ticket) -> bool {
+impl ViewNonce {
+    pub fn supersedes(self, other: ViewNonce) -> bool {
         self.incarnation != other.incarnation || self.serial > other.serial
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Stance {
+pub enum MemberState {
     /// It is not current, and knows of no reason why the members should not serve.
     Out,
     /// It has not heard from a witness since it started, or is being promoted.
@@ -199,7 +199,7 @@ pub enum Stance {
         quorum: QuorumState,
         /// The only member that it cannot work with, if the quorum allows it to go on without one.
         suspect: Option<NodeId>,
-        /// The member that the view for which it offers its ticket must omit.
+        /// The member that the view for which it offers its view nonce must omit.
         omits: Option<NodeId>,
         /// The number that this view must have, if the member may be omitted from others.
         next_view: Option<u32>,
@@ -238,9 +238,9 @@ pub enum Readiness {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Opening {
     pub view: View,
-    pub tickets: Vec<(NodeId, Ticket)>,
+    pub view_nonces: Vec<(NodeId, ViewNonce)>,
     /// The members that may lack some of this log's committed entries, or will miss this view's.
-    pub omitted: Few<NodeId>,
+    pub omitted: SmallVec<NodeId>,
     /// The opener's last committed entry.
     pub committed: Position,
     /// The opener's log after that entry, or after the recipient's last one if the opener has it too.
@@ -248,7 +248,7 @@ pub struct Opening {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ViewNote {
+pub enum ViewMessage {
     /// To the member that the sender gets its entries from, which answers each in turn with one of
     /// the next two.
     Forward {
@@ -315,7 +315,7 @@ pub enum Basis {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ResyncNote {
+pub enum ResyncMessage {
     // From the source.
     /// Go on with `staging` if it has passed `staged`; else start it afresh on `basis`, if given.
     Begin {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::config::Config;
 use crate::fence::FenceStatus;
 use crate::ids::{GroupId, GroupKey, NodeId, VolumeId};
-use crate::layout::{LayoutSettings, Seat};
+use crate::layout::{LayoutSettings, Placement};
 use crate::time::WallTime;
 
 /// How a set of statuses, one for each group, has changed.
@@ -32,17 +32,17 @@ impl<Status> Changes<Status> {
 
 /// A node's account of one of its copies.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CopyStatus {
+pub struct ReplicaStatus {
     pub group: GroupId,
-    /// Proves to the manager that the node has been given a seat in the group.
+    /// Proves to the manager that the node has been given a placement in the group.
     pub key: GroupKey,
-    pub seat: Seat,
+    pub placement: Placement,
     pub layout_revision: u64,
     /// From the layout of that revision.
     pub settings: LayoutSettings,
     /// The newest configuration that it durably knows to be active. A blank copy has none.
     pub config: Option<Config>,
-    pub state: CopyState,
+    pub state: ReplicaState,
     /// The committed volume table, with sizes.
     pub volumes: Vec<(VolumeId, u64)>,
     /// The committed fence state, for the volumes that have any.
@@ -65,7 +65,7 @@ pub struct CopyStatus {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CopyState {
+pub enum ReplicaState {
     /// A member in an open view, holding the leases that it needs.
     Serving,
     /// A member, as far as it knows, that cannot serve yet.
@@ -171,7 +171,7 @@ pub struct GroupStatus {
 /// An image that a promotion would go on from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PromotedImage {
-    pub seat: Seat,
+    pub placement: Placement,
     pub age: ImageAge,
 }
 
@@ -191,7 +191,7 @@ pub enum ImageAge {
 /// An image that lacks writes from while its site was in sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OlderImage {
-    pub seat: Seat,
+    pub placement: Placement,
     /// When it left, with all that had been acknowledged. None if it may lack some of that.
     pub left: Option<WallTime>,
 }

@@ -23,7 +23,7 @@ pub enum StoreOp {
     Change(Change),
     Query(QueryId, Query, Asker),
     /// The changes so far are exactly those of the records up to `lsn`, which are durable, and
-    /// `state` is the [`crate::node::Ledger`] at that point. Once both are saved, the
+    /// `state` is the [`crate::node::DurableState`] at that point. Once both are saved, the
     /// journal up to `lsn` may be reused.
     Checkpoint {
         lsn: Lsn,

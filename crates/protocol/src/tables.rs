@@ -6,26 +6,25 @@
 use indexmap::{IndexMap, IndexSet};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 pub type Map<K, V> = IndexMap<K, V, FxBuildHasher>;
 pub type Set<T> = IndexSet<T, FxBuildHasher>;
 
 /// A list that lies inside its owner unless it has more than `N` items.
-pub type Few<T, const N: usize = 2> = SmallVec<[T; N]>;
+pub type SmallVec<T, const N: usize = 2> = smallvec::SmallVec<[T; N]>;
 
 /// A map that lies inside its owner unless it has more than `N` entries. It iterates, and is
 /// encoded, as a `BTreeMap` would be.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct FewMap<K, V, const N: usize = 2>(Few<(K, V), N>);
+pub(crate) struct SmallMap<K, V, const N: usize = 2>(SmallVec<(K, V), N>);
 
-impl<K, V, const N: usize> Default for FewMap<K, V, N> {
+impl<K, V, const N: usize> Default for SmallMap<K, V, N> {
     fn default() -> Self {
-        FewMap(Few::new())
+        SmallMap(SmallVec::new())
     }
 }
 
-impl<K: Copy + Ord, V, const N: usize> FewMap<K, V, N> {
+impl<K: Copy + Ord, V, const N: usize> SmallMap<K, V, N> {
     pub(crate) fn get(&self, key: K) -> Option<&V> {
         self.iter().find(|(it, _)| *it == key).map(|(_, value)| value)
     }
@@ -80,16 +79,16 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
-    use crate::dice::Dice;
+    use crate::rng::Rng;
 
     /// Group records that were saved with a `BTreeMap` must stay readable.
     #[test]
     fn a_few_map_is_encoded_as_a_tree_with_the_same_history() {
-        let (mut few, mut tree) = (FewMap::<u32, u32>::default(), BTreeMap::new());
-        let mut dice = Dice::new(1);
+        let (mut few, mut tree) = (SmallMap::<u32, u32>::default(), BTreeMap::new());
+        let mut rng = Rng::new(1);
         for value in 0..1000 {
-            let key = dice.narrow() % 5;
-            match dice.narrow() % 3 {
+            let key = rng.narrow() % 5;
+            match rng.narrow() % 3 {
                 0 => _ = (few.insert(key, value), tree.insert(key, value)),
                 1 => _ = (few.remove(key), tree.remove(&key)),
                 _ => assert_eq!(few.get_or_insert_with(key, || 0), tree.entry(key).or_default()),

@@ -24,7 +24,7 @@ pub const LEASE: Duration = Duration::from_millis(800);
 pub const REQUEST_LIFE: Duration = Duration::from_millis(1500);
 
 /// A disk operation that takes this long means that the disk has hung.
-pub const DISK_PATIENCE: Duration = Duration::from_secs(4);
+pub const DISK_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// How long to wait to be sure that `span` has passed on any other clock, given that each clock
 /// runs within 1% of true time.

@@ -5,7 +5,9 @@ mod common;
 use twinsite_protocol::extent::VOLUME_SIZE_MAX;
 use twinsite_protocol::ids::{GroupId, Lsn, NodeId, ShardIndex, Site, VolumeId, WitnessId};
 use twinsite_protocol::layout::{InvalidLayout, Layout, VolumeSpec};
-use twinsite_protocol::node::{Ledger, Node, NodeInput, NodeOptions, NodeOutput, OrderRefused};
+use twinsite_protocol::node::{
+    DurableState, Node, NodeInput, NodeOptions, NodeOutput, OrderRefused,
+};
 use twinsite_protocol::time::Instant;
 use twinsite_protocol::{Effect, Event, Machine};
 
@@ -16,7 +18,7 @@ const VOLUME: VolumeSpec = VolumeSpec { id: VolumeId(7), shard: ShardIndex(0), s
 
 fn node() -> Node {
     let options = NodeOptions { id: NodeId(0), witnesses: vec![WitnessId(0)], seed: 1 };
-    Node::new(options, Ledger::default(), Lsn(0), NOW)
+    Node::new(options, DurableState::default(), Lsn(0), NOW)
 }
 
 fn with_volumes(volumes: &[VolumeSpec]) -> Layout {
@@ -36,18 +38,18 @@ fn an_invalid_layout_is_refused() {
     let huge = VolumeSpec { size: VOLUME_SIZE_MAX + 512, ..VOLUME };
     let unaligned = VolumeSpec { size: 1000, ..VOLUME };
     let misplaced = VolumeSpec { shard: ShardIndex(1), ..VOLUME };
-    let first_seat = vec![layout().seats[0]];
+    let first_placement = vec![layout().placements[0]];
     for (layout, why) in [
         (with_volumes(&[huge]), InvalidLayout::BadSize(huge)),
         (with_volumes(&[unaligned]), InvalidLayout::BadSize(unaligned)),
         (with_volumes(&[misplaced]), InvalidLayout::NoSuchShard(misplaced)),
         (with_volumes(&[VOLUME, VOLUME]), InvalidLayout::RepeatedVolume(VOLUME.id)),
         (
-            Layout { vacating: first_seat.clone(), ..layout() },
+            Layout { vacating: first_placement.clone(), ..layout() },
             InvalidLayout::RepeatedNode(NodeId(0)),
         ),
         (
-            Layout { seats: first_seat, ..layout() },
+            Layout { placements: first_placement, ..layout() },
             InvalidLayout::MissingCopy { shard: ShardIndex(0), site: Site::B },
         ),
     ] {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use twinsite_protocol::ids::{Lsn, NodeId, Peer, WitnessId};
 use twinsite_protocol::layout::Layout;
-use twinsite_protocol::message::{Message, Note};
-use twinsite_protocol::node::{Ledger, Node, NodeInput, NodeOptions, NodeOutput};
+use twinsite_protocol::message::{GroupMessage, Message};
+use twinsite_protocol::node::{DurableState, Node, NodeInput, NodeOptions, NodeOutput};
 use twinsite_protocol::time::{Instant, TICK};
 use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
@@ -28,7 +28,7 @@ impl Pair {
     fn with_blank_copy() -> Pair {
         let now = Instant(0);
         let options = NodeOptions { id: NODE, witnesses: vec![WITNESS], seed: 1 };
-        let mut node = Node::new(options, Ledger::default(), Lsn(0), now);
+        let mut node = Node::new(options, DurableState::default(), Lsn(0), now);
         let mut witness = Witness::new(WITNESS, 2, Vec::new(), now);
         node.handle(now, Event::Connected(Peer::Witness(WITNESS)));
         witness.handle(now, Event::Connected(Peer::Node(NODE)));
@@ -51,7 +51,7 @@ impl Pair {
         for effect in poll(&mut self.node, self.now) {
             match effect {
                 Effect::Send(Peer::Witness(_), message) => {
-                    if matches!(message, Message::Note(_, Note::Report(..))) {
+                    if matches!(message, Message::Group(_, GroupMessage::Report(..))) {
                         self.last_report = Some(message.clone());
                     }
                     self.witness.handle(self.now, Event::Message(Peer::Node(NODE), message));
@@ -70,8 +70,10 @@ impl Pair {
         for effect in poll(&mut self.witness, self.now) {
             match effect {
                 Effect::Send(_, message) => {
-                    announcements +=
-                        usize::from(matches!(message, Message::Note(_, Note::Announcement(_))));
+                    announcements += usize::from(matches!(
+                        message,
+                        Message::Group(_, GroupMessage::Announcement(_))
+                    ));
                     self.node.handle(self.now, Event::Message(Peer::Witness(WITNESS), message));
                 }
                 Effect::Local(WitnessOutput::Save(id, ..)) => {
@@ -84,7 +86,7 @@ impl Pair {
     }
 }
 
-/// It can take its promise from a mate before it first reports. Without an announcement it is never dropped.
+/// It can take its promise from a peer before it first reports. Without an announcement it is never dropped.
 #[test]
 fn a_blank_copy_is_told_the_announcement_even_if_it_has_promised() {
     let mut pair = Pair::with_blank_copy();
@@ -93,7 +95,7 @@ fn a_blank_copy_is_told_the_announcement_even_if_it_has_promised() {
 
     let report = pair.last_report.take().unwrap();
     assert!(
-        matches!(&report, Message::Note(_, Note::Report(_, report)) if report.promised.is_some())
+        matches!(&report, Message::Group(_, GroupMessage::Report(_, report)) if report.promised.is_some())
     );
     pair.witness.handle(pair.now, Event::Message(Peer::Node(NODE), report));
     assert_eq!(pair.announcements_in_a_second(), 1);

@@ -11,8 +11,10 @@ use twinsite_protocol::ids::{
 };
 use twinsite_protocol::log::{Entry, Index, Origin, RequestId, View, Write};
 use twinsite_protocol::membership::AcceptorStep;
-use twinsite_protocol::message::{Message, Note};
-use twinsite_protocol::node::{Ledger, Node, NodeInput, NodeOptions, NodeOutput, Record, Step};
+use twinsite_protocol::message::{GroupMessage, Message};
+use twinsite_protocol::node::{
+    DurableState, Node, NodeInput, NodeOptions, NodeOutput, Record, Step,
+};
 use twinsite_protocol::status::Exposure;
 use twinsite_protocol::time::{Instant, TICK, WallTime};
 use twinsite_protocol::witness::{SaveId, Witness, WitnessInput, WitnessOutput};
@@ -38,8 +40,8 @@ fn write(request: u64) -> Step {
     }))
 }
 
-/// The ledger of a copy that lost the other site, created a volume, and then took `steps`.
-fn survivor(steps: Vec<Step>) -> Ledger {
+/// The durable state of a copy that lost the other site, created a volume, and then took `steps`.
+fn survivor(steps: Vec<Step>) -> DurableState {
     let layout = layout();
     let mut alone = Config::first(&layout);
     alone.id.epoch += 1;
@@ -53,19 +55,19 @@ fn survivor(steps: Vec<Step>) -> Ledger {
         Step::Enter(View { number: 1, nonce: 0 }, Box::default()),
         Step::Append(Entry::Resize { volume: VOLUME, size: 4096 }),
     ];
-    let mut ledger = Ledger::default();
-    ledger.apply(&Record::Layout(SURVIVOR, Box::new(layout)), &mut Vec::new());
+    let mut durable_state = DurableState::default();
+    durable_state.apply(&Record::Layout(SURVIVOR, Box::new(layout)), &mut Vec::new());
     for step in beginning.into_iter().chain(steps) {
-        ledger.apply(&Record::Step(GROUP, step), &mut Vec::new());
+        durable_state.apply(&Record::Step(GROUP, step), &mut Vec::new());
     }
-    ledger
+    durable_state
 }
 
 /// What the survivor and an empty witness show, when the witness's disk hangs after one save.
-fn shown_after_restart(ledger: Ledger) -> [Exposure; 2] {
+fn shown_after_restart(durable_state: DurableState) -> [Exposure; 2] {
     let mut now = Instant(0);
     let options = NodeOptions { id: SURVIVOR, witnesses: vec![WITNESS], seed: 1 };
-    let mut node = Node::new(options, ledger, Lsn(0), now);
+    let mut node = Node::new(options, durable_state, Lsn(0), now);
     let mut witness = Witness::new(WITNESS, 2, Vec::new(), now);
     node.handle(now, Event::Connected(Peer::Witness(WITNESS)));
     witness.handle(now, Event::Connected(Peer::Node(SURVIVOR)));
@@ -74,7 +76,7 @@ fn shown_after_restart(ledger: Ledger) -> [Exposure; 2] {
         for effect in poll(&mut node, now) {
             match effect {
                 Effect::Send(Peer::Witness(_), message) => {
-                    if let Message::Note(_, Note::Progress(progress)) = &message {
+                    if let Message::Group(_, GroupMessage::Progress(progress)) = &message {
                         assert_eq!(progress.committed, None, "it vouched for its own disk");
                     }
                     witness.handle(now, Event::Message(Peer::Node(SURVIVOR), message));
@@ -102,12 +104,13 @@ fn shown_after_restart(ledger: Ledger) -> [Exposure; 2] {
 
 #[test]
 fn a_survivor_that_is_not_yet_trusted_tells_its_count() {
-    let ledger = survivor(vec![write(1), write(2), Step::Commit(Index(3))]);
-    assert_eq!(shown_after_restart(ledger), [Exposure { writes: 2, bytes: 1024 }; 2]);
+    let durable_state = survivor(vec![write(1), write(2), Step::Commit(Index(3))]);
+    assert_eq!(shown_after_restart(durable_state), [Exposure { writes: 2, bytes: 1024 }; 2]);
 }
 
 #[test]
 fn writes_whose_commit_was_lost_in_the_crash_count_once() {
-    let ledger = survivor(vec![write(1), Step::Commit(Index(2)), write(2), write(1), write(3)]);
-    assert_eq!(shown_after_restart(ledger), [Exposure { writes: 3, bytes: 1536 }; 2]);
+    let durable_state =
+        survivor(vec![write(1), Step::Commit(Index(2)), write(2), write(1), write(3)]);
+    assert_eq!(shown_after_restart(durable_state), [Exposure { writes: 3, bytes: 1536 }; 2]);
 }

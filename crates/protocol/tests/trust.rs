@@ -8,9 +8,9 @@ use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer, VolumeId, WitnessId};
 use twinsite_protocol::log::{Entry, Index, View};
 use twinsite_protocol::message::StagingId;
 use twinsite_protocol::node::{
-    Ledger, Node, NodeInput, NodeOptions, NodeOutput, Record, StagingStep, Step,
+    DurableState, Node, NodeInput, NodeOptions, NodeOutput, Record, StagingStep, Step,
 };
-use twinsite_protocol::status::{CopyState, CopyStatus, Wait};
+use twinsite_protocol::status::{ReplicaState, ReplicaStatus, Wait};
 use twinsite_protocol::time::{Instant, TICK};
 use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
@@ -21,24 +21,28 @@ const GROUP: GroupId = GroupId(0);
 const WITNESS: WitnessId = WitnessId(0);
 const NODES: [NodeId; 2] = [NodeId(0), NodeId(1)];
 
-fn disk(node: NodeId, entries: u64) -> Ledger {
+fn disk(node: NodeId, entries: u64) -> DurableState {
     let layout = layout();
-    let mut ledger = Ledger::default();
-    ledger.apply(&Record::Layout(node, Box::new(layout)), &mut Vec::new());
+    let mut durable_state = DurableState::default();
+    durable_state.apply(&Record::Layout(node, Box::new(layout)), &mut Vec::new());
     let entry = |volume| Step::Append(Entry::Resize { volume: VolumeId(volume), size: 4096 });
     let view = Step::Enter(View { number: 1, nonce: 0 }, Box::default());
     for step in [view].into_iter().chain((0..entries).map(entry)) {
-        ledger.apply(&Record::Step(GROUP, step), &mut Vec::new());
+        durable_state.apply(&Record::Step(GROUP, step), &mut Vec::new());
     }
-    ledger
+    durable_state
 }
 
 /// Starts the nodes on these disks, and returns how they stand five seconds later.
-fn run(now: &mut Instant, witness: &mut Witness, disks: [Ledger; 2]) -> [CopyState; 2] {
+fn run(now: &mut Instant, witness: &mut Witness, disks: [DurableState; 2]) -> [ReplicaState; 2] {
     run_for_status(now, witness, disks).map(|status| status.state)
 }
 
-fn run_for_status(now: &mut Instant, witness: &mut Witness, disks: [Ledger; 2]) -> [CopyStatus; 2] {
+fn run_for_status(
+    now: &mut Instant,
+    witness: &mut Witness,
+    disks: [DurableState; 2],
+) -> [ReplicaStatus; 2] {
     let mut disks = disks.into_iter();
     let mut nodes = NODES.map(|id| {
         let seed = now.0 + u64::from(id.0);
@@ -88,17 +92,20 @@ fn poll_witness(now: Instant, nodes: &mut [Node; 2], witness: &mut Witness) {
 }
 
 /// The witness has been told of three entries, and the old disk has two.
-fn beside_an_old_disk(other: Ledger) -> [CopyState; 2] {
+fn beside_an_old_disk(other: DurableState) -> [ReplicaState; 2] {
     let mut now = Instant(0);
     let mut witness = Witness::new(WITNESS, 2, Vec::new(), now);
     let before = run(&mut now, &mut witness, NODES.map(|node| disk(node, 3)));
-    assert_eq!(before, [CopyState::Serving, CopyState::Serving]);
+    assert_eq!(before, [ReplicaState::Serving, ReplicaState::Serving]);
     run(&mut now, &mut witness, [disk(NODES[0], 2), other])
 }
 
 #[test]
 fn a_whole_log_brings_an_old_one_up_to_date() {
-    assert_eq!(beside_an_old_disk(disk(NODES[1], 3)), [CopyState::Serving, CopyState::Serving]);
+    assert_eq!(
+        beside_an_old_disk(disk(NODES[1], 3)),
+        [ReplicaState::Serving, ReplicaState::Serving]
+    );
 }
 
 /// It may have lost entries that the witness had yet to be told of.
@@ -106,7 +113,7 @@ fn a_whole_log_brings_an_old_one_up_to_date() {
 fn a_damaged_log_is_not_vouched_for_by_one_that_was_levelled_from_it() {
     let mut damaged = disk(NODES[1], 3);
     damaged.apply(&Record::Damaged, &mut Vec::new());
-    assert_eq!(beside_an_old_disk(damaged), NODES.map(|_| CopyState::Waiting(Wait::Promotion)));
+    assert_eq!(beside_an_old_disk(damaged), NODES.map(|_| ReplicaState::Waiting(Wait::Promotion)));
 }
 
 /// As after a promotion of two copies, with a catalog that has forgotten the deletion.

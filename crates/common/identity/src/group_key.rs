@@ -1,4 +1,4 @@
-//! Checks a node's claim to have been given a seat in a group. See journal/group-keys.md.
+//! Checks a node's claim to have been given a placement in a group. See journal/group-keys.md.
 
 use ring::digest::{SHA256, digest};
 use twinsite_protocol::ids::{GroupId, GroupKey};

@@ -62,7 +62,7 @@ pub async fn drive<M: Machine, H: Host<M>>(
             if poll_fn(|cx| driver.poll_events(cx)).await? {
                 driver.take_turn();
             }
-            // The runtime asks the kernel what is ready, so that the next turn misses no beat.
+            // The runtime asks the kernel what is ready, so that the next turn misses no heartbeat.
             tokio::task::yield_now().await;
         }
     })
@@ -89,7 +89,7 @@ impl<M: Machine, H: Host<M>> Driver<M, H> {
             self.host.tick(&mut self.inputs);
         }
         self.events.extend(self.inputs.drain(..).map(Event::Local));
-        // The tick comes last, so that no peer is judged silent while its beat is in the batch.
+        // The tick comes last, so that no peer is judged silent while its heartbeat is in the batch.
         self.events.extend(ticked.then_some(Event::Tick));
         if self.events.is_empty() && !self.machine.has_backlog() {
             self.network.flush();

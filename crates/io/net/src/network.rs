@@ -23,7 +23,7 @@ use crate::wire::Payload;
 use crate::{Error, Revocations};
 
 /// What one [`Network::receive`] reads from a lane, shared among the peers that have something.
-/// It bounds how long data can keep a beat waiting.
+/// It bounds how long data can keep a heartbeat waiting.
 const READ_BUDGET: usize = 256 << 10;
 
 /// The least share of that budget.
@@ -88,7 +88,7 @@ pub struct Network<P> {
 
 struct Connection {
     site: Option<Site>,
-    beat: Stream,
+    heartbeat: Stream,
     data: Stream,
     _in_use: Option<oneshot::Sender<()>>,
 }
@@ -96,13 +96,13 @@ struct Connection {
 impl Connection {
     fn stream(&mut self, lane: Lane) -> &mut Stream {
         match lane {
-            Lane::Beat => &mut self.beat,
+            Lane::Heartbeat => &mut self.heartbeat,
             Lane::Data => &mut self.data,
         }
     }
 
     fn flush(&mut self) {
-        self.beat.flush();
+        self.heartbeat.flush();
         self.data.flush();
     }
 }
@@ -172,7 +172,7 @@ impl<P: Payload> Network<P> {
         while self.openers.try_join_next().is_some() {}
     }
 
-    /// Delivers a bounded batch of arrivals, beats first, and wakes `cx` when there may be more.
+    /// Delivers a bounded batch of arrivals, heartbeats first, and wakes `cx` when there may be more.
     ///
     /// Only the first of a batch can be [`Arrival::Connected`]. Whatever the owner decides during
     /// the batch therefore concerns the connection that it will be applied to.
@@ -189,7 +189,7 @@ impl<P: Payload> Network<P> {
             cx.waker().wake_by_ref();
         }
         self.close_revoked(&mut deliver);
-        self.receive_on(Lane::Beat, &mut deliver);
+        self.receive_on(Lane::Heartbeat, &mut deliver);
         self.receive_on(Lane::Data, &mut deliver);
     }
 
@@ -226,21 +226,22 @@ impl<P: Payload> Network<P> {
     /// Visits each peer that is connected or dialled, with the site that it has proved and the
     /// bytes sent to it since the last survey.
     pub fn survey(&mut self, mut visit: impl FnMut(Peer, Option<Site>, u64)) {
-        for (&peer, Connection { site, beat, data, .. }) in &mut self.connections {
-            visit(peer, *site, take(&mut beat.sent_bytes) + take(&mut data.sent_bytes));
+        for (&peer, Connection { site, heartbeat, data, .. }) in &mut self.connections {
+            visit(peer, *site, take(&mut heartbeat.sent_bytes) + take(&mut data.sent_bytes));
         }
         let unanswered = self.diallers.keys().filter(|peer| !self.connections.contains_key(peer));
         unanswered.for_each(|&peer| visit(peer, None, 0));
     }
 
-    fn adopt(&mut self, Opened { proven, beat, data, compress, in_use }: Opened) {
+    fn adopt(&mut self, Opened { proven, heartbeat, data, compress, in_use }: Opened) {
         let Proven { peer, site } = proven;
         let replacing = self.remove(peer);
         let compress = compress && !matches!(self.compression, Compression::Off);
         tracing::info!(?peer, replacing, compress, "connected");
-        let beat = Stream::new(beat, Lane::Beat, false, self.ready.waker(peer, Lane::Beat));
+        let heartbeat =
+            Stream::new(heartbeat, Lane::Heartbeat, false, self.ready.waker(peer, Lane::Heartbeat));
         let data = Stream::new(data, Lane::Data, compress, self.ready.waker(peer, Lane::Data));
-        self.connections.insert(peer, Connection { site, beat, data, _in_use: in_use });
+        self.connections.insert(peer, Connection { site, heartbeat, data, _in_use: in_use });
     }
 
     fn close_revoked(&mut self, deliver: &mut impl FnMut(Arrival<P>)) {

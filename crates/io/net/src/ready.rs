@@ -11,7 +11,7 @@ pub(crate) struct Ready(Arc<Mutex<Woken>>);
 
 #[derive(Default)]
 struct Woken {
-    beat: Vec<Peer>,
+    heartbeat: Vec<Peer>,
     data: Vec<Peer>,
     owner: Option<Waker>,
 }
@@ -43,7 +43,7 @@ impl Ready {
 impl Woken {
     fn on(&mut self, lane: Lane) -> &mut Vec<Peer> {
         match lane {
-            Lane::Beat => &mut self.beat,
+            Lane::Heartbeat => &mut self.heartbeat,
             Lane::Data => &mut self.data,
         }
     }

@@ -19,7 +19,7 @@ const BACKLOG_MAX: usize = 256 << 20;
 /// How many times its budget a read may swell to by decompression. The rest waits for the next.
 const SWELLING_MAX: usize = 4;
 
-/// The room that a stream first keeps for a read. Most never carry more than beats and notes.
+/// The room that a stream first keeps for a read. Most never carry more than heartbeats and notes.
 const FIRST_APPETITE: usize = 1 << 10;
 
 /// No call blocks, and each does a bounded amount of work. The waker is woken whenever another

@@ -30,7 +30,7 @@ const ACCEPTOR: Peer = Peer::Node(NodeId(2));
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Toy {
-    Beat(u32),
+    Heartbeat(u32),
     Data(u32, Bytes),
     Claim(Site),
 }
@@ -38,7 +38,7 @@ enum Toy {
 impl Payload for Toy {
     fn lane(&self) -> Lane {
         match self {
-            Toy::Beat(_) => Lane::Beat,
+            Toy::Heartbeat(_) => Lane::Heartbeat,
             Toy::Data(..) | Toy::Claim(_) => Lane::Data,
         }
     }
@@ -127,7 +127,7 @@ async fn connected_pair(cuts_file: Option<PathBuf>) -> (End, End) {
 
 /// A dialler played by hand.
 struct Attempt {
-    beat: TlsStream<TcpStream>,
+    heartbeat: TlsStream<TcpStream>,
     data: TlsStream<TcpStream>,
 }
 
@@ -147,14 +147,20 @@ async fn greet(
 }
 
 fn hello(from: Peer, to: Peer) -> Hello {
-    Hello { from, to, lane: Lane::Beat, connection: ConnectionId(rand::random()), compress: false }
+    Hello {
+        from,
+        to,
+        lane: Lane::Heartbeat,
+        connection: ConnectionId(rand::random()),
+        compress: false,
+    }
 }
 
 impl Attempt {
     async fn greet(address: &str) -> Attempt {
         let (tls, hello) = (credential(DIALLER).client(), hello(DIALLER, ACCEPTOR));
         let lane = async |lane| greet(address, tls.clone(), Hello { lane, ..hello }).await.unwrap();
-        Attempt { beat: lane(Lane::Beat).await, data: lane(Lane::Data).await }
+        Attempt { heartbeat: lane(Lane::Heartbeat).await, data: lane(Lane::Data).await }
     }
 
     async fn open(address: &str, acceptor: &mut End) -> Attempt {
@@ -165,19 +171,20 @@ impl Attempt {
     }
 
     async fn confirm(&mut self) {
-        self.beat.write_u8(b'!').await.unwrap();
+        self.heartbeat.write_u8(b'!').await.unwrap();
         self.data.write_u8(b'!').await.unwrap();
     }
 
     async fn send(&mut self, message: Toy) {
         let mut outbox = Outbox::default();
         outbox.push(&message);
-        let stream = if message.lane() == Lane::Beat { &mut self.beat } else { &mut self.data };
+        let stream =
+            if message.lane() == Lane::Heartbeat { &mut self.heartbeat } else { &mut self.data };
         stream.write_all(outbox.chunks().next().unwrap()).await.unwrap();
     }
 
     async fn expect_both_lanes_closed(mut self) {
-        assert!(self.beat.read_u8().await.is_err());
+        assert!(self.heartbeat.read_u8().await.is_err());
         assert!(self.data.read_u8().await.is_err());
     }
 }
@@ -194,11 +201,13 @@ async fn messages_of_every_size_arrive_in_order() {
 }
 
 #[tokio::test]
-async fn a_beat_overtakes_queued_data() {
+async fn a_heartbeat_overtakes_queued_data() {
     let (mut dialler, mut acceptor) = connected_pair(None).await;
     (0..64).for_each(|number| dialler.network.send(ACCEPTOR, &data(number, 1 << 20)));
-    dialler.network.send(ACCEPTOR, &Toy::Beat(7));
-    assert!(acceptor.next_beside(&mut dialler).await == Arrival::Message(DIALLER, Toy::Beat(7)));
+    dialler.network.send(ACCEPTOR, &Toy::Heartbeat(7));
+    assert!(
+        acceptor.next_beside(&mut dialler).await == Arrival::Message(DIALLER, Toy::Heartbeat(7))
+    );
 }
 
 #[tokio::test]
@@ -221,8 +230,8 @@ async fn a_newer_connection_replaces_the_older() {
     let old = Attempt::open(&address, &mut acceptor).await;
     let mut new = Attempt::open(&address, &mut acceptor).await;
     old.expect_both_lanes_closed().await;
-    new.send(Toy::Beat(1)).await;
-    assert_eq!(acceptor.next().await, Arrival::Message(DIALLER, Toy::Beat(1)));
+    new.send(Toy::Heartbeat(1)).await;
+    assert_eq!(acceptor.next().await, Arrival::Message(DIALLER, Toy::Heartbeat(1)));
 }
 
 #[tokio::test]
@@ -240,8 +249,8 @@ async fn delayed_attempts_leave_a_live_connection_alone() {
         () = both_closed => {}
         arrival = acceptor.next() => panic!("a delayed attempt caused {arrival:?}"),
     }
-    live.send(Toy::Beat(1)).await;
-    assert_eq!(acceptor.next().await, Arrival::Message(DIALLER, Toy::Beat(1)));
+    live.send(Toy::Heartbeat(1)).await;
+    assert_eq!(acceptor.next().await, Arrival::Message(DIALLER, Toy::Heartbeat(1)));
 }
 
 #[tokio::test]
@@ -286,8 +295,8 @@ async fn the_uninvited_are_refused_and_leave_a_live_connection_alone() {
     let _ = plain.read_to_end(&mut said).await;
     assert!(said.len() < Hello::LEN);
 
-    live.send(Toy::Beat(1)).await;
-    assert_eq!(acceptor.next().await, Arrival::Message(DIALLER, Toy::Beat(1)));
+    live.send(Toy::Heartbeat(1)).await;
+    assert_eq!(acceptor.next().await, Arrival::Message(DIALLER, Toy::Heartbeat(1)));
 }
 
 #[tokio::test]
@@ -397,22 +406,25 @@ async fn a_cut_holds_messages_until_the_heal() {
     let (mut dialler, mut acceptor) = connected_pair(Some(file.clone())).await;
     std::fs::write(&file, serde_json::to_vec(&Cuts { muted: vec![DIALLER] }).unwrap()).unwrap();
 
-    // Beats get through until the file has been noticed.
+    // Heartbeats get through until the file has been noticed.
     let mut held = 0;
     loop {
-        acceptor.network.send(DIALLER, &Toy::Beat(held));
+        acceptor.network.send(DIALLER, &Toy::Heartbeat(held));
         match timeout(Duration::from_millis(500), dialler.next_beside(&mut acceptor)).await {
             Ok(_) => held += 1,
             Err(_) => break,
         }
         assert!(held < 5_000_000, "the cut never took effect");
     }
-    dialler.network.send(ACCEPTOR, &Toy::Beat(0));
-    assert_eq!(acceptor.next_beside(&mut dialler).await, Arrival::Message(DIALLER, Toy::Beat(0)));
+    dialler.network.send(ACCEPTOR, &Toy::Heartbeat(0));
+    assert_eq!(
+        acceptor.next_beside(&mut dialler).await,
+        Arrival::Message(DIALLER, Toy::Heartbeat(0))
+    );
 
     std::fs::remove_file(&file).unwrap();
     let released = dialler.next_beside(&mut acceptor).await;
-    assert_eq!(released, Arrival::Message(ACCEPTOR, Toy::Beat(held)));
+    assert_eq!(released, Arrival::Message(ACCEPTOR, Toy::Heartbeat(held)));
 }
 
 #[tokio::test]

@@ -72,7 +72,7 @@ fn hello() -> impl Strategy<Value = Hello> {
             any::<u8>().prop_map(|id| Peer::Witness(WitnessId(id))),
         ]
     };
-    (peer(), peer(), prop_oneof![Just(Lane::Beat), Just(Lane::Data)], any::<(u64, bool)>())
+    (peer(), peer(), prop_oneof![Just(Lane::Heartbeat), Just(Lane::Data)], any::<(u64, bool)>())
         .prop_map(|(from, to, lane, (id, compress))| Hello {
             from,
             to,
@@ -145,7 +145,7 @@ proptest! {
     fn a_hostile_message_costs_little_memory(body in hostile_body()) {
         let frame = [header(body.len() as u32, frame_checksum(&body)), body].concat();
         let allocated = allocation_counter::measure(|| {
-            for lane in [Lane::Beat, Lane::Data] {
+            for lane in [Lane::Heartbeat, Lane::Data] {
                 drop(decode::<Message>(lane, &frame, frame.len()));
             }
         });
@@ -190,7 +190,7 @@ fn noise_is_sent_as_it_is() {
 #[test]
 fn a_message_on_the_wrong_lane_is_refused() {
     let bytes = encode(&[Blob(Bytes::new())], 100, false);
-    assert_eq!(decode::<Blob>(Lane::Beat, &bytes, 100), (vec![], Err(FrameError::WrongLane)));
+    assert_eq!(decode::<Blob>(Lane::Heartbeat, &bytes, 100), (vec![], Err(FrameError::WrongLane)));
 }
 
 #[test]

@@ -10,7 +10,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::ids::{Lsn, NodeId};
-use twinsite_protocol::sabotage::{self, Bug};
+use twinsite_protocol::mutants::{self, Mutant};
 
 use crate::chain::Chain;
 use crate::checksum;
@@ -125,7 +125,7 @@ impl Saved {
     /// Prefers a copy that the superblock names or precedes, and then the later. A sequence number
     /// alone is not enough, because a copy from before the folder was restored or formatted may have
     /// a higher one.
-    /// A copy that another node wrote is as useless as a rotten one, since it holds that node's seats.
+    /// A copy that another node wrote is as useless as a rotten one, since it holds that node's placements.
     ///
     /// The other copy is replaced before it can be invalidated, even if it is bad: it may only have
     /// been unreadable for a while.
@@ -146,7 +146,7 @@ impl Saved {
         let mut own = decoded.filter(|(_, it)| it.mark.node == node);
         let rank =
             |mark: &Mark| (superblock.names(mark) || superblock.precedes(mark), mark.sequence);
-        let best = match sabotage::active(Bug::TrustFirstCheckpoint) {
+        let best = match mutants::active(Mutant::TrustFirstCheckpoint) {
             true => own.next(),
             false => own.max_by_key(|(_, it)| rank(&it.mark)),
         };

@@ -4,7 +4,7 @@
 //! A CRC cannot do that: it is linear, so all blocks that end in their own CRC have the same one.
 
 use twinsite_protocol::extent::BLOCK;
-use twinsite_protocol::sabotage::{self, Bug};
+use twinsite_protocol::mutants::{self, Mutant};
 use twox_hash::XxHash3_64;
 
 /// The width of a block's checksum, which is all the room that an entry of the index has for it.
@@ -23,7 +23,7 @@ pub(crate) fn extended(sum: u64, more: &[u8]) -> u64 {
 
 /// Guards a block of data, or a page of the index.
 pub(crate) fn of_block(block: &[u8; BLOCK as usize]) -> u64 {
-    if sabotage::active(Bug::LinearChecksum) {
+    if mutants::active(Mutant::LinearChecksum) {
         return crc_fast::crc32_iscsi(block).into();
     }
     XxHash3_64::oneshot(block) >> (u64::BITS - BLOCK_SUM_BITS)

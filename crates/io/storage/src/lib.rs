@@ -5,7 +5,7 @@
 //!
 //! - the [`Journal`] makes records durable, in batches, in a ring;
 //! - the [`Store`] holds the volumes, and gathers their changes in memory;
-//! - a [`Checkpoint`] writes those out and saves the ledger, which frees the journal behind it;
+//! - a [`Checkpoint`] writes those out and saves the durable state, which frees the journal behind it;
 //! - [`recover`] loads the last checkpoint and replays the journal over it.
 //!
 //! The [`Engine`] drives the same core on threads and real files.

@@ -14,8 +14,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_protocol::extent::BLOCK;
 use twinsite_protocol::ids::{Lsn, NodeId};
-use twinsite_protocol::node::{Ledger, Record};
-use twinsite_protocol::sabotage::{self, Bug};
+use twinsite_protocol::mutants::{self, Mutant};
+use twinsite_protocol::node::{DurableState, Record};
 use twinsite_protocol::store::Change;
 
 use crate::checkpoint::{Checkpoint, Saved};
@@ -26,9 +26,9 @@ use crate::marker::{self, Owner};
 use crate::store::{Snapshot, Store};
 
 /// All of it is durable.
-pub struct Recovered<L = Ledger> {
-    pub ledger: L,
-    /// The last record in the ledger.
+pub struct Recovered<L = DurableState> {
+    pub durable_state: L,
+    /// The last record in the durable state.
     pub last: Lsn,
     /// Whether durable records or a file of the store are gone, or may be. If so, the last record says so.
     pub damaged: bool,
@@ -46,7 +46,7 @@ pub trait Fold: Default + Serialize + DeserializeOwned {
     fn apply(&mut self, record: &Self::Record, changes: &mut Vec<Change>);
 }
 
-impl Fold for Ledger {
+impl Fold for DurableState {
     type Record = Record;
 
     fn damaged() -> Record {
@@ -54,7 +54,7 @@ impl Fold for Ledger {
     }
 
     fn apply(&mut self, record: &Record, changes: &mut Vec<Change>) {
-        Ledger::apply(self, record, changes);
+        DurableState::apply(self, record, changes);
     }
 }
 
@@ -91,7 +91,7 @@ pub fn recover(
     recover_as(disk, geometry, node, seed)
 }
 
-/// [`recover`] for any kind of ledger.
+/// [`recover`] for any kind of durable state.
 pub fn recover_as<L: Fold>(
     disk: &mut impl Disk,
     geometry: Geometry,
@@ -114,7 +114,7 @@ pub fn recover_as<L: Fold>(
 
     let superblock = Superblock::read(disk)?;
     let Saved { mark, snapshot, state, chain } = Saved::load(disk, &superblock, node)?;
-    let mut ledger: L = postcard::from_bytes(&state)
+    let mut durable_state: L = postcard::from_bytes(&state)
         .map_err(|reason| OpenError::Undecodable { lsn: mark.lsn, reason })?;
     let short_files = snapshot.short_files(disk)?;
     let mut store = Store::restore(snapshot, chain);
@@ -122,14 +122,14 @@ pub fn recover_as<L: Fold>(
     while let Some((lsn, encoded)) = replay.next_record(disk)? {
         let record = postcard::from_bytes(&encoded);
         let record = record.map_err(|reason| OpenError::Undecodable { lsn, reason })?;
-        apply(&record, &mut ledger, &mut store);
+        apply(&record, &mut durable_state, &mut store);
     }
-    let unchecked = [Bug::IgnoreSuperblock, Bug::TrustFirstCheckpoint].map(sabotage::active);
+    let unchecked = [Mutant::IgnoreSuperblock, Mutant::TrustFirstCheckpoint].map(mutants::active);
     let damaged = !(superblock.names(&mark) || unchecked.contains(&true))
         || !short_files.is_empty()
         || replay.stopped_at_damage(disk, &superblock)?;
     if damaged {
-        apply(&L::damaged(), &mut ledger, &mut store);
+        apply(&L::damaged(), &mut durable_state, &mut store);
     }
     let last = Lsn(replay.last().0 + u64::from(damaged));
 
@@ -145,13 +145,13 @@ pub fn recover_as<L: Fold>(
         disk.sync(file)?;
     }
     let mark = mark.next_run(geometry, last, seed);
-    open_run(disk, mark, &mut store, &ledger)?;
-    Ok(Recovered { ledger, last, damaged, journal: Journal::start(disk, mark)?, store })
+    open_run(disk, mark, &mut store, &durable_state)?;
+    Ok(Recovered { durable_state, last, damaged, journal: Journal::start(disk, mark)?, store })
 }
 
-fn apply<L: Fold>(record: &L::Record, ledger: &mut L, store: &mut Store) {
+fn apply<L: Fold>(record: &L::Record, durable_state: &mut L, store: &mut Store) {
     let mut changes = Vec::new();
-    ledger.apply(record, &mut changes);
+    durable_state.apply(record, &mut changes);
     changes.into_iter().for_each(|change| store.apply(change));
 }
 
@@ -159,9 +159,9 @@ fn open_run(
     disk: &mut impl Disk,
     mark: Mark,
     store: &mut Store,
-    ledger: &impl Fold,
+    durable_state: &impl Fold,
 ) -> Result<(), DiskError> {
-    let state = postcard::to_stdvec(ledger).expect("a ledger can be encoded").into();
+    let state = postcard::to_stdvec(durable_state).expect("a durable state can be encoded").into();
     let mut checkpoint = Checkpoint::new(mark, store.begin_checkpoint(), state);
     checkpoint.save(disk)?;
     checkpoint.finish_store(store);

@@ -25,7 +25,7 @@ pub(crate) use self::wanted::WantedFences;
 use crate::gateway::Failure;
 use crate::ids::GatewayId;
 use crate::log::{Origin, View};
-use crate::sabotage::{self, Bug};
+use crate::mutants::{self, Mutant};
 
 /// Says on what authority a write is made. It is fixed when the host connects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,13 +104,13 @@ impl Fences {
         }
         // Only a log that has been promoted can lack a takeover that the manager has heard of.
         if let Some(takeover) = wanted.takeover_after(&self.policy)
-            && !sabotage::active(Bug::ForgetLostTakeover)
+            && !mutants::active(Mutant::ForgetLostTakeover)
         {
             self.sessions.fence_all_but(&takeover.spared);
             self.view_offset = self.view_offset.max(takeover.view().saturating_sub(view.number));
         }
         self.policy.merge(wanted);
-        if sabotage::active(Bug::ReviveAttachment) {
+        if mutants::active(Mutant::ReviveAttachment) {
             self.policy.revoked = wanted.revoked.clone();
         }
     }
@@ -118,13 +118,13 @@ impl Fences {
     /// The verdict on a write.
     pub(crate) fn check(&self, origin: Origin, token: FencingToken) -> Result<(), Fenced> {
         if token.attachment.is_some_and(|epoch| self.policy.revoked.contains(epoch))
-            && !sabotage::active(Bug::IgnoreRevocation)
+            && !mutants::active(Mutant::IgnoreRevocation)
         {
             return Err(Fenced::Detached);
         }
         match token.connection {
             Connection::Session(number) => self.sessions.check(SessionId::of(origin, number)),
-            Connection::Sessionless(_) if sabotage::active(Bug::SessionlessBypass) => Ok(()),
+            Connection::Sessionless(_) if mutants::active(Mutant::SessionlessBypass) => Ok(()),
             Connection::Sessionless(epoch) => self.check_sessionless(origin.gateway, epoch),
         }
     }
@@ -146,7 +146,7 @@ impl Fences {
         };
         if self.policy.writer() == Some(gateway)
             && (!self.sessions.has_any_replaced_by(gateway, rank)
-                || sabotage::active(Bug::SpareOlderSessions))
+                || mutants::active(Mutant::SpareOlderSessions))
         {
             return;
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{AccessEpoch, Fenced};
 use crate::ids::{GatewayId, Incarnation, newtype};
 use crate::log::Origin;
-use crate::sabotage::{self, Bug};
+use crate::mutants::{self, Mutant};
 
 pub(super) const SESSIONS_MAX: usize = 256;
 
@@ -113,8 +113,8 @@ impl Session {
     /// Whether a write of this `rank` through `gateway` fences it.
     fn is_replaced_by(&self, gateway: GatewayId, rank: Rank) -> bool {
         self.id.gateway != gateway
-            && (self.rank <= rank || sabotage::active(Bug::FenceNewerSessions))
-            && !sabotage::active(Bug::SpareFormerWriter)
+            && (self.rank <= rank || mutants::active(Mutant::FenceNewerSessions))
+            && !mutants::active(Mutant::SpareFormerWriter)
     }
 }
 
@@ -148,12 +148,12 @@ impl SessionTable {
         self.note_run(id);
         self.newest.0 += 1;
         let is_ours = |session: &Session| {
-            session.was_lost_by(id.gateway, host) && !sabotage::active(Bug::ForgetLostSessions)
+            session.was_lost_by(id.gateway, host) && !mutants::active(Mutant::ForgetLostSessions)
         };
         let is_barred = self.sessions.iter().any(|it| is_ours(it) && it.fenced.is_some());
         if !is_barred && let Some(lost) = self.sessions.iter_mut().find(|it| is_ours(it)) {
             (lost.id, lost.lost, lost.resumed) = (id, false, true);
-            if sabotage::active(Bug::RenewLostRank) {
+            if mutants::active(Mutant::RenewLostRank) {
                 lost.rank = self.newest;
             }
             return;

@@ -4,7 +4,7 @@ use super::sessions::GATEWAY_SESSIONS_MAX;
 use super::*;
 use crate::extent::{Content, Piece};
 use crate::ids::{Incarnation, VolumeId};
-use crate::log::{Entry, Log, RequestId, SessionUpdate, Settled, View, Write};
+use crate::log::{Applied, Entry, Log, RequestId, SessionUpdate, View, Write};
 
 const VOLUME: VolumeId = VolumeId(1);
 const A: usize = 0;
@@ -39,7 +39,7 @@ impl Scene {
 
     fn apply(&mut self, entry: Entry) -> Result<(), Failure> {
         self.log.append(entry);
-        if let Some(Settled::Refused(failure)) = self.log.settle_next() {
+        if let Some(Applied::Refused(failure)) = self.log.apply_next() {
             Err(failure)
         } else {
             Ok(())

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::FencePolicy;
 use crate::ids::VolumeId;
 use crate::layout::Layout;
-use crate::sabotage::{self, Bug};
+use crate::mutants::{self, Mutant};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct WantedFences(BTreeMap<VolumeId, FencePolicy>);
@@ -21,7 +21,7 @@ impl WantedFences {
     }
 
     pub(crate) fn follow(&mut self, layout: &Layout) {
-        if sabotage::active(Bug::ReviveAttachment) {
+        if mutants::active(Mutant::ReviveAttachment) {
             self.0.clear();
         }
         for (volume, policy) in &layout.fences {

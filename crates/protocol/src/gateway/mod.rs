@@ -26,17 +26,17 @@ pub use self::shard::LAST_CALL;
 use self::shard::{Links, Shard, Shortage, Turn};
 use self::shards::Shards;
 use crate::class::Class;
-use crate::dice::Dice;
+use crate::connections::{Change, Connections, Heard};
 use crate::extent::{Extent, Piece, Run};
 use crate::fence::{Fenced, FencingToken, SessionChange, SessionNumber};
 use crate::ids::{
     GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId, newtype,
 };
-use crate::layout::Seat;
-use crate::message::Note;
-use crate::session::{Change, Heard, Sessions};
+use crate::layout::Placement;
+use crate::message::GroupMessage;
+use crate::ready_queue::ReadyQueue;
+use crate::rng::Rng;
 use crate::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
-use crate::turns::Turns;
 use crate::{Effect, Event, Machine};
 
 /// Ample for reading what the kernel holds of a socket, behind which its close may be stuck.
@@ -103,7 +103,7 @@ pub enum Failure {
 pub enum GatewayInput {
     /// Where a group's copies are, vacating ones included. It comes before the group's first
     /// request, and again whenever they change.
-    Seats(GroupId, Vec<Seat>),
+    Placements(GroupId, Vec<Placement>),
     /// Answered by one [`GatewayOutput::Done`] within 10 seconds, less the time that it has waited
     /// already. The driver bounds how many are outstanding.
     Request(Tag, VolumeAddress, Command, Duration),
@@ -124,8 +124,8 @@ fn senders_of(id: ShardId, shard: &Shard) -> impl Iterator<Item = Sender> {
     shard.waiting_classes().map(move |class| (id, class))
 }
 
-fn seats_in(seats: &[Seat], shard: ShardIndex) -> Vec<Seat> {
-    seats.iter().copied().filter(|seat| seat.shard == shard).collect()
+fn placements_in(placements: &[Placement], shard: ShardIndex) -> Vec<Placement> {
+    placements.iter().copied().filter(|placement| placement.shard == shard).collect()
 }
 
 pub struct Gateway {
@@ -133,13 +133,13 @@ pub struct Gateway {
     last_event: Instant,
     waking_until: Instant,
     jobs: Jobs,
-    seats: BTreeMap<GroupId, Vec<Seat>>,
+    placements: BTreeMap<GroupId, Vec<Placement>>,
     shards: Shards,
     /// Those with requests outstanding, and those that may have something to send.
     busy: Rounds<ShardId>,
-    senders: Turns<Sender>,
+    senders: ReadyQueue<Sender>,
     /// Those that are not looked at again until a window has room for them.
-    crowded_out: BTreeMap<Shortage, Turns<Sender>>,
+    crowded_out: BTreeMap<Shortage, ReadyQueue<Sender>>,
 }
 
 impl Gateway {
@@ -148,10 +148,10 @@ impl Gateway {
     pub fn new(id: GatewayId, site: Site, seed: u64, now: Instant) -> Gateway {
         let links = Links {
             id,
-            incarnation: Incarnation(Dice::new(seed).narrow()),
+            incarnation: Incarnation(Rng::new(seed).narrow()),
             site,
             writes_from: now + with_drift(REQUEST_LIFE),
-            sessions: Sessions::new(now),
+            connections: Connections::new(now),
             windows: BTreeMap::new(),
         };
         Gateway {
@@ -159,10 +159,10 @@ impl Gateway {
             last_event: now,
             waking_until: now,
             jobs: Jobs::default(),
-            seats: BTreeMap::new(),
+            placements: BTreeMap::new(),
             shards: Shards::default(),
             busy: Rounds::default(),
-            senders: Turns::default(),
+            senders: ReadyQueue::default(),
             crowded_out: BTreeMap::new(),
         }
     }
@@ -187,12 +187,18 @@ impl Gateway {
         }
     }
 
-    fn handle_note(&mut self, now: Instant, node: NodeId, group: GroupId, note: Note) {
+    fn handle_message(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        group: GroupId,
+        message: GroupMessage,
+    ) {
         let mut shards = self.shards.of(group);
         let Some((id, shard)) = shards.find(|(_, shard)| shard.has_copy_on(node)) else { return };
-        match note {
-            Note::Route(route) => shard.reroute(now, node, Some(route)),
-            Note::Reply(request, reply) => {
+        match message {
+            GroupMessage::Route(route) => shard.reroute(now, node, Some(route)),
+            GroupMessage::Reply(request, reply) => {
                 shard.handle_reply(now, &mut self.links, &mut self.jobs, node, request, reply);
             }
             _ => return,
@@ -202,18 +208,23 @@ impl Gateway {
 
     fn handle_input(&mut self, now: Instant, input: GatewayInput) {
         match input {
-            GatewayInput::Seats(group, seats) => {
+            GatewayInput::Placements(group, placements) => {
                 for (id, shard) in self.shards.of(group) {
-                    shard.reseat(now, &mut self.links, seats_in(&seats, id.1));
+                    shard.set_placements(now, &mut self.links, placements_in(&placements, id.1));
                 }
-                self.seats.insert(group, seats);
+                self.placements.insert(group, placements);
             }
             GatewayInput::Request(tag, address, command, waited) => {
                 let id = (address.group, address.shard);
                 let shard = self.shards.get_or_insert_with(id, || {
-                    let seats = self.seats.get(&address.group).map_or(&[][..], Vec::as_slice);
+                    let placements =
+                        self.placements.get(&address.group).map_or(&[][..], Vec::as_slice);
                     let mut shard = Shard::new(now, address.group);
-                    shard.reseat(now, &mut self.links, seats_in(seats, address.shard));
+                    shard.set_placements(
+                        now,
+                        &mut self.links,
+                        placements_in(placements, address.shard),
+                    );
                     shard
                 });
                 for part in self.jobs.start(tag, command) {
@@ -257,17 +268,17 @@ impl Machine for Gateway {
             self.links.writes_from = self.links.writes_from.max(self.waking_until);
         }
         self.last_event = now;
-        let heard = self.links.sessions.handle(now, event);
-        for change in self.links.sessions.take_changes() {
+        let heard = self.links.connections.handle(now, event);
+        for change in self.links.connections.take_changes() {
             self.handle_change(now, change);
         }
         match heard {
-            Some(Heard::Note(Peer::Node(node), group, note)) => {
-                self.handle_note(now, node, group, note);
+            Some(Heard::Group(Peer::Node(node), group, message)) => {
+                self.handle_message(now, node, group, message);
             }
             Some(Heard::Tick) => self.handle_tick(now),
             Some(Heard::Local(input)) => self.handle_input(now, input),
-            Some(Heard::Note(..)) | None => {}
+            Some(Heard::Group(..)) | None => {}
         }
     }
 
@@ -282,11 +293,11 @@ impl Machine for Gateway {
                 }
             }
         }
-        self.links.sessions.flush(effects);
+        self.links.connections.flush(effects);
         effects.extend(self.jobs.take_answers().map(Effect::Local));
     }
 
     fn round_trip(&self, peer: Peer) -> Option<Duration> {
-        self.links.sessions.round_trip(peer)
+        self.links.connections.round_trip(peer)
     }
 }

@@ -6,11 +6,11 @@ use std::time::Duration;
 use super::job::{Jobs, Part};
 use super::{Command, Failure};
 use crate::class::Class;
+use crate::connections::Connections;
 use crate::ids::{GatewayId, GroupId, Incarnation, NodeId, Peer, Site, VolumeId};
-use crate::layout::Seat;
+use crate::layout::Placement;
 use crate::log::{Origin, RequestId, SessionUpdate, Write};
-use crate::message::{Note, PART_MAX, Reply, Request, Route};
-use crate::session::Sessions;
+use crate::message::{GroupMessage, PART_MAX, Reply, Request, Route};
 use crate::time::{Instant, REQUEST_LIFE, with_drift};
 use crate::window::{Window, cost};
 
@@ -40,7 +40,7 @@ pub(super) struct Links {
     pub(super) site: Site,
     /// No write is sent before this, after a start or a pause.
     pub(super) writes_from: Instant,
-    pub(super) sessions: Sessions,
+    pub(super) connections: Connections,
     pub(super) windows: BTreeMap<(NodeId, Class), Window>,
 }
 
@@ -132,24 +132,30 @@ impl Shard {
         }
     }
 
-    pub(super) fn reseat(&mut self, now: Instant, links: &mut Links, mut seats: Vec<Seat>) {
-        seats.sort_by_key(|seat| seat.site != links.site);
-        self.local_copies = seats.iter().filter(|seat| seat.site == links.site).count();
+    pub(super) fn set_placements(
+        &mut self,
+        now: Instant,
+        links: &mut Links,
+        mut placements: Vec<Placement>,
+    ) {
+        placements.sort_by_key(|placement| placement.site != links.site);
+        self.local_copies =
+            placements.iter().filter(|placement| placement.site == links.site).count();
         for (node, _) in self.routes.clone() {
-            if seats.iter().all(|seat| seat.node != node) {
+            if placements.iter().all(|placement| placement.node != node) {
                 self.lose(now, links, node);
-                links.sessions.release(now, Peer::Node(node));
+                links.connections.release(now, Peer::Node(node));
             }
         }
         let known: BTreeMap<_, _> = std::mem::take(&mut self.routes).into_iter().collect();
-        if seats.iter().all(|seat| !known.contains_key(&seat.node)) {
+        if placements.iter().all(|placement| !known.contains_key(&placement.node)) {
             // None of them has had a chance to open.
             self.routed_until = now;
         }
-        for Seat { node, .. } in seats {
+        for Placement { node, .. } in placements {
             self.routes.push((node, known.get(&node).copied().flatten()));
             if !known.contains_key(&node) {
-                links.sessions.dial(now, Peer::Node(node));
+                links.connections.dial(now, Peer::Node(node));
                 self.watch(links, node);
             }
         }
@@ -165,7 +171,11 @@ impl Shard {
 
     pub(super) fn watch(&self, links: &mut Links, node: NodeId) {
         if self.has_copy_on(node) {
-            links.sessions.send(Peer::Node(node), self.group, Note::Watch { site: links.site });
+            links.connections.send(
+                Peer::Node(node),
+                self.group,
+                GroupMessage::Watch { site: links.site },
+            );
         }
     }
 
@@ -206,15 +216,16 @@ impl Shard {
     }
 
     /// Whether waiting for a copy to open is pointless.
-    fn is_fenced(&self, now: Instant, sessions: &Sessions) -> bool {
+    fn is_fenced(&self, now: Instant, connections: &Connections) -> bool {
         let closed = |route: &Option<Route>| *route == Some(Route::Closed);
-        let gone = |peer| !sessions.is_up(peer) && now.since(sessions.silent_since(peer)) > SILENCE;
+        let gone =
+            |peer| !connections.is_up(peer) && now.since(connections.silent_since(peer)) > SILENCE;
         let refused = self.routes.iter().any(|(_, route)| closed(route))
             && self.routes.iter().all(|(node, route)| closed(route) || gone(Peer::Node(*node)));
         let reprieved =
             now < self.reprieved_until && self.routes.iter().all(|(_, route)| closed(route));
         (refused && !reprieved)
-            || now.since(self.routed_until.max(sessions.awake_since())) > NO_ROUTE
+            || now.since(self.routed_until.max(connections.awake_since())) > NO_ROUTE
     }
 
     /// The classes that have something to send.
@@ -231,7 +242,7 @@ impl Shard {
         jobs: &mut Jobs,
     ) -> Turn {
         let Some(target) = self.target() else {
-            if !self.unsent[class].is_empty() && self.is_fenced(now, &links.sessions) {
+            if !self.unsent[class].is_empty() && self.is_fenced(now, &links.connections) {
                 for id in std::mem::take(&mut self.unsent[class]) {
                     self.fail(now, jobs, id, Failure::Unavailable);
                 }
@@ -272,7 +283,7 @@ impl Shard {
             // It must have expired by its deadline, or its error would have to wait.
             let life = REQUEST_LIFE.min((pending.arrived + DEADLINE).since(now));
             pending.live_until = pending.live_until.max(now + with_drift(life));
-            links.sessions.peer_clock(Peer::Node(to)) + life
+            links.connections.peer_clock(Peer::Node(to)) + life
         };
         let request = match pending.part.command.clone() {
             Command::Read(extent) => Request::Read(volume, extent),
@@ -286,7 +297,7 @@ impl Shard {
                 expires: expiry(),
             },
         };
-        links.sessions.send(Peer::Node(to), self.group, Note::Request(id, request));
+        links.connections.send(Peer::Node(to), self.group, GroupMessage::Request(id, request));
         pending.flight = Some((to, now));
         links.window(to, pending.class()).take(pending.cost());
         pending.cost()

@@ -3,10 +3,10 @@
 use super::ShardId;
 use super::shard::Shard;
 use crate::ids::{GroupId, ShardIndex};
-use crate::tables::{FewMap, Map};
+use crate::tables::{Map, SmallMap};
 
 #[derive(Default)]
-pub(super) struct Shards(Map<GroupId, FewMap<ShardIndex, Shard, 1>>);
+pub(super) struct Shards(Map<GroupId, SmallMap<ShardIndex, Shard, 1>>);
 
 impl Shards {
     pub(super) fn get_mut(&mut self, (group, index): ShardId) -> Option<&mut Shard> {
@@ -32,7 +32,7 @@ impl Shards {
 
 fn with_ids(
     group: GroupId,
-    shards: &mut FewMap<ShardIndex, Shard, 1>,
+    shards: &mut SmallMap<ShardIndex, Shard, 1>,
 ) -> impl Iterator<Item = (ShardId, &mut Shard)> {
     shards.iter_mut().map(move |(index, shard)| ((group, index), shard))
 }

@@ -10,7 +10,7 @@ const GATEWAY: Peer = Peer::Gateway(GatewayId(0));
 /// What the nodes at the gateway's own site and at the other say, or `None` for a silent one.
 type Routes = [Option<Route>; 2];
 
-const IN_SYNC: Routes = [Some(Route::Open(Preference::Lead)), Some(Route::Closed)];
+const IN_SYNC: Routes = [Some(Route::Open(Preference::Leader)), Some(Route::Closed)];
 const REFUSED: Routes = [Some(Route::Closed), Some(Route::Closed)];
 const OWN_NODE_SILENT: Routes = [None, Some(Route::Closed)];
 const CUT_OFF: Routes = [Some(Route::Closed), None];
@@ -18,7 +18,7 @@ const CUT_OFF: Routes = [Some(Route::Closed), None];
 struct Scene {
     now: Instant,
     gateway: Gateway,
-    nodes: [Sessions; 2],
+    nodes: [Connections; 2],
     connected: [bool; 2],
     routes: Routes,
     answer: Option<Result<Outcome, Failure>>,
@@ -29,10 +29,10 @@ impl Scene {
     fn new(routes: Routes) -> Scene {
         let now = Instant(0);
         let mut gateway = Gateway::new(GatewayId(0), Site::A, 0, now);
-        let seat = |site, node| Seat { shard: ShardIndex(0), site, node: NodeId(node) };
-        let seats = vec![seat(Site::A, 0), seat(Site::B, 1)];
-        gateway.handle(now, Event::Local(GatewayInput::Seats(GROUP, seats)));
-        let nodes = [(); 2].map(|()| Sessions::new(now));
+        let placement = |site, node| Placement { shard: ShardIndex(0), site, node: NodeId(node) };
+        let placements = vec![placement(Site::A, 0), placement(Site::B, 1)];
+        gateway.handle(now, Event::Local(GatewayInput::Placements(GROUP, placements)));
+        let nodes = [(); 2].map(|()| Connections::new(now));
         let mut scene = Scene { now, gateway, nodes, connected: [false; 2], routes, answer: None };
         scene.read();
         scene.run(routes, 500);
@@ -63,15 +63,15 @@ impl Scene {
 
     fn tick_node(&mut self, node: usize) {
         let Some(route) = self.routes[node] else { return };
-        let (sessions, peer) = (&mut self.nodes[node], Peer::Node(NodeId(node as u32)));
-        sessions.handle::<()>(self.now, Event::Tick);
+        let (connections, peer) = (&mut self.nodes[node], Peer::Node(NodeId(node as u32)));
+        connections.handle::<()>(self.now, Event::Tick);
         if !std::mem::replace(&mut self.connected[node], true) {
-            sessions.handle::<()>(self.now, Event::Connected(GATEWAY));
+            connections.handle::<()>(self.now, Event::Connected(GATEWAY));
             self.gateway.handle(self.now, Event::Connected(peer));
         }
-        sessions.send(GATEWAY, GROUP, Note::Route(route));
+        connections.send(GATEWAY, GROUP, GroupMessage::Route(route));
         let mut effects = Vec::<Effect<()>>::new();
-        sessions.flush(&mut effects);
+        connections.flush(&mut effects);
         for effect in effects {
             if let Effect::Send(_, message) = effect {
                 self.gateway.handle(self.now, Event::Message(peer, message));
@@ -97,11 +97,11 @@ impl Scene {
 
     fn deliver(&mut self, node: usize, event: Event<()>) {
         if self.routes[node].is_some()
-            && let Some(Heard::Note(.., Note::Request(id, _))) =
+            && let Some(Heard::Group(.., GroupMessage::Request(id, _))) =
                 self.nodes[node].handle(self.now, event)
         {
             let reply = Reply::Done(Outcome::Read(Vec::new()));
-            self.nodes[node].send(GATEWAY, GROUP, Note::Reply(id, reply));
+            self.nodes[node].send(GATEWAY, GROUP, GroupMessage::Reply(id, reply));
         }
     }
 }

@@ -101,9 +101,9 @@ impl Acceptor {
 
     /// Whether `config` gives this empty copy a shard that has never had any contents.
     pub fn is_founded_by(&self, config: &Config) -> bool {
-        let seat = config.members.iter().find(|seat| seat.node == self.node);
+        let placement = config.members.iter().find(|placement| placement.node == self.node);
         let known = self.active_config.as_ref().filter(|_| self.image == Image::Blank);
-        known.zip(seat).is_some_and(|(known, seat)| !known.has_shard(seat.shard))
+        known.zip(placement).is_some_and(|(known, placement)| !known.has_shard(placement.shard))
     }
 
     pub fn apply(&mut self, step: &AcceptorStep) {

@@ -27,9 +27,9 @@ pub use self::quorum::Omissions;
 pub use self::rearrange::TargetLayout;
 use crate::config::{Config, ConfigId, LogPoint, Seal, Term};
 use crate::ids::{Incarnation, NodeId, newtype};
-use crate::layout::Seat;
+use crate::layout::Placement;
 use crate::log::Index;
-use crate::tables::Few;
+use crate::tables::SmallVec;
 
 newtype! {
     /// Counts a term's roll calls. A copy answers one after a write to its disk.
@@ -39,11 +39,11 @@ newtype! {
 /// A copy's durable position, as told to a witness.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
-    pub seat: Seat,
+    pub placement: Placement,
     pub incarnation: Incarnation,
     pub promised: Option<Term>,
     /// Whether its node knows of only one witness, or else this run has heard a witness decide and has
-    /// promised to no other since.
+    /// promised no other since.
     pub has_sole_witness: bool,
     pub active_config: Option<Config>,
     pub accepted: Option<Config>,
@@ -58,18 +58,18 @@ pub struct Report {
     pub sealed: Option<(Seal, LogPoint)>,
     pub answered: HealthCheck,
     /// Members of its shard that it cannot work with.
-    pub suspects: Few<NodeId>,
+    pub suspects: SmallVec<NodeId>,
     /// Whether it is connected to any of the group's copies at the other site. It finds that out only
     /// while it has suspects, or some site has only part of the group.
     pub reaches_other_site: bool,
     /// The run of each member that it last worked with.
-    pub met: Few<(NodeId, Incarnation)>,
+    pub met: SmallVec<(NodeId, Incarnation)>,
     /// Copies that it has all but caught up, or has sealed.
     pub joiners: Vec<(NodeId, Option<Seal>)>,
     /// Of a copy that it feeds at the absent site, if the group has several shards.
     pub backlog: Option<Backlog>,
     /// Whether its node is shutting down, and would like the others to go on without it.
-    pub departing: bool,
+    pub shutting_down: bool,
     /// Whether it is departing, and would leave no stale caches even if it took its site out.
     pub clean_exit: bool,
     pub target: Option<TargetLayout>,
@@ -118,7 +118,7 @@ impl Report {
 
     /// Whether it is staying, and reaches every member. Any other would only start a dispute.
     fn is_fully_connected(&self) -> bool {
-        self.suspects.is_empty() && !self.departing
+        self.suspects.is_empty() && !self.shutting_down
     }
 
     fn is_out(&self) -> bool {

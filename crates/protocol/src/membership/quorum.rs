@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use super::{Fitness, Report};
 use crate::config::Config;
 use crate::ids::{NodeId, ShardIndex, Site};
-use crate::layout::Seat;
-use crate::sabotage::{self, Bug};
-use crate::tables::Few;
+use crate::layout::Placement;
+use crate::mutants::{self, Mutant};
+use crate::tables::SmallVec;
 
 /// What a member knows about writes that were committed without every member of its shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,25 +20,28 @@ pub struct Omissions {
     /// writes. At most one member does at a time.
     pub may_be_omitted: bool,
     /// The members that it knows to have been omitted, and not to have caught up.
-    pub omitted: Few<NodeId>,
+    pub omitted: SmallVec<NodeId>,
     /// While it may be omitted, the peers that have connected to it since it last answered a health check. Such
     /// a peer may have accepted the proposal that followed the health check, and have come back on an old disk. It
     /// could then go on with the two members that the proposal removes.
-    pub reconnected: Few<NodeId>,
+    pub reconnected: SmallVec<NodeId>,
 }
 
 impl Omissions {
     /// Whether a member of `shard` that knows this may accept `next` as the successor of `base`. Two
     /// members that both accept have not omitted each other, so both have every acknowledged write.
     pub fn allow(&self, base: &Config, next: &Config, shard: ShardIndex) -> bool {
-        let kept = || base.members_of(shard).filter(|seat| next.has(seat.node));
-        let keeps_any_of = |nodes: &[NodeId]| kept().any(|seat| nodes.contains(&seat.node));
+        let kept = || base.members_of(shard).filter(|placement| next.has(placement.node));
+        let keeps_any_of =
+            |nodes: &[NodeId]| kept().any(|placement| nodes.contains(&placement.node));
         let keeps_enough = match kept().count() {
             ..2 => !self.may_be_omitted,
-            2 => !keeps_any_of(&self.reconnected) || sabotage::active(Bug::AcceptForgottenProposal),
+            2 => {
+                !keeps_any_of(&self.reconnected) || mutants::active(Mutant::AcceptForgottenProposal)
+            }
             _ => true,
         };
-        (keeps_enough && !keeps_any_of(&self.omitted)) || sabotage::active(Bug::KeepOmitted)
+        (keeps_enough && !keeps_any_of(&self.omitted)) || mutants::active(Mutant::KeepOmitted)
     }
 
     /// Whether `next` records each of these omissions for the copies that it removes. A promotion
@@ -54,7 +57,8 @@ impl Omissions {
 impl Config {
     /// Whether each site has two members of `shard`, so that any three of them span both sites.
     pub fn has_two_a_site(&self, shard: ShardIndex) -> bool {
-        let count = |site| self.members_of(shard).filter(|seat| seat.site == site).count();
+        let count =
+            |site| self.members_of(shard).filter(|placement| placement.site == site).count();
         Site::BOTH.into_iter().all(|site| count(site) >= 2)
     }
 
@@ -65,7 +69,7 @@ impl Config {
 
     pub(super) fn keeps_enough_of(&self, shard: ShardIndex, kept: impl Fn(NodeId) -> bool) -> bool {
         let needed = if self.has_two_a_site(shard) { 2 } else { 1 };
-        self.members_of(shard).filter(|seat| kept(seat.node)).count() >= needed
+        self.members_of(shard).filter(|placement| kept(placement.node)).count() >= needed
     }
 
     /// Whether the reports show that `kept` hold every acknowledged write. Each shard needs a trusted
@@ -73,17 +77,19 @@ impl Config {
     /// the word of a trusted member or of two others, since only one of those can have an old disk.
     pub(super) fn is_current_in<'a>(
         &self,
-        kept: &[Seat],
+        kept: &[Placement],
         report: impl Fn(NodeId) -> Option<&'a Report>,
     ) -> bool {
         self.members.iter().all(|member| {
             let kept = || kept.iter().filter(|it| it.shard == member.shard);
-            let reports = kept().filter_map(|seat| report(seat.node));
-            let trusted: Few<_, 4> = reports.filter(|it| it.fitness == Fitness::Trusted).collect();
+            let reports = kept().filter_map(|placement| report(placement.node));
+            let trusted: SmallVec<_, 4> =
+                reports.filter(|it| it.fitness == Fitness::Trusted).collect();
             let is_cleared_by_two = |node| {
-                let others = self.members_of(member.shard).filter(|seat| seat.node != node);
-                let reports = others.filter_map(|seat| report(seat.node));
-                let clearing: Few<_, 4> = reports
+                let others =
+                    self.members_of(member.shard).filter(|placement| placement.node != node);
+                let reports = others.filter_map(|placement| report(placement.node));
+                let clearing: SmallVec<_, 4> = reports
                     .filter(|it| !it.is_out() && !it.omissions.omitted.contains(&node))
                     .collect();
                 clearing.len() >= 2 && clearing.iter().any(|it| !it.damaged)
@@ -91,8 +97,8 @@ impl Config {
             trusted.len() >= 2
                 || trusted.iter().any(|report| {
                     !report.omissions.may_be_omitted
-                        || (kept().count() >= 2 && is_cleared_by_two(report.seat.node))
-                        || sabotage::active(Bug::KeepOmitted)
+                        || (kept().count() >= 2 && is_cleared_by_two(report.placement.node))
+                        || mutants::active(Mutant::KeepOmitted)
                 })
         })
     }

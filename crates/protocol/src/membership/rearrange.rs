@@ -5,57 +5,64 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
 use crate::ids::Site;
-use crate::layout::{Layout, Seat};
+use crate::layout::{Layout, Placement};
 use crate::status::Rule;
 
 /// A layout, as far as membership is concerned.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TargetLayout {
     prefer: Site,
-    seats: Vec<Seat>,
+    placements: Vec<Placement>,
 }
 
 impl TargetLayout {
     /// What `layout` asks for, unless admissions alone can turn `config` into it.
     pub fn unmet(layout: &Layout, config: &Config) -> Option<TargetLayout> {
         let met = layout.prefer == config.prefer
-            && config.members.iter().all(|seat| layout.seats.contains(seat))
-            && layout.seats.iter().all(|seat| config.has_shard(seat.shard));
-        (!met).then(|| TargetLayout { prefer: layout.prefer, seats: layout.seats.clone() })
+            && config.members.iter().all(|placement| layout.placements.contains(placement))
+            && layout.placements.iter().all(|placement| config.has_shard(placement.shard));
+        (!met)
+            .then(|| TargetLayout { prefer: layout.prefer, placements: layout.placements.clone() })
     }
 
-    /// The next step from `base`, if one can be taken. `founder` says whether the copy in a seat
+    /// The next step from `base`, if one can be taken. `founder` says whether the copy in a placement
     /// is at hand and empty.
     pub(super) fn next_step(
         &self,
         base: &Config,
-        founder: impl Fn(Seat) -> bool,
+        founder: impl Fn(Placement) -> bool,
     ) -> Option<(Config, Rule)> {
         let kept: Vec<_> =
             base.members.iter().copied().filter(|it| !self.spares(base, *it)).collect();
         if kept.len() < base.members.len() || self.prefer != base.prefer {
             let mut next = base.keeping(kept);
             next.prefer = self.prefer;
-            next.absent
-                .retain(|seat| self.seats.contains(seat) || base.fallback.contains(&seat.node));
+            next.absent.retain(|placement| {
+                self.placements.contains(placement) || base.fallback.contains(&placement.node)
+            });
             return Some((next, Rule::Rearranged));
         }
 
         // A site that is out could not be promoted if it lacked a shard, so both must be in.
         let new: Vec<_> =
-            self.seats.iter().copied().filter(|it| !base.has_shard(it.shard)).collect();
-        let twinned =
-            |seat: &Seat| new.iter().any(|it| it.shard == seat.shard && it.site != seat.site);
-        let ready = |seat: &Seat| twinned(seat) && !base.has(seat.node) && founder(*seat);
+            self.placements.iter().copied().filter(|it| !base.has_shard(it.shard)).collect();
+        let twinned = |placement: &Placement| {
+            new.iter().any(|it| it.shard == placement.shard && it.site != placement.site)
+        };
+        let ready = |placement: &Placement| {
+            twinned(placement) && !base.has(placement.node) && founder(*placement)
+        };
         (!new.is_empty() && base.exposed.is_empty() && new.iter().all(ready))
             .then(|| (base.keeping([&base.members[..], &new].concat()), Rule::NewShard))
     }
 
     /// Whether `member` is unwanted, and every copy that is wanted in its place is in.
-    fn spares(&self, base: &Config, member: Seat) -> bool {
-        let beside = |seat: &&Seat| (seat.shard, seat.site) == (member.shard, member.site);
-        let mut candidates = self.seats.iter().filter(beside).peekable();
-        !self.seats.contains(&member)
+    fn spares(&self, base: &Config, member: Placement) -> bool {
+        let beside = |placement: &&Placement| {
+            (placement.shard, placement.site) == (member.shard, member.site)
+        };
+        let mut candidates = self.placements.iter().filter(beside).peekable();
+        !self.placements.contains(&member)
             && candidates.peek().is_some()
             && candidates.all(|candidate| base.members.contains(candidate))
     }

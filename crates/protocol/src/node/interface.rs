@@ -29,11 +29,11 @@ pub enum NodeInput {
     Answer(QueryId, Answer),
     /// The journal is filling up. The node replies with one [`StoreOp::Checkpoint`].
     CheckpointDue,
-    /// Whether the disk is full or has been stuck for [`crate::time::DISK_PATIENCE`].
+    /// Whether the disk is full or has been stuck for [`crate::time::DISK_TIMEOUT`].
     DiskStalled(bool),
     /// The process is about to stop. The other copies take over without waiting out any lease:
-    /// see [`Node::has_departed`](super::Node::has_departed).
-    Depart,
+    /// see [`Node::has_handed_over`](super::Node::has_handed_over).
+    Shutdown,
     /// From the manager. It too is journaled.
     ResyncLimit(ResyncLimit),
     /// How many more bytes staging may take. Until it is told, the node assumes plenty.

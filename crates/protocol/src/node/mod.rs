@@ -1,82 +1,82 @@
 //! A storage node.
 //!
-//! Its durable state is the [`Ledger`], which changes only by [`Record`]s. Beside each copy in the
-//! ledger stands a volatile `Replica`, and all replicas share the `Host`: connections, journal and
-//! windows. Events only take note; [`Machine::poll`] then advances each replica that they touched,
+//! Its durable state is the [`DurableState`], which changes only by [`Record`]s. Beside each copy in the
+//! durable state stands a volatile `Replica`, and all replicas share the `Shared`: connections, journal and
+//! windows. Events only take message; [`Machine::poll`] then advances each replica that they touched,
 //! so that a batch of events costs one round of acknowledgements.
 
 mod damage;
-mod departure;
-mod host;
+mod durable_state;
 mod interface;
-mod ledger;
-mod mates;
 mod other_shards;
+mod peers;
 mod proposer_client;
 mod replica;
 mod resync;
+mod shared;
+mod shutdown;
 mod view;
 
 use std::time::Duration;
 
-use self::departure::Departure;
-use self::host::{Cx, Host};
+pub use self::durable_state::{DurableState, Record, Step};
 pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
-pub use self::ledger::{Ledger, Record, Step};
 use self::replica::Replica;
 pub use self::resync::{DirtyMap, GivenUp, Handover, MissedStep, StagingStep};
+use self::shared::{Cx, Shared};
+use self::shutdown::Shutdown;
+use crate::connections::{Change, Heard};
 use crate::ids::{GroupId, Lsn, Peer, VolumeId};
 use crate::layout::{Layout, ResyncLimit};
 use crate::machine::GROUPS_PER_POLL;
-use crate::message::{Note, Reply, ResyncNote, Route};
-use crate::sabotage::{self, Bug};
-use crate::session::{Change, Heard};
-use crate::status::{Changes, CopyState, CopyStatus, ResyncState};
+use crate::message::{GroupMessage, Reply, ResyncMessage, Route};
+use crate::mutants::{self, Mutant};
+use crate::status::{Changes, ReplicaState, ReplicaStatus, ResyncState};
 use crate::tables::{Map, Set};
 use crate::time::Instant;
 use crate::{Effect, Event, Machine};
 
-/// After a cut every group's alarm rings at once. Woken a wave at a time, the first groups are
+/// After a cut every group's timer rings at once. Woken a wave at a time, the first groups are
 /// serving while the witness decides the last, and what is under way stays in the caches.
-const ALARMS_PER_TICK: usize = 2048;
+const TIMERS_PER_TICK: usize = 2048;
 
 pub struct Node {
-    ledger: Ledger,
+    durable_state: DurableState,
     replicas: Map<GroupId, Box<Replica>>,
-    host: Host,
+    shared: Shared,
     /// The groups whose status may have changed.
     changed: Set<GroupId>,
     /// Once the node is shutting down.
-    departure: Option<Departure>,
+    shutdown: Option<Shutdown>,
 }
 
 impl Node {
-    /// Starts from a recovered ledger, all of which is durable, and the last record in it.
-    pub fn new(options: NodeOptions, ledger: Ledger, last: Lsn, now: Instant) -> Node {
-        let host = Host::new(&options, ledger.resync_limit, last, now);
+    /// Starts from a recovered durable state, all of which is durable, and the last record in it.
+    pub fn new(options: NodeOptions, durable_state: DurableState, last: Lsn, now: Instant) -> Node {
+        let shared = Shared::new(&options, durable_state.resync_limit, last, now);
         let mut node = Node {
-            ledger,
+            durable_state,
             replicas: Map::default(),
-            host,
+            shared,
             changed: Set::default(),
-            departure: None,
+            shutdown: None,
         };
         node.wake_all(now);
         node
     }
 
-    pub fn status(&self, now: Instant) -> Vec<CopyStatus> {
+    pub fn status(&self, now: Instant) -> Vec<ReplicaStatus> {
         self.replicas.keys().filter_map(|group| self.status_of(now, *group)).collect()
     }
 
     /// The statuses that may have changed since the last call, so that idle groups cost nothing.
-    pub fn take_changes(&mut self, now: Instant) -> Changes<CopyStatus> {
+    pub fn take_changes(&mut self, now: Instant) -> Changes<ReplicaStatus> {
         let mut changes = Changes::default();
         for group in std::mem::take(&mut self.changed) {
             let status = self.status_of(now, group);
             // These can change with nothing but time.
-            let restless = |it: &CopyStatus| {
-                matches!(it.state, CopyState::Waiting(_))
+            let restless = |it: &ReplicaStatus| {
+                matches!(it.state, ReplicaState::Waiting(_))
                     || it.resyncs.iter().any(|resync| resync.state != ResyncState::Away)
             };
             self.changed.extend(status.as_ref().filter(|it| restless(it)).map(|_| group));
@@ -85,34 +85,38 @@ impl Node {
         changes
     }
 
-    fn status_of(&self, now: Instant, group: GroupId) -> Option<CopyStatus> {
-        Some(self.replicas.get(&group)?.status(now, self.ledger.copy(group)?, &self.host))
+    fn status_of(&self, now: Instant, group: GroupId) -> Option<ReplicaStatus> {
+        Some(self.replicas.get(&group)?.status(
+            now,
+            self.durable_state.replica(group)?,
+            &self.shared,
+        ))
     }
 
-    /// After [`NodeInput::Depart`]: whether every group that can go on without this node does.
+    /// After [`NodeInput::Shutdown`]: whether every group that can go on without this node does.
     /// The driver waits for that only briefly, since the others may be departing too.
-    pub fn has_departed(&self) -> bool {
-        self.departure.as_ref().is_some_and(Departure::has_begun_all)
-            && !self.ledger.groups().any(|group| self.awaits_handover(group))
+    pub fn has_handed_over(&self) -> bool {
+        self.shutdown.as_ref().is_some_and(Shutdown::has_begun_all)
+            && !self.durable_state.groups().any(|group| self.awaits_handover(group))
     }
 
     fn awaits_handover(&self, group: GroupId) -> bool {
-        let both = self.replicas.get(&group).zip(self.ledger.copy(group));
-        both.is_some_and(|(replica, copy)| replica.awaits_handover(copy))
+        let both = self.replicas.get(&group).zip(self.durable_state.replica(group));
+        both.is_some_and(|(replica, durable)| replica.awaits_handover(durable))
     }
 
     /// Gives a copy its replica if it has none, and has the replica look at everything afresh.
     fn wake(&mut self, now: Instant, group: GroupId) {
-        if self.ledger.copy(group).is_some() && !self.replicas.contains_key(&group) {
+        if self.durable_state.replica(group).is_some() && !self.replicas.contains_key(&group) {
             self.replicas
-                .insert(group, Box::new(Replica::new(&mut self.host, self.departure.is_some())));
-            self.with(now, group, Replica::meet_mates);
+                .insert(group, Box::new(Replica::new(&mut self.shared, self.shutdown.is_some())));
+            self.with(now, group, Replica::meet_peers);
         }
-        self.touch(now, group, |replica, _| replica.stir());
+        self.touch(now, group, |replica, _| replica.request_reconcile());
     }
 
     fn wake_all(&mut self, now: Instant) {
-        for group in self.ledger.groups().collect::<Vec<_>>() {
+        for group in self.durable_state.groups().collect::<Vec<_>>() {
             self.wake(now, group);
         }
     }
@@ -123,80 +127,90 @@ impl Node {
         group: GroupId,
         act: impl FnOnce(&mut Replica, &mut Cx) -> T,
     ) -> Option<T> {
-        let (replica, copy) = (self.replicas.get_mut(&group)?, self.ledger.copy_mut(group)?);
+        let (replica, durable) =
+            (self.replicas.get_mut(&group)?, self.durable_state.replica_mut(group)?);
         self.changed.insert(group);
-        Some(act(replica, &mut Cx { now, group, copy, host: &mut self.host }))
+        Some(act(replica, &mut Cx { now, group, durable, shared: &mut self.shared }))
     }
 
     /// Acts on a replica, and has it advanced at the next poll.
     fn touch(&mut self, now: Instant, group: GroupId, act: impl FnOnce(&mut Replica, &mut Cx)) {
-        self.host.touched.push(group);
+        self.shared.touched.push(group);
         self.with(now, group, act);
     }
 
     fn record(&mut self, record: Record) {
         let mut changes = Vec::new();
-        self.ledger.apply(&record, &mut changes);
-        self.host.journal.append(record, &mut changes);
+        self.durable_state.apply(&record, &mut changes);
+        self.shared.journal.append(record, &mut changes);
     }
 
     fn handle_change(&mut self, now: Instant, change: Change) {
         match change {
             Change::Up(Peer::Gateway(_)) => {}
-            Change::Down(Peer::Gateway(gateway)) => self.host.clients.forget(gateway),
+            Change::Down(Peer::Gateway(gateway)) => self.shared.clients.forget(gateway),
             Change::Up(_) | Change::Down(_) => {
                 if let Change::Down(Peer::Node(node)) = change {
-                    self.host.resync.lose(node);
+                    self.shared.resync.lose(node);
                 }
                 for (group, replica) in &mut self.replicas {
-                    let copy = self.ledger.copy_mut(*group).expect("a replica without a copy");
-                    let mut cx = Cx { now, group: *group, copy, host: &mut self.host };
+                    let durable =
+                        self.durable_state.replica_mut(*group).expect("a replica without a copy");
+                    let mut cx = Cx { now, group: *group, durable, shared: &mut self.shared };
                     if replica.handle_change(&mut cx, change) {
                         self.changed.insert(*group);
-                        self.host.touched.push(*group);
+                        self.shared.touched.push(*group);
                     }
                 }
             }
         }
     }
 
-    fn handle_note(&mut self, now: Instant, peer: Peer, group: GroupId, note: Note) {
-        if matches!(&note, Note::Resync(_, note) if matches!(**note, ResyncNote::Chunk { .. })) {
-            self.host.sessions.send(peer, group, Note::Receipt);
+    fn handle_message(&mut self, now: Instant, peer: Peer, group: GroupId, message: GroupMessage) {
+        if matches!(&message, GroupMessage::Resync(_, message) if matches!(**message, ResyncMessage::Chunk { .. }))
+        {
+            self.shared.connections.send(peer, group, GroupMessage::Receipt);
         }
         let known = self.replicas.contains_key(&group);
-        match (peer, note) {
-            (Peer::Gateway(gateway), Note::Watch { site }) => {
-                self.host.clients.watch(group, gateway, site);
+        match (peer, message) {
+            (Peer::Gateway(gateway), GroupMessage::Watch { site }) => {
+                self.shared.clients.watch(group, gateway, site);
                 match known {
                     true => self.wake(now, group),
-                    false => self.host.announce_routes(group, |_| Route::Closed),
+                    false => self.shared.announce_routes(group, |_| Route::Closed),
                 }
             }
-            (Peer::Gateway(_), Note::Request(id, _)) if !known => {
-                self.host.sessions.send(peer, group, Note::Reply(id, Reply::Retry));
+            (Peer::Gateway(_), GroupMessage::Request(id, _)) if !known => {
+                self.shared.connections.send(peer, group, GroupMessage::Reply(id, Reply::Retry));
             }
-            (Peer::Node(_), Note::Probe) => self.host.sessions.send(peer, group, Note::Receipt),
-            (Peer::Node(node), Note::Receipt) => self.host.resync.handle_receipt(now, node),
-            (_, note) => self.touch(now, group, |replica, cx| replica.handle_note(cx, peer, note)),
+            (Peer::Node(_), GroupMessage::Probe) => {
+                self.shared.connections.send(peer, group, GroupMessage::Receipt)
+            }
+            (Peer::Node(node), GroupMessage::Receipt) => {
+                self.shared.resync.handle_receipt(now, node)
+            }
+            (_, message) => {
+                self.touch(now, group, |replica, cx| replica.handle_message(cx, peer, message))
+            }
         }
     }
 
     fn handle_tick(&mut self, now: Instant) {
-        let clock = |witness: &_| self.host.sessions.guess_peer_clock(now, Peer::Witness(*witness));
-        self.host.resync.keep_time(now, self.host.witnesses.iter().find_map(clock));
-        for _ in 0..ALARMS_PER_TICK {
-            let Some(group) = self.host.alarms.pop_due(now) else { break };
+        let clock =
+            |witness: &_| self.shared.connections.guess_peer_clock(now, Peer::Witness(*witness));
+        self.shared.resync.keep_time(now, self.shared.witnesses.iter().find_map(clock));
+        for _ in 0..TIMERS_PER_TICK {
+            let Some(group) = self.shared.timers.pop_due(now) else { break };
             self.wake(now, group);
         }
-        for group in self.host.freezer.call() {
+        for group in self.shared.freezer.call() {
             self.wake(now, group);
         }
-        if let Some(departure) = &mut self.departure {
-            departure.pass_over_stragglers(now);
+        if let Some(shutdown) = &mut self.shutdown {
+            shutdown.pass_over_stragglers(now);
         }
         // One step in each tick limits a node's background scrubs to 40 MiB/s in all.
-        if let Some(group) = self.host.scrubs.pop_due(now) {
+        if let Some(group) = self.shared.scrubs.pop_due(now) {
             self.with(now, group, Replica::scrub);
         }
     }
@@ -204,8 +218,8 @@ impl Node {
     fn handle_input(&mut self, now: Instant, input: NodeInput) {
         match input {
             NodeInput::Layout(layout) => match layout.check() {
-                Err(invalid) if !sabotage::active(Bug::FollowInvalidLayout) => {
-                    self.host.outputs.push(NodeOutput::Refused(layout.group, invalid.into()));
+                Err(invalid) if !mutants::active(Mutant::FollowInvalidLayout) => {
+                    self.shared.outputs.push(NodeOutput::Refused(layout.group, invalid.into()));
                 }
                 _ => self.follow(now, layout),
             },
@@ -214,35 +228,37 @@ impl Node {
                     Ok(()) => NodeOutput::GroupDeleted(group),
                     Err(refusal) => NodeOutput::Refused(group, refusal),
                 };
-                self.host.outputs.push(outcome);
+                self.shared.outputs.push(outcome);
             }
-            NodeInput::Synced(lsn) => self.host.handle_synced(lsn),
+            NodeInput::Synced(lsn) => self.shared.handle_synced(lsn),
             NodeInput::Answer(id, answer) => {
-                if let Some((group, purpose)) = self.host.queries.remove(&id) {
+                if let Some((group, purpose)) = self.shared.queries.remove(&id) {
                     self.touch(now, group, |replica, cx| {
                         replica.handle_answer(cx, purpose, answer)
                     });
                 }
             }
-            NodeInput::CheckpointDue => self.host.journal.checkpoint(self.ledger.snapshot()),
+            NodeInput::CheckpointDue => {
+                self.shared.journal.checkpoint(self.durable_state.snapshot())
+            }
             // Silence is the one failure that the others already know how to deal with.
-            NodeInput::DiskStalled(stalled) => self.host.sessions.withdraw(now, stalled),
+            NodeInput::DiskStalled(stalled) => self.shared.connections.withdraw(now, stalled),
             NodeInput::ResyncLimit(limit) => self.limit_resync(limit),
-            NodeInput::Depart => self.departure = Some(Departure::of(self.ledger.groups())),
-            NodeInput::FreeSpace(bytes) => self.host.room.free = bytes,
+            NodeInput::Shutdown => self.shutdown = Some(Shutdown::of(self.durable_state.groups())),
+            NodeInput::FreeSpace(bytes) => self.shared.room.free = bytes,
             NodeInput::NearlyFull(is) => {
-                if std::mem::replace(&mut self.host.nearly_full, is) != is {
+                if std::mem::replace(&mut self.shared.nearly_full, is) != is {
                     self.wake_all(now);
                 }
             }
             NodeInput::Full(is) => {
-                if std::mem::replace(&mut self.host.full, is) != is {
+                if std::mem::replace(&mut self.shared.full, is) != is {
                     self.wake_all(now);
                 }
             }
             NodeInput::GivenUpSaved(saved) => {
                 while let Some((_, group, attempt)) =
-                    self.host.giving_up.pop_front_if(|it| it.0 <= saved)
+                    self.shared.giving_up.pop_front_if(|it| it.0 <= saved)
                 {
                     self.touch(now, group, |replica, _| replica.handle_given_up_saved(attempt));
                 }
@@ -251,9 +267,9 @@ impl Node {
     }
 
     fn follow(&mut self, now: Instant, layout: Layout) {
-        if self.ledger.is_news(self.host.id, &layout) {
+        if self.durable_state.is_news(self.shared.id, &layout) {
             let group = layout.group;
-            self.record(Record::Layout(self.host.id, Box::new(layout)));
+            self.record(Record::Layout(self.shared.id, Box::new(layout)));
             self.wake(now, group);
             self.with(now, group, Replica::handle_layout);
         }
@@ -267,12 +283,12 @@ impl Node {
         group: GroupId,
         deleted: Vec<VolumeId>,
     ) -> Result<(), OrderRefused> {
-        let Some(copy) = self.ledger.copy(group) else { return Ok(()) };
+        let Some(durable) = self.durable_state.replica(group) else { return Ok(()) };
         let deleted = Set::from_iter(deleted);
-        let wanted = copy.layout.volumes.iter().map(|volume| &volume.id);
+        let wanted = durable.layout.volumes.iter().map(|volume| &volume.id);
         if let Some(live) =
-            copy.log.volumes().keys().chain(wanted).find(|id| !deleted.contains(*id))
-            && !sabotage::active(Bug::DeleteLiveGroup)
+            durable.log.volumes().keys().chain(wanted).find(|id| !deleted.contains(*id))
+            && !mutants::active(Mutant::DeleteLiveGroup)
         {
             return Err(OrderRefused::GroupNotEmpty(*live));
         }
@@ -285,34 +301,34 @@ impl Node {
     fn advance(&mut self, now: Instant, group: GroupId) {
         let redundant = self.with(now, group, |replica, cx| {
             replica.advance(cx);
-            replica.may_be_dropped(cx).then(|| cx.copy.layout.clone())
+            replica.may_be_dropped(cx).then(|| cx.durable.layout.clone())
         });
         if let Some(layout) = redundant.flatten() {
             self.with(now, group, Replica::dissolve);
             self.replicas.swap_remove(&group);
-            self.record(Record::DropCopy(group));
-            // It may have been given another seat in the same group.
+            self.record(Record::DropReplica(group));
+            // It may have been given another placement in the same group.
             self.follow(now, layout);
         }
-        let handed_over = self.departure.is_some() && !self.awaits_handover(group);
-        if let Some(departure) = self.departure.as_mut().filter(|_| handed_over) {
-            departure.finish(group);
+        let handed_over = self.shutdown.is_some() && !self.awaits_handover(group);
+        if let Some(shutdown) = self.shutdown.as_mut().filter(|_| handed_over) {
+            shutdown.finish(group);
         }
     }
 
     fn limit_resync(&mut self, limit: ResyncLimit) {
-        let before = self.ledger.resync_limit;
+        let before = self.durable_state.resync_limit;
         if limit != before {
             self.record(Record::ResyncLimit(limit));
-            self.host.resync.set_limit(limit);
+            self.shared.resync.set_limit(limit);
         }
         if limit.paused != before.paused {
-            self.replicas.keys().for_each(|group| self.host.touched.push(*group));
+            self.replicas.keys().for_each(|group| self.shared.touched.push(*group));
         }
     }
 
     fn handle_changes(&mut self, now: Instant) {
-        for change in self.host.sessions.take_changes() {
+        for change in self.shared.connections.take_changes() {
             self.handle_change(now, change);
         }
     }
@@ -323,10 +339,12 @@ impl Machine for Node {
     type Output = NodeOutput;
 
     fn handle(&mut self, now: Instant, event: Event<NodeInput>) {
-        let heard = self.host.sessions.handle(now, event);
+        let heard = self.shared.connections.handle(now, event);
         self.handle_changes(now);
         match heard {
-            Some(Heard::Note(peer, group, note)) => self.handle_note(now, peer, group, note),
+            Some(Heard::Group(peer, group, message)) => {
+                self.handle_message(now, peer, group, message)
+            }
             Some(Heard::Tick) => self.handle_tick(now),
             Some(Heard::Local(input)) => {
                 self.handle_input(now, input);
@@ -337,30 +355,30 @@ impl Machine for Node {
     }
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<NodeOutput>>) {
-        while let Some(group) = self.departure.as_mut().and_then(|it| it.begin_next(now)) {
-            self.touch(now, group, |replica, _| replica.depart());
+        while let Some(group) = self.shutdown.as_mut().and_then(|it| it.begin_next(now)) {
+            self.touch(now, group, |replica, _| replica.begin_shutdown());
         }
         for _ in 0..GROUPS_PER_POLL {
-            let Some(group) = self.host.touched.pop() else { break };
+            let Some(group) = self.shared.touched.pop() else { break };
             self.advance(now, group);
         }
-        while let Some((group, class)) = self.host.next_to_write(now) {
+        while let Some((group, class)) = self.shared.next_to_write(now) {
             self.with(now, group, |replica, cx| replica.admit_writes(cx, class));
         }
-        while let Some(group) = self.host.resync.next_turn(now) {
+        while let Some(group) = self.shared.resync.next_turn(now) {
             self.with(now, group, Replica::take_resync_turn);
         }
-        self.host.resync.send(now, &mut self.host.sessions);
-        self.host.sessions.flush(effects);
-        self.host.journal.flush(effects);
-        effects.extend(self.host.outputs.drain(..).map(Effect::Local));
+        self.shared.resync.send(now, &mut self.shared.connections);
+        self.shared.connections.flush(effects);
+        self.shared.journal.flush(effects);
+        effects.extend(self.shared.outputs.drain(..).map(Effect::Local));
     }
 
     fn has_backlog(&self) -> bool {
-        !self.host.touched.is_empty()
+        !self.shared.touched.is_empty()
     }
 
     fn round_trip(&self, peer: Peer) -> Option<Duration> {
-        self.host.sessions.round_trip(peer)
+        self.shared.connections.round_trip(peer)
     }
 }

@@ -3,42 +3,46 @@
 //! Shards have nothing to say to one another while one site has them all, so these
 //! connections are opened only when they are needed.
 
-use super::host::Cx;
+use super::shared::Cx;
 use crate::ids::{NodeId, Peer};
-use crate::layout::Seat;
-use crate::tables::Few;
+use crate::layout::Placement;
+use crate::tables::SmallVec;
 
 #[derive(Default)]
 pub(super) struct OtherShards {
-    seats: Few<Seat>,
+    placements: SmallVec<Placement>,
 }
 
 impl OtherShards {
     /// Connects to every copy of the other shards if that is `needed`, and otherwise to none. Of each
     /// pair the node with the lower id dials, so both must see the need.
     pub(super) fn connect(&mut self, cx: &mut Cx, needed: bool) {
-        let (me, config) = (cx.copy.seat, cx.copy.acceptor.active_config.as_ref());
-        let mut seats = Few::new();
+        let (me, config) = (cx.durable.placement, cx.durable.acceptor.active_config.as_ref());
+        let mut placements = SmallVec::new();
         if needed {
-            let all = config.iter().flat_map(|it| &it.members).chain(&cx.copy.layout.seats);
-            seats.extend(all.copied().filter(|it| it.shard != me.shard && it.node != me.node));
-            seats.sort();
-            seats.dedup();
+            let all = config.iter().flat_map(|it| &it.members).chain(&cx.durable.layout.placements);
+            placements.extend(all.copied().filter(|it| it.shard != me.shard && it.node != me.node));
+            placements.sort();
+            placements.dedup();
         }
-        for seat in seats.iter().filter(|it| it.node > me.node && !self.seats.contains(it)) {
-            cx.host.sessions.dial(cx.now, Peer::Node(seat.node));
+        for placement in
+            placements.iter().filter(|it| it.node > me.node && !self.placements.contains(it))
+        {
+            cx.shared.connections.dial(cx.now, Peer::Node(placement.node));
         }
-        for seat in self.seats.iter().filter(|it| it.node > me.node && !seats.contains(it)) {
-            cx.host.sessions.release(cx.now, Peer::Node(seat.node));
+        for placement in
+            self.placements.iter().filter(|it| it.node > me.node && !placements.contains(it))
+        {
+            cx.shared.connections.release(cx.now, Peer::Node(placement.node));
         }
-        self.seats = seats;
+        self.placements = placements;
     }
 
-    pub(super) fn seats(&self) -> impl Iterator<Item = Seat> {
-        self.seats.iter().copied()
+    pub(super) fn placements(&self) -> impl Iterator<Item = Placement> {
+        self.placements.iter().copied()
     }
 
     pub(super) fn has(&self, node: NodeId) -> bool {
-        self.seats.iter().any(|seat| seat.node == node)
+        self.placements.iter().any(|placement| placement.node == node)
     }
 }

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use super::host::Cx;
-use super::ledger::Step;
+use super::durable_state::Step;
+use super::shared::Cx;
 use crate::config::{Config, LogPoint, Term, Timeline};
 use crate::ids::{Lsn, NodeId, Peer, WitnessId};
 use crate::log::Index;
 use crate::membership::{AcceptorStep, Announcement, HealthCheck, Report};
-use crate::message::{Note, Progress};
+use crate::message::{GroupMessage, Progress};
 use crate::status::Exposure;
-use crate::tables::{Few, FewMap};
+use crate::tables::{SmallMap, SmallVec};
 use crate::time::Instant;
 
 /// How long our witness may be silent before we also turn to the others.
@@ -29,7 +29,7 @@ pub(super) struct ProposerClient {
     /// Whether this run knows that its configuration is the newest, from a witness that can decide or
     /// from all the other members.
     confirmed: bool,
-    /// Whether this run has heard a witness decide, and has promised to no other since.
+    /// Whether this run has heard a witness decide, and has promised no other since.
     witness_has_decided: bool,
     /// The furthest that a witness that can decide has said the log reached. It outlasts the connection.
     watermark: Option<(Timeline, Option<Index>)>,
@@ -41,10 +41,10 @@ pub(super) struct ProposerClient {
     /// What was committed at that health check.
     committed: LogPoint,
     /// The other copies of the shard that have connected since that health check.
-    reconnected: Few<NodeId>,
+    reconnected: SmallVec<NodeId>,
     /// A report speaks only of what is durable, so none goes out before this is.
     acceptor_lsn: Lsn,
-    reported: FewMap<WitnessId, Report, 1>,
+    reported: SmallMap<WitnessId, Report, 1>,
     progress: Option<Progress>,
     next_progress: Instant,
 }
@@ -60,9 +60,9 @@ impl ProposerClient {
             highest_term: None,
             answered: HealthCheck(0),
             committed: LogPoint::default(),
-            reconnected: Few::new(),
+            reconnected: SmallVec::new(),
             acceptor_lsn: Lsn(0),
-            reported: FewMap::default(),
+            reported: SmallMap::default(),
             progress: None,
             next_progress: Instant(0),
         }
@@ -95,7 +95,7 @@ impl ProposerClient {
 
     /// Whether no other witness can still be deciding with this copy's peers.
     pub(super) fn has_sole_witness(&self, cx: &Cx) -> bool {
-        self.witness_has_decided || cx.host.witnesses.len() == 1
+        self.witness_has_decided || cx.shared.witnesses.len() == 1
     }
 
     /// What the witnesses know of how far the log got in `timeline`, once one of them has spoken.
@@ -123,7 +123,7 @@ impl ProposerClient {
     pub(super) fn persist(&mut self, cx: &mut Cx, step: AcceptorStep) {
         if let AcceptorStep::Promise(term) = step {
             self.witness_has_decided &=
-                cx.copy.acceptor.promised.is_some_and(|last| last.witness == term.witness);
+                cx.durable.acceptor.promised.is_some_and(|last| last.witness == term.witness);
             (self.announcement, self.undecided_since, self.answered) = (None, None, HealthCheck(0));
             self.repeat_progress();
         }
@@ -148,14 +148,14 @@ impl ProposerClient {
         mut announcement: Announcement,
     ) -> Option<Config> {
         if let Some(config) = &mut announcement.active_config {
-            config.share_with(cx.copy.acceptor.active_config.as_ref());
-            config.share_with(cx.copy.acceptor.accepted.as_ref());
+            config.share_with(cx.durable.acceptor.active_config.as_ref());
+            config.share_with(cx.durable.acceptor.accepted.as_ref());
         }
         self.highest_term = self.highest_term.max(Some(announcement.term));
-        if let Some(promise) = cx.copy.acceptor.promise(&announcement) {
+        if let Some(promise) = cx.durable.acceptor.promise(&announcement) {
             self.persist(cx, promise);
         }
-        let promised = cx.copy.acceptor.promised.filter(|promised| promised.witness == from)?;
+        let promised = cx.durable.acceptor.promised.filter(|promised| promised.witness == from)?;
         self.announcement = Some(announcement).filter(|announcement| announcement.term == promised);
         let Announcement { decides, health_check, active_config, watermark, .. } =
             self.announcement.clone()?;
@@ -167,7 +167,7 @@ impl ProposerClient {
             self.answered = health_check;
             self.reconnected.clear();
             self.committed =
-                LogPoint { timeline: cx.copy.timeline, index: cx.copy.log.committed().index };
+                LogPoint { timeline: cx.durable.timeline, index: cx.durable.log.committed().index };
             self.probe(cx);
         }
         active_config
@@ -180,18 +180,21 @@ impl ProposerClient {
 
     /// Sends `report` wherever it is news.
     pub(super) fn report(&mut self, cx: &mut Cx, report: &Report) {
-        let own =
-            report.promised.map(|promised| promised.witness).or(cx.host.witnesses.first().copied());
-        let turning = cx.host.witnesses.len() > 1 && self.has_lost_faith(cx, own)
-            || own.is_some_and(|own| !cx.host.witnesses.contains(&own));
+        let own = report.promised.map(|promised| promised.witness).or(cx
+            .shared
+            .witnesses
+            .first()
+            .copied());
+        let turning = cx.shared.witnesses.len() > 1 && self.has_lost_faith(cx, own)
+            || own.is_some_and(|own| !cx.shared.witnesses.contains(&own));
         let successor = self.successor(cx);
-        for witness in &cx.host.witnesses {
+        for witness in &cx.shared.witnesses {
             let peer = Peer::Witness(*witness);
             let wanted = turning || [own, successor].contains(&Some(*witness));
-            let addressed = wanted && cx.host.sessions.is_up(peer);
+            let addressed = wanted && cx.shared.connections.is_up(peer);
             if addressed && self.reported.get(*witness) != Some(report) {
-                let note = Note::Report(cx.copy.layout.key, Box::new(report.clone()));
-                cx.host.sessions.send(peer, cx.group, note);
+                let message = GroupMessage::Report(cx.durable.layout.key, Box::new(report.clone()));
+                cx.shared.connections.send(peer, cx.group, message);
                 self.reported.insert(*witness, report.clone());
             }
         }
@@ -212,8 +215,8 @@ impl ProposerClient {
             return false;
         }
         let since = *self.undecided_since.get_or_insert(cx.now);
-        let silent_since = cx.host.sessions.silent_since(own);
-        (!cx.host.sessions.is_up(own) && cx.has_passed(silent_since + SILENCE))
+        let silent_since = cx.shared.connections.silent_since(own);
+        (!cx.shared.connections.is_up(own) && cx.has_passed(silent_since + SILENCE))
             || cx.has_passed(since + INDECISION)
     }
 
@@ -230,25 +233,25 @@ impl ProposerClient {
         let has_something_to_tell = trusted || at_risk != Exposure::default();
         let Some(config) = cx.membership().filter(|_| has_something_to_tell) else { return };
         let period = config
-            .exposure_of(cx.copy.seat.shard)
+            .exposure_of(cx.durable.placement.shard)
             .map_or(PROGRESS_PERIOD, |_| PROGRESS_PERIOD_EXPOSED);
-        let committed = trusted.then(|| cx.copy.log.committed().index);
+        let committed = trusted.then(|| cx.durable.log.committed().index);
         let progress = Progress { config: config.id, committed, at_risk };
         let urgent = self
             .progress
             .is_none_or(|last| last.config != config.id || last.committed.is_some() != trusted);
-        let news = urgent.then(|| Note::Active {
-            key: cx.copy.layout.key,
+        let news = urgent.then(|| GroupMessage::Active {
+            key: cx.durable.layout.key,
             config: config.clone(),
-            promised: cx.copy.acceptor.promised,
+            promised: cx.durable.acceptor.promised,
         });
         if self.progress != Some(progress) && (urgent || cx.has_passed(self.next_progress)) {
             // The first write after a change is worth telling of at once.
             self.next_progress = if urgent { cx.now } else { cx.now + period };
             self.progress = Some(progress);
-            for witness in &cx.host.witnesses {
-                for note in news.iter().cloned().chain([Note::Progress(progress)]) {
-                    cx.host.sessions.send(Peer::Witness(*witness), cx.group, note);
+            for witness in &cx.shared.witnesses {
+                for message in news.iter().cloned().chain([GroupMessage::Progress(progress)]) {
+                    cx.shared.connections.send(Peer::Witness(*witness), cx.group, message);
                 }
             }
         }

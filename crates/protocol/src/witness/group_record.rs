@@ -8,14 +8,14 @@ use crate::log::Index;
 use crate::membership::Proposer;
 use crate::message::Progress;
 use crate::status::Exposure;
-use crate::tables::FewMap;
+use crate::tables::SmallMap;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GroupRecord {
     active_config: Config,
     /// Whether this witness has decided for the group, or has only been told about it.
     has_decided: bool,
-    shards: FewMap<ShardIndex, ShardProgress, 1>,
+    shards: SmallMap<ShardIndex, ShardProgress, 1>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -45,7 +45,7 @@ impl GroupRecord {
         let mut group_record = GroupRecord {
             active_config: active_config.clone(),
             has_decided,
-            shards: FewMap::default(),
+            shards: SmallMap::default(),
         };
         old.into_iter().for_each(|old| group_record.inherit(old));
         Some(group_record)
@@ -101,6 +101,9 @@ impl GroupRecord {
     }
 
     fn shard_of(&self, node: NodeId) -> Option<ShardIndex> {
-        self.active_config.seats().find(|seat| seat.node == node).map(|seat| seat.shard)
+        self.active_config
+            .placements()
+            .find(|placement| placement.node == node)
+            .map(|placement| placement.shard)
     }
 }

@@ -11,20 +11,20 @@ use std::time::Duration;
 pub use self::group_record::GroupRecord;
 use self::saves::Saves;
 use self::state::GroupState;
-use crate::alarms::Alarms;
 use crate::config::Timeline;
-use crate::dice::Dice;
+use crate::connections::{Change, Connections, Heard};
 use crate::ids::{GroupId, NodeId, Peer, WitnessId, newtype};
 use crate::machine::GROUPS_PER_POLL;
 use crate::membership::{Fitness, Proposer, StepContext, Timeout};
 pub use crate::membership::{Promotion, PromotionRefused};
-use crate::message::Note;
-use crate::sabotage::{self, Bug};
-use crate::session::{Change, Heard, Sessions};
+use crate::message::GroupMessage;
+use crate::mutants::{self, Mutant};
+use crate::ready_queue::ReadyQueue;
+use crate::rng::Rng;
 use crate::status::{Arbitration, Changes, GroupStatus, Rule};
 use crate::tables::{Map, Set};
 use crate::time::{Instant, WallTime};
-use crate::turns::Turns;
+use crate::timers::Timers;
 use crate::{Effect, Event, Machine};
 
 /// While a save takes this long, no admission is begun, and groups whose announcements wait
@@ -61,14 +61,14 @@ pub enum WitnessOutput {
 
 pub struct Witness {
     id: WitnessId,
-    dice: Dice,
+    rng: Rng,
     wall: WallTime,
-    sessions: Sessions,
+    connections: Connections,
     groups: Map<GroupId, Box<GroupState>>,
     /// The groups whose status may have changed.
     changed: Set<GroupId>,
-    stirred: Turns<GroupId>,
-    alarms: Alarms,
+    pending: ReadyQueue<GroupId>,
+    timers: Timers,
     /// Groups whose progress has not been saved, and when it next will be.
     progressed: Set<GroupId>,
     next_progress_save: Instant,
@@ -87,13 +87,13 @@ impl Witness {
         let reopen = |(group, group_record)| (group, Box::new(GroupState::reopen(group_record)));
         Witness {
             id,
-            dice: Dice::new(seed),
+            rng: Rng::new(seed),
             wall: WallTime::default(),
-            sessions: Sessions::new(now),
+            connections: Connections::new(now),
             changed: group_records.iter().map(|(group, _)| *group).collect(),
             groups: group_records.into_iter().map(reopen).collect(),
-            stirred: Turns::default(),
-            alarms: Alarms::default(),
+            pending: ReadyQueue::default(),
+            timers: Timers::default(),
             progressed: Set::default(),
             next_progress_save: now,
             disk: Saves::default(),
@@ -117,12 +117,12 @@ impl Witness {
     fn status_of(&self, group: GroupId) -> Option<GroupStatus> {
         let state = self.groups.get(&group)?;
         let group_record = state.shown.as_ref().unwrap_or(&state.group_record).as_ref()?;
-        let members = group_record.active_config().members.iter().map(|seat| seat.node);
+        let members = group_record.active_config().members.iter().map(|placement| placement.node);
         Some(GroupStatus {
             group,
             config: group_record.active_config().clone(),
             waiting_for: state.proposer.waiting_for(),
-            heard: members.filter(|node| self.sessions.is_up(Peer::Node(*node))).collect(),
+            heard: members.filter(|node| self.connections.is_up(Peer::Node(*node))).collect(),
             at_risk: group_record.at_risk(),
             promoted_images: state.proposer.promoted_images(&|node| group_record.log_point(node)),
         })
@@ -136,32 +136,38 @@ impl Witness {
             if state.proposer.concerns(node) {
                 state.proposer.lose(node);
                 state.told.remove(node);
-                self.stirred.push(*group);
+                self.pending.push(*group);
             }
         }
     }
 
-    /// The driver has checked the note's [key](Note::group_key), so the group concerns `node`.
-    fn handle_note(&mut self, now: Instant, node: NodeId, group: GroupId, note: Note) {
-        match note {
-            Note::Report(_, report) => {
+    /// The driver has checked the message's [key](Note::group_key), so the group concerns `node`.
+    fn handle_message(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        group: GroupId,
+        message: GroupMessage,
+    ) {
+        match message {
+            GroupMessage::Report(_, report) => {
                 let state = self.groups.entry(group).or_default();
                 // It may not have known the group yet when it was last told, or have dropped its
-                // copy since. A new copy can have its promise from a mate before it first reports.
+                // copy since. A new copy can have its promise from a peer before it first reports.
                 if report.promised.is_none() || report.fitness == Fitness::Blank {
                     state.told.remove(node);
                 }
                 state.proposer.hear(node, *report);
-                self.stirred.push(group);
+                self.pending.push(group);
             }
-            Note::Active { config, promised, .. } => {
+            GroupMessage::Active { config, promised, .. } => {
                 let proposer = &mut self.groups.entry(group).or_default().proposer;
                 proposer.learn_config(&config);
                 proposer.learn_promise(node, promised);
                 self.save_group_record(now, group, None);
-                self.stirred.push(group);
+                self.pending.push(group);
             }
-            Note::Progress(progress) => {
+            GroupMessage::Progress(progress) => {
                 let noted =
                     self.groups.get_mut(&group).is_some_and(|state| state.note(node, progress));
                 if noted {
@@ -174,10 +180,10 @@ impl Witness {
     }
 
     fn handle_tick(&mut self, now: Instant) {
-        while let Some(group) = self.alarms.pop_due(now) {
-            self.stirred.push(group);
+        while let Some(group) = self.timers.pop_due(now) {
+            self.pending.push(group);
         }
-        let due = now >= self.next_progress_save && !sabotage::active(Bug::UnsavedProgress);
+        let due = now >= self.next_progress_save && !mutants::active(Mutant::UnsavedProgress);
         if due && self.disk.is_idle() {
             self.next_progress_save = now + SAVE_PERIOD;
             for group in std::mem::take(&mut self.progressed) {
@@ -192,10 +198,10 @@ impl Witness {
     }
 
     fn mind_disk(&mut self, now: Instant) {
-        let waited = |since: Instant| now.since(since.max(self.sessions.awake_since()));
+        let waited = |since: Instant| now.since(since.max(self.connections.awake_since()));
         let slow = self.disk.busy_since().is_some_and(|since| waited(since) > SLOW_SAVE);
         if std::mem::replace(&mut self.disk_is_slow, slow) != slow {
-            self.groups.keys().for_each(|group| self.stirred.push(*group));
+            self.groups.keys().for_each(|group| self.pending.push(*group));
         }
     }
 
@@ -203,7 +209,7 @@ impl Witness {
         match input {
             WitnessInput::Saved(saved) => {
                 for group in self.disk.handle_saved(now, saved) {
-                    self.stirred.push(group);
+                    self.pending.push(group);
                     if let Some(state) = self.groups.get_mut(&group).filter(|it| it.save <= saved) {
                         state.shown = None;
                     }
@@ -216,7 +222,7 @@ impl Witness {
                 let verdict = self.consider(group, Timeout::None, promote);
                 let verdict = verdict.unwrap_or(Err(PromotionRefused::UnknownGroup));
                 self.disk.outputs.push(WitnessOutput::Promotion(group, verdict));
-                self.stirred.push(group);
+                self.pending.push(group);
             }
             WitnessInput::DeleteGroup(group) => {
                 if self.groups.swap_remove(&group).is_some() {
@@ -233,8 +239,8 @@ impl Witness {
         timeout: Timeout,
         act: impl FnOnce(&mut Proposer, &StepContext) -> T,
     ) -> Option<T> {
-        let connected = &|node| self.sessions.is_up(Peer::Node(node));
-        let (witness, nonce, wall) = (self.id, self.dice.narrow(), self.wall);
+        let connected = &|node| self.connections.is_up(Peer::Node(node));
+        let (witness, nonce, wall) = (self.id, self.rng.narrow(), self.wall);
         let GroupState { proposer, group_record, .. } = &mut **self.groups.get_mut(&group)?;
         let watermarks = &|node| group_record.as_ref()?.log_point(node);
         Some(act(proposer, &StepContext { witness, nonce, wall, connected, watermarks, timeout }))
@@ -242,8 +248,8 @@ impl Witness {
 
     fn advance(&mut self, now: Instant, group: GroupId) -> Option<()> {
         self.groups.get_mut(&group)?.proposer.hold_admissions(self.disk_is_slow);
-        let timeout = self.groups.get(&group)?.timeout(now, self.sessions.awake_since());
-        if sabotage::active(Bug::JoinerClaims) {
+        let timeout = self.groups.get(&group)?.timeout(now, self.connections.awake_since());
+        if mutants::active(Mutant::JoinerClaims) {
             self.consider(group, timeout, |proposer, context| {
                 let survivor = proposer
                     .active_config()?
@@ -260,15 +266,15 @@ impl Witness {
         }
         let rule = self.consider(group, timeout, Proposer::step)?;
         let state = self.groups.get_mut(&group)?;
-        match state.time(now, self.sessions.awake_since()) {
-            Some(alarm) => self.alarms.set(group, alarm),
-            None => self.alarms.cancel(group),
+        match state.time(now, self.connections.awake_since()) {
+            Some(timer) => self.timers.set(group, timer),
+            None => self.timers.cancel(group),
         }
         self.save_group_record(now, group, rule);
         let state = self.groups.get_mut(&group)?;
         match state.shown {
-            None => state.announce(group, &mut self.sessions),
-            Some(_) if self.disk_is_slow => state.step_aside(group, &mut self.sessions),
+            None => state.announce(group, &mut self.connections),
+            Some(_) if self.disk_is_slow => state.step_aside(group, &mut self.connections),
             Some(_) => {}
         }
         Some(())
@@ -297,35 +303,35 @@ impl Machine for Witness {
     type Output = WitnessOutput;
 
     fn handle(&mut self, now: Instant, event: Event<WitnessInput>) {
-        let heard = self.sessions.handle(now, event);
-        for change in self.sessions.take_changes() {
+        let heard = self.connections.handle(now, event);
+        for change in self.connections.take_changes() {
             self.handle_change(change);
         }
         match heard {
-            Some(Heard::Note(Peer::Node(node), group, note)) => {
-                self.handle_note(now, node, group, note)
+            Some(Heard::Group(Peer::Node(node), group, message)) => {
+                self.handle_message(now, node, group, message)
             }
             Some(Heard::Tick) => self.handle_tick(now),
             Some(Heard::Local(input)) => self.handle_input(now, input),
-            Some(Heard::Note(..)) | None => {}
+            Some(Heard::Group(..)) | None => {}
         }
     }
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<WitnessOutput>>) {
         for _ in 0..GROUPS_PER_POLL {
-            let Some(group) = self.stirred.pop() else { break };
+            let Some(group) = self.pending.pop() else { break };
             self.advance(now, group);
             self.changed.insert(group);
         }
         effects.extend(self.disk.outputs.drain(..).map(Effect::Local));
-        self.sessions.flush(effects);
+        self.connections.flush(effects);
     }
 
     fn has_backlog(&self) -> bool {
-        !self.stirred.is_empty()
+        !self.pending.is_empty()
     }
 
     fn round_trip(&self, peer: Peer) -> Option<Duration> {
-        self.sessions.round_trip(peer)
+        self.connections.round_trip(peer)
     }
 }

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use super::{GroupRecord, SaveId};
 use crate::config::Term;
+use crate::connections::Connections;
 use crate::ids::{GroupId, NodeId, Peer};
 use crate::membership::{Announcement, HealthCheck, Proposer, Timeout};
-use crate::message::{Note, Progress};
-use crate::session::Sessions;
-use crate::tables::FewMap;
+use crate::message::{GroupMessage, Progress};
+use crate::tables::SmallMap;
 use crate::time::Instant;
 
 /// How long the preferred site has to answer a health check once the other has complained of it.
@@ -29,7 +29,7 @@ pub(super) struct GroupState {
     /// The health check or proposal that is being timed, and when it began.
     timed: Option<((Term, HealthCheck, u32), Instant)>,
     /// The last announcement sent on each open connection.
-    pub(super) told: FewMap<NodeId, Announcement>,
+    pub(super) told: SmallMap<NodeId, Announcement>,
 }
 
 impl GroupState {
@@ -71,20 +71,24 @@ impl GroupState {
         let since = self.waiting_since(awake_since).unwrap_or(now);
         self.timed = self.proposer.awaited().map(|awaited| (awaited, since));
         self.timed?;
-        [since + HEAD_START, since + PATIENCE].into_iter().find(|alarm| *alarm > now)
+        [since + HEAD_START, since + PATIENCE].into_iter().find(|timer| *timer > now)
     }
 
     /// The announcement that is due cannot be saved, so the members had better try a standby.
-    pub(super) fn step_aside(&mut self, group: GroupId, sessions: &mut Sessions) {
+    pub(super) fn step_aside(&mut self, group: GroupId, connections: &mut Connections) {
         for (node, told) in self.told.iter_mut().filter(|(_, told)| told.decides) {
             told.decides = false;
-            sessions.revoke(Peer::Node(node), group, Note::Announcement(Box::new(told.clone())));
+            connections.revoke(
+                Peer::Node(node),
+                group,
+                GroupMessage::Announcement(Box::new(told.clone())),
+            );
         }
     }
 
-    pub(super) fn announce(&mut self, group: GroupId, sessions: &mut Sessions) {
+    pub(super) fn announce(&mut self, group: GroupId, connections: &mut Connections) {
         for node in self.proposer.audience() {
-            let connected = &|node| sessions.is_up(Peer::Node(node));
+            let connected = &|node| connections.is_up(Peer::Node(node));
             let announcement =
                 self.proposer.announcement(node, connected).filter(|_| connected(node));
             let Some(announcement) =
@@ -95,7 +99,11 @@ impl GroupState {
             let watermark =
                 self.group_record.as_ref().and_then(|group_record| group_record.watermark(node));
             let vouched = Announcement { watermark, ..announcement.clone() };
-            sessions.revoke(Peer::Node(node), group, Note::Announcement(Box::new(vouched)));
+            connections.revoke(
+                Peer::Node(node),
+                group,
+                GroupMessage::Announcement(Box::new(vouched)),
+            );
             self.told.insert(node, announcement);
         }
     }

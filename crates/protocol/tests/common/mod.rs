@@ -1,7 +1,7 @@
 //! For the tests that drive machines by hand.
 
 use twinsite_protocol::ids::{GroupId, NodeId, ShardIndex, Site};
-use twinsite_protocol::layout::{Layout, Resume, Seat, WhenStale};
+use twinsite_protocol::layout::{Layout, Placement, Resume, WhenStale};
 use twinsite_protocol::time::Instant;
 use twinsite_protocol::{Effect, Event, Machine};
 
@@ -15,7 +15,7 @@ pub(crate) fn poll<M: Machine>(machine: &mut M, now: Instant) -> Vec<Effect<M::O
 
 /// Of group 0, which has yet to be founded, with node 0 at site a and node 1 at site b.
 pub(crate) fn layout() -> Layout {
-    let seat = |site, node| Seat { shard: ShardIndex(0), site, node: NodeId(node) };
+    let placement = |site, node| Placement { shard: ShardIndex(0), site, node: NodeId(node) };
     Layout {
         group: GroupId(0),
         key: Default::default(),
@@ -23,7 +23,7 @@ pub(crate) fn layout() -> Layout {
         prefer: Site::A,
         when_stale: WhenStale::Forward,
         resume: Resume::Auto,
-        seats: vec![seat(Site::A, 0), seat(Site::B, 1)],
+        placements: vec![placement(Site::A, 0), placement(Site::B, 1)],
         vacating: Vec::new(),
         founded: false,
         volumes: Vec::new(),

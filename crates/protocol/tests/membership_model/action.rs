@@ -48,7 +48,7 @@ pub(crate) enum Action {
         disk: WitnessDisk,
         higher_nonce: bool,
     },
-    Standing {
+    PeerStatus {
         from: NodeId,
         to: NodeId,
     },
@@ -72,7 +72,7 @@ pub(crate) enum Action {
         omits: Option<NodeId>,
     },
     /// It asks the others to go on without it.
-    Depart(NodeId),
+    Shutdown(NodeId),
     BackUp(NodeId),
     /// As if the node had been backed up so many changes ago. Only a random walk does this.
     Recall(NodeId, u8),
@@ -107,7 +107,7 @@ pub(crate) enum WitnessDisk {
 }
 
 pub(crate) fn all(scenario: &Scenario) -> Vec<Action> {
-    let nodes: Vec<_> = scenario.seats().iter().map(|seat| seat.node).collect();
+    let nodes: Vec<_> = scenario.placements().iter().map(|placement| placement.node).collect();
     let mut actions = vec![Action::Write { omits: None }];
     if nodes.len() == NODES_MAX {
         actions.extend([false, true].map(|may_omit| Action::SetQuorum { may_omit }));
@@ -149,7 +149,7 @@ fn between(node: NodeId, witness: WitnessId, nodes: &[NodeId]) -> Vec<Action> {
         let report = |pace| Action::Report { from: node, to: witness, suspects, pace };
         actions.extend([Pace::Prompt, Pace::Batched, Pace::Delayed].map(report));
     }
-    let seals = nodes.iter().filter(|mate| **mate != node).map(|mate| Sequel::Seal(*mate));
+    let seals = nodes.iter().filter(|peer| **peer != node).map(|peer| Sequel::Seal(*peer));
     let sequels = [Sequel::Nothing, Sequel::Accept].into_iter().chain(seals);
     actions.extend(sequels.map(|then| Action::Rule { from: witness, to: node, then }));
     actions
@@ -157,9 +157,9 @@ fn between(node: NodeId, witness: WitnessId, nodes: &[NodeId]) -> Vec<Action> {
 
 fn of_node(node: NodeId, nodes: &[NodeId]) -> Vec<Action> {
     let mut actions =
-        vec![Action::Trust(node), Action::Thaw(node), Action::Depart(node), Action::BackUp(node)];
-    let mates = nodes.iter().filter(|mate| **mate != node);
-    actions.extend(mates.map(|mate| Action::Standing { from: *mate, to: node }));
+        vec![Action::Trust(node), Action::Thaw(node), Action::Shutdown(node), Action::BackUp(node)];
+    let peers = nodes.iter().filter(|peer| **peer != node);
+    actions.extend(peers.map(|peer| Action::PeerStatus { from: *peer, to: node }));
     actions.extend([false, true].map(|resigns| Action::OpenView { with: node, resigns }));
     let disks = [NodeDisk::Intact, NodeDisk::Old, NodeDisk::Empty];
     actions.extend(disks.map(|disk| Action::RestartNode(node, disk)));

@@ -78,7 +78,7 @@ pub(crate) enum Landmark {
     UnderdogServes,
     /// A member has found out that its disk is too old.
     RollbackFound,
-    RollbackMended,
+    RollbackRepaired,
     /// Three members acknowledge a write without the fourth.
     Omission,
     Readmission,
@@ -121,7 +121,7 @@ pub(crate) fn landmarks(
         (Landmark::JoinerServes, wrote && joined(newest)),
         (Landmark::UnderdogServes, wrote && !newest.has_site(newest.prefer)),
         (Landmark::RollbackFound, stale_member),
-        (Landmark::RollbackMended, matches!(action, Action::OpenView { resigns: false, .. })),
+        (Landmark::RollbackRepaired, matches!(action, Action::OpenView { resigns: false, .. })),
     ];
     let passed = others.into_iter().filter_map(|(landmark, passed)| passed.then_some(landmark));
     passed.chain(enacted.map(Landmark::Enacted))
@@ -134,5 +134,7 @@ fn has_rival_proposals(world: &World) -> bool {
         return false;
     };
     let proposals = first.proposal.as_ref().zip(second.proposal.as_ref());
-    proposals.is_some_and(|(ours, theirs)| ours.members.iter().all(|seat| !theirs.has(seat.node)))
+    proposals.is_some_and(|(ours, theirs)| {
+        ours.members.iter().all(|placement| !theirs.has(placement.node))
+    })
 }

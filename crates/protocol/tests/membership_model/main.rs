@@ -122,7 +122,7 @@ fn a_node_restarts() {
 #[test]
 fn a_node_hands_over() {
     is_safe(
-        Scenario::new(PAIR, 1, Serving, "terms=1 health_checks=1 proposals=2 seals=1 departures=2"),
+        Scenario::new(PAIR, 1, Serving, "terms=1 health_checks=1 proposals=2 seals=1 shutdowns=2"),
         &[Enacted(Handover), UnderdogServes],
     );
 }
@@ -144,7 +144,7 @@ fn a_node_returns_with_an_empty_disk() {
 fn a_node_returns_with_an_old_disk() {
     is_safe(
         Scenario::new(PAIR, 1, Serving, "terms=1 health_checks=2 proposals=2 seals=1 rollbacks=1"),
-        &[RollbackFound, RollbackMended, Enacted(Unfit), JoinerServes],
+        &[RollbackFound, RollbackRepaired, Enacted(Unfit), JoinerServes],
     );
 }
 
@@ -153,7 +153,7 @@ fn a_node_and_the_witness_both_lose_their_disks() {
     let bounds = "terms=2 health_checks=1 proposals=1 rollbacks=1 amnesias=1";
     is_safe(
         Scenario { spares_lone_member: true, ..Scenario::new(PAIR, 1, Serving, bounds) },
-        &[RollbackMended, Enacted(Inherited)],
+        &[RollbackRepaired, Enacted(Inherited)],
     );
 }
 
@@ -220,7 +220,7 @@ mod without_a_rule {
     #[test]
     #[cfg(debug_assertions)]
     fn a_term_decides_without_every_promise() {
-        let flaw = Flaw::Planted(twinsite_protocol::sabotage::Bug::SkipPromises);
+        let flaw = Flaw::Planted(twinsite_protocol::mutants::Mutant::SkipPromises);
         fails(with(flaw, 2, Serving, "terms=2 health_checks=1 proposals=1"), Violation::Fork);
     }
 
@@ -240,7 +240,7 @@ mod without_a_rule {
     }
 
     #[test]
-    fn a_source_admits_without_standing_still() {
+    fn a_source_admits_without_peer_status_still() {
         let bounds = "terms=1 health_checks=1 proposals=2 seals=1";
         fails(with(Flaw::AdmitAfterThaw, 1, Without(1), bounds), Violation::LostWrite);
     }

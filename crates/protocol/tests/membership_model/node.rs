@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use twinsite_protocol::config::{Config, Seal};
 use twinsite_protocol::ids::{Incarnation, NodeId};
-use twinsite_protocol::layout::Seat;
+use twinsite_protocol::layout::Placement;
 use twinsite_protocol::membership::{
     Acceptor, AcceptorStep, Announcement, Fitness, HealthCheck, Image, Omissions, Report,
 };
-use twinsite_protocol::sabotage::Bug;
+use twinsite_protocol::mutants::Mutant;
 
 use crate::scenario::{Flaw, Scenario};
 use crate::shared::{Shared, memo};
@@ -32,7 +32,7 @@ struct Disk {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Node {
-    seat: Seat,
+    placement: Placement,
     flaw: Option<Flaw>,
     has_standby: bool,
     watermark_lags: bool,
@@ -52,11 +52,11 @@ struct Run {
     confirmed: bool,
     witness_has_decided: bool,
     reconnected: BTreeSet<NodeId>,
-    /// The mates that it has heard while they had no proposal accepted.
+    /// The peers that it has heard while they had no proposal accepted.
     heard_unbound: BTreeSet<NodeId>,
     /// Whether a witness's watermark has shown that its log is too short.
     doubtful: bool,
-    departing: bool,
+    shutting_down: bool,
     answered: HealthCheck,
     met: BTreeMap<NodeId, Incarnation>,
     /// As a joiner: whether the seal on its disk dates from this run.
@@ -77,7 +77,7 @@ pub(crate) enum NodeDisk {
 pub(crate) enum Input {
     Announcement(Shared<Announcement>),
     Accept(Shared<Announcement>),
-    Standing(Shared<Node>),
+    PeerStatus(Shared<Node>),
     Doubt,
     Trust,
     /// All its peers have confirmed its configuration.
@@ -99,7 +99,7 @@ pub(crate) enum Input {
     Seal(Seal, bool),
     /// A write is acknowledged, with or without this copy.
     Write(bool),
-    Depart,
+    Shutdown,
     BackUp,
     KeepPastDisks,
     /// The disk that it had so many changes ago becomes its backup.
@@ -125,13 +125,13 @@ impl Run {
 }
 
 impl Node {
-    pub(crate) fn founder(seat: Seat, first: &Config, scenario: &Scenario) -> Node {
+    pub(crate) fn founder(placement: Placement, first: &Config, scenario: &Scenario) -> Node {
         Node {
-            seat,
+            placement,
             flaw: scenario.flaw,
             has_standby: scenario.witnesses > 1,
             watermark_lags: scenario.watermark_lags,
-            disk: Disk::new(Acceptor::founder(seat.node, first.clone())),
+            disk: Disk::new(Acceptor::founder(placement.node, first.clone())),
             backup: None,
             past: None,
             run: Run::new(Incarnation(0)),
@@ -139,7 +139,7 @@ impl Node {
     }
 
     pub(crate) fn id(&self) -> NodeId {
-        self.seat.node
+        self.placement.node
     }
 
     pub(crate) fn acceptor(&self) -> &Acceptor {
@@ -156,12 +156,13 @@ impl Node {
 
     /// Whether it would take part in a view of three.
     pub(crate) fn may_omit(&self) -> bool {
-        let has_four = self.stance().is_some_and(|config| config.has_two_a_site(self.seat.shard));
-        self.may_be_omitted() || (has_four && self.has(Flaw::Planted(Bug::OmitWithoutConsent)))
+        let has_four =
+            self.member_state().is_some_and(|config| config.has_two_a_site(self.placement.shard));
+        self.may_be_omitted() || (has_four && self.has(Flaw::Planted(Mutant::OmitWithoutConsent)))
     }
 
-    pub(crate) fn has_heard_unbound(&self, mate: NodeId) -> bool {
-        self.run.heard_unbound.contains(&mate)
+    pub(crate) fn has_heard_unbound(&self, peer: NodeId) -> bool {
+        self.run.heard_unbound.contains(&peer)
     }
 
     pub(crate) fn is_trusted(&self) -> bool {
@@ -184,18 +185,18 @@ impl Node {
         self.backup.as_ref().map(|disk| &disk.acceptor)
     }
 
-    pub(crate) fn has_met(&self, mate: &Node) -> bool {
-        mate.id() == self.id() || self.run.met.get(&mate.id()) == Some(&mate.run.incarnation)
+    pub(crate) fn has_met(&self, peer: &Node) -> bool {
+        peer.id() == self.id() || self.run.met.get(&peer.id()) == Some(&peer.run.incarnation)
     }
 
-    /// The configuration that it tells its mates it is a member of.
-    pub(crate) fn stance(&self) -> Option<&Config> {
+    /// The configuration that it tells its peers it is a member of.
+    pub(crate) fn member_state(&self) -> Option<&Config> {
         let confirmed = self.run.confirmed || self.has(Flaw::ServeUnconfirmed);
         self.acceptor().membership().filter(|_| confirmed)
     }
 
     pub(crate) fn is_member_of(&self, config: &Config) -> bool {
-        self.stance().is_some_and(|ours| ours.id == config.id)
+        self.member_state().is_some_and(|ours| ours.id == config.id)
     }
 
     pub(crate) fn is_out_of(&self, config: &Config) -> bool {
@@ -209,17 +210,17 @@ impl Node {
         self.is_member_of(config) && !changing && !self.is_frozen()
     }
 
-    /// Whether its log could end as late as that of `mate`.
-    pub(crate) fn may_match(&self, mate: &Node) -> bool {
-        self.is_complete() || !mate.is_complete()
+    /// Whether its log could end as late as that of `peer`.
+    pub(crate) fn may_match(&self, peer: &Node) -> bool {
+        self.is_complete() || !peer.is_complete()
     }
 
     /// The absent copies that it is fit to catch up.
     pub(crate) fn joiners(&self) -> impl Iterator<Item = NodeId> {
         let fit = self.is_trusted() && self.acceptor().accepted.is_none() && !self.may_be_omitted();
-        self.stance().filter(|_| fit).into_iter().flat_map(|config| {
-            let ours = |seat: &&Seat| config.source_of(**seat) == Some(self.id());
-            config.absent.iter().filter(ours).map(|seat| seat.node)
+        self.member_state().filter(|_| fit).into_iter().flat_map(|config| {
+            let ours = |placement: &&Placement| config.source_of(**placement) == Some(self.id());
+            config.absent.iter().filter(ours).map(|placement| placement.node)
         })
     }
 
@@ -249,9 +250,9 @@ impl Node {
     fn testify(&self, suspects: u8) -> Report {
         let Acceptor { promised, active_config, accepted, image, .. } = self.acceptor().clone();
         let members = self.acceptor().membership().into_iter().flat_map(|it| &it.members);
-        let mates = members.map(|seat| seat.node).filter(|node| *node != self.id());
+        let peers = members.map(|placement| placement.node).filter(|node| *node != self.id());
         Report {
-            seat: self.seat,
+            placement: self.placement,
             incarnation: self.run.incarnation,
             promised,
             active_config,
@@ -266,14 +267,14 @@ impl Node {
             log_point: Default::default(),
             sealed: None,
             answered: self.run.answered,
-            suspects: mates.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),
+            suspects: peers.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),
             has_sole_witness: self.run.witness_has_decided || !self.has_standby,
             omissions: self.omissions(),
             reaches_other_site: false,
-            met: mates.filter_map(|node| Some((node, *self.run.met.get(&node)?))).collect(),
+            met: peers.filter_map(|node| Some((node, *self.run.met.get(&node)?))).collect(),
             joiners: self.joiners().map(|it| (it, self.run.seals.get(&it).copied())).collect(),
             backlog: None,
-            departing: self.run.departing,
+            shutting_down: self.run.shutting_down,
             clean_exit: false,
             target: None,
         }
@@ -284,13 +285,13 @@ impl Node {
         match input {
             Input::Announcement(announcement) => self.hear_announcement(announcement),
             Input::Accept(announcement) => self.follow_proposal(announcement),
-            Input::Standing(mate) => self.hear_standing(mate),
+            Input::PeerStatus(peer) => self.hear_peer_status(peer),
             Input::Doubt => self.run.doubtful = !self.watermark_lags,
             Input::Trust => self.run.trusted = true,
             Input::Confirm => self.run.confirmed = true,
-            Input::Reconnected(mate) => _ = self.run.reconnected.insert(*mate),
-            Input::HeardUnbound(mate) => _ = self.run.heard_unbound.insert(*mate),
-            Input::CatchUp(mate) => self.take_log_of(mate),
+            Input::Reconnected(peer) => _ = self.run.reconnected.insert(*peer),
+            Input::HeardUnbound(peer) => _ = self.run.heard_unbound.insert(*peer),
+            Input::CatchUp(peer) => self.take_log_of(peer),
             Input::Readmit(source) => {
                 self.persist(AcceptorStep::Readmit);
                 self.take_log_of(source);
@@ -312,7 +313,7 @@ impl Node {
                 let old_disks = self.backup.iter_mut().chain(self.past.iter_mut().flatten());
                 old_disks.for_each(|disk| disk.miss_write(false));
             }
-            Input::Depart => self.run.departing = true,
+            Input::Shutdown => self.run.shutting_down = true,
             Input::BackUp => self.backup = Some(self.disk.clone()),
             Input::KeepPastDisks => self.past = Some(Vec::new()),
             Input::Recall(age) => {
@@ -329,10 +330,10 @@ impl Node {
         }
     }
 
-    fn take_log_of(&mut self, mate: &Node) {
+    fn take_log_of(&mut self, peer: &Node) {
         (self.disk.complete, self.disk.may_be_omitted) =
-            (mate.is_complete(), mate.may_be_omitted());
-        self.disk.omitted.extend(mate.disk.omitted.iter().filter(|it| **it != self.seat.node));
+            (peer.is_complete(), peer.may_be_omitted());
+        self.disk.omitted.extend(peer.disk.omitted.iter().filter(|it| **it != self.placement.node));
     }
 
     fn persist(&mut self, step: AcceptorStep) {
@@ -360,7 +361,7 @@ impl Node {
             self.run.confirmed |= announcement.decides;
             // Only a term that may miss a member asks about this.
             let has_four =
-                announcement.active_config.as_ref().is_some_and(|it| it.seats().count() == 4);
+                announcement.active_config.as_ref().is_some_and(|it| it.placements().count() == 4);
             self.run.witness_has_decided |= announcement.decides && has_four;
             if announcement.health_check > self.run.answered {
                 self.run.answered = announcement.health_check;
@@ -383,7 +384,7 @@ impl Node {
         }
         self.persist(step);
         self.disk.omitted.clear();
-        self.disk.may_be_omitted &= config.has_two_a_site(self.seat.shard) && !admitted;
+        self.disk.may_be_omitted &= config.has_two_a_site(self.placement.shard) && !admitted;
     }
 
     /// As `Replica::follow_proposal`.
@@ -393,36 +394,39 @@ impl Node {
             return;
         };
         let stood_still = (base.absent.iter())
-            .filter(|seat| proposal.has(seat.node) && base.source_of(**seat) == Some(self.id()))
-            .all(|seat| {
-                self.run.seals.get(&seat.node).copied() == proposal.admission_of(seat.node)
+            .filter(|placement| {
+                proposal.has(placement.node) && base.source_of(**placement) == Some(self.id())
+            })
+            .all(|placement| {
+                self.run.seals.get(&placement.node).copied()
+                    == proposal.admission_of(placement.node)
             });
-        let is_allowed = self.omissions().allow(base, proposal, self.seat.shard);
+        let is_allowed = self.omissions().allow(base, proposal, self.placement.shard);
         if is_allowed && (stood_still || self.has(Flaw::AdmitAfterThaw)) {
             self.persist(AcceptorStep::Accept(proposal.clone()));
         }
     }
 
-    /// As `Replica::handle_standing`, `forget_omissions`, and `seek_trust` when one mate is enough.
-    fn hear_standing(&mut self, mate: &Node) {
-        mate.acceptor().active_config.iter().for_each(|config| self.learn(config));
+    /// As `Replica::handle_peer_status`, `forget_omissions`, and `seek_trust` when one peer is enough.
+    fn hear_peer_status(&mut self, peer: &Node) {
+        peer.acceptor().active_config.iter().for_each(|config| self.learn(config));
         let unvouched = self.acceptor().membership().is_some() && !self.run.trusted;
-        if let Some(term) = mate.acceptor().promised
+        if let Some(term) = peer.acceptor().promised
             && Some(term) > self.acceptor().promised
             && unvouched
         {
             self.persist(AcceptorStep::Promise(term));
         }
-        if mate.stance().is_some() {
-            self.run.met.insert(mate.id(), mate.run.incarnation);
+        if peer.member_state().is_some() {
+            self.run.met.insert(peer.id(), peer.run.incarnation);
         }
-        let fellow = self.stance().is_some_and(|config| mate.is_member_of(config));
-        let credible = (!mate.may_be_omitted() && (mate.run.trusted || !self.may_be_omitted()))
-            || (mate.run.trusted && self.has(Flaw::Planted(Bug::TrustOmitted)));
-        if fellow && mate.may_match(self) {
-            self.disk.omitted.remove(&mate.id());
+        let fellow = self.member_state().is_some_and(|config| peer.is_member_of(config));
+        let credible = (!peer.may_be_omitted() && (peer.run.trusted || !self.may_be_omitted()))
+            || (peer.run.trusted && self.has(Flaw::Planted(Mutant::TrustOmitted)));
+        if fellow && peer.may_match(self) {
+            self.disk.omitted.remove(&peer.id());
         }
-        self.run.trusted |= fellow && credible && self.may_match(mate);
+        self.run.trusted |= fellow && credible && self.may_match(peer);
     }
 
     fn restart(&mut self, disk: NodeDisk) {

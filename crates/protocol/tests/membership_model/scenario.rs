@@ -1,8 +1,8 @@
 //! What is explored: a group, where it starts, and how much may happen to it.
 
 use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
-use twinsite_protocol::layout::Seat;
-use twinsite_protocol::sabotage::Bug;
+use twinsite_protocol::layout::Placement;
+use twinsite_protocol::mutants::Mutant;
 
 use crate::script::Script;
 
@@ -43,7 +43,7 @@ pub(crate) struct Restriction {
 pub(crate) enum Start {
     /// Nobody has spoken to anybody.
     Founded,
-    /// All are trusted members, promised to the first witness.
+    /// All are trusted members, promised the first witness.
     Serving,
     /// After that the last so many nodes have been removed. This took a health check and a proposal.
     Without(usize),
@@ -76,7 +76,7 @@ pub(crate) struct Budget {
     pub(crate) amnesias: u8,
     /// Of a node, with its own disk.
     pub(crate) restarts: u8,
-    pub(crate) departures: u8,
+    pub(crate) shutdowns: u8,
     pub(crate) wipes: u8,
     pub(crate) rollbacks: u8,
 }
@@ -85,7 +85,7 @@ pub(crate) struct Budget {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Flaw {
     /// One that the real code knows of. The model's node has it too, where it stands in for that code.
-    Planted(Bug),
+    Planted(Mutant),
     FollowOlderTerm,
     ServeAfterAccepting,
     AdmitAfterThaw,
@@ -118,16 +118,17 @@ impl Scenario {
         let run = || {
             #[cfg(debug_assertions)]
             if let Some(Flaw::Planted(bug)) = self.flaw {
-                twinsite_protocol::sabotage::plant(Some(bug));
+                twinsite_protocol::mutants::plant(Some(bug));
             }
             explore()
         };
         std::thread::scope(|scope| scope.spawn(run).join()).expect("the model panicked")
     }
 
-    pub(crate) fn seats(&self) -> Vec<Seat> {
-        let seat = |(site, node): (&Site, _)| Seat { shard: ShardIndex(0), site: *site, node };
-        self.sites.iter().zip((0..).map(NodeId)).map(seat).collect()
+    pub(crate) fn placements(&self) -> Vec<Placement> {
+        let placement =
+            |(site, node): (&Site, _)| Placement { shard: ShardIndex(0), site: *site, node };
+        self.sites.iter().zip((0..).map(NodeId)).map(placement).collect()
     }
 }
 
@@ -151,7 +152,7 @@ impl Bounds {
             "reboots" => &mut self.budget.reboots,
             "amnesias" => &mut self.budget.amnesias,
             "restarts" => &mut self.budget.restarts,
-            "departures" => &mut self.budget.departures,
+            "shutdowns" => &mut self.budget.shutdowns,
             "wipes" => &mut self.budget.wipes,
             "rollbacks" => &mut self.budget.rollbacks,
             _ => panic!("there is no bound called {name}"),

@@ -31,7 +31,7 @@ impl Script {
         let mut script =
             Script { scenario: *scenario, world: World::founded(scenario), violation: None };
         script.world.budget = Bounds::default().with(AMPLE).budget;
-        let all: Vec<_> = scenario.seats().iter().map(|seat| seat.node.0).collect();
+        let all: Vec<_> = scenario.placements().iter().map(|placement| placement.node.0).collect();
         if !matches!(scenario.start, Start::Founded) {
             script.talk(WITNESS, &all).meet(&all).talk(WITNESS, &all);
         }
@@ -68,7 +68,7 @@ impl Script {
         self.each(nodes, |to| Action::Rule { from, to, then })
     }
 
-    /// The nodes promise to the witness if they can, and hear what it has in force.
+    /// The nodes promise the witness if they can, and hear what it has in force.
     pub(crate) fn talk(&mut self, witness: WitnessId, nodes: &[u32]) -> &mut Self {
         for _ in 0..3 {
             self.report(witness, nodes, 0).rule(witness, nodes, Sequel::Nothing);
@@ -79,8 +79,8 @@ impl Script {
     /// Each of the nodes hears where the others stand, and comes to be trusted if it can.
     pub(crate) fn meet(&mut self, nodes: &[u32]) -> &mut Self {
         for from in nodes {
-            let mates: Vec<_> = nodes.iter().copied().filter(|to| to != from).collect();
-            self.each(&mates, |to| Action::Standing { from: NodeId(*from), to });
+            let peers: Vec<_> = nodes.iter().copied().filter(|to| to != from).collect();
+            self.each(&peers, |to| Action::PeerStatus { from: NodeId(*from), to });
         }
         self.each(nodes, |with| Action::OpenView { with, resigns: false })
             .each(nodes, Action::Trust)

@@ -102,7 +102,7 @@ fn robs_lone_member(world: &World, action: Action) -> bool {
     let restored =
         restored.filter(|config| world.history.chain.iter().any(|it| it.id == config.id));
     let mut configs = accepted.chain([world.history.newest()]).chain(restored);
-    configs.any(|config| config.members.iter().all(|seat| seat.node == node))
+    configs.any(|config| config.members.iter().all(|placement| placement.node == node))
 }
 
 /// The states after the start, up to `end`.

@@ -19,7 +19,7 @@ fn term(term: Term) -> String {
 /// A configuration is shown as `term.epoch[members]`.
 fn name(config: Option<&Config>) -> String {
     config.map_or("-".to_owned(), |config| {
-        let members: Vec<_> = config.members.iter().map(|seat| seat.node.0).collect();
+        let members: Vec<_> = config.members.iter().map(|placement| placement.node.0).collect();
         format!("{}.{}{members:?}", term(config.id.term), config.id.epoch)
     })
 }
@@ -34,7 +34,7 @@ fn describe(world: &World) -> String {
             (it.image != Image::Current, " out"),
             (node.is_trusted(), " trusted"),
             (!node.is_complete(), " incomplete"),
-            (node.stance().is_none(), " unconfirmed"),
+            (node.member_state().is_none(), " unconfirmed"),
             (node.may_be_omitted(), " omittable"),
         ];
         let flags: String = flags.into_iter().filter_map(|(on, flag)| on.then_some(flag)).collect();

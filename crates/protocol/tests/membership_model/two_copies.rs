@@ -2,7 +2,7 @@
 //! explains the rules and names the counterexamples.
 
 use twinsite_protocol::ids::NodeId;
-use twinsite_protocol::sabotage::Bug;
+use twinsite_protocol::mutants::Mutant;
 
 use super::*;
 use crate::action::{Sequel, WitnessDisk};
@@ -100,9 +100,9 @@ mod random_walks {
     #[cfg(debug_assertions)]
     fn find_planted_bugs() {
         for (bug, scenario) in [
-            (Bug::KeepOmitted, with(1, "")),
-            (Bug::LoneSurvivorOfFour, with(1, "amnesias=1")),
-            (Bug::TrustOmitted, with(1, "rollbacks=1")),
+            (Mutant::KeepOmitted, with(1, "")),
+            (Mutant::LoneSurvivorOfFour, with(1, "amnesias=1")),
+            (Mutant::TrustOmitted, with(1, "rollbacks=1")),
         ] {
             let scenario = Scenario { flaw: Some(Flaw::Planted(bug)), ..scenario };
             assert!(walk::explore(scenario, 0..20).violation.is_some(), "no walk found {bug:?}");
@@ -159,7 +159,7 @@ mod counterexamples {
     use super::*;
 
     #[track_caller]
-    fn is_safe_but_for(bug: Bug, witnesses: u8, history: fn(&mut Script)) {
+    fn is_safe_but_for(bug: Mutant, witnesses: u8, history: fn(&mut Script)) {
         let violation = |flaw| {
             let scenario = Scenario { flaw, ..four(witnesses, After(history), "") };
             scenario.run(|| Script::start(&scenario).violation)
@@ -172,7 +172,7 @@ mod counterexamples {
     /// Counterexample A.
     #[test]
     fn the_witness_forgets_a_lone_survivor() {
-        is_safe_but_for(Bug::LoneSurvivorOfFour, 1, |it| {
+        is_safe_but_for(Mutant::LoneSurvivorOfFour, 1, |it| {
             it.go_on_with(WITNESS, &[2]).write();
             it.restart_witness(WitnessDisk::Old { index: 0, has_decided: true });
             it.talk(WITNESS, &[0, 1, 3]).go_on_with(WITNESS, &[0, 1, 3]);
@@ -182,7 +182,7 @@ mod counterexamples {
     /// Only the first witness knows that its proposal is active, and one of its members has forgotten it.
     #[test]
     fn two_witnesses_disagree_about_a_forgotten_proposal() {
-        is_safe_but_for(Bug::StandbyVoidsOnOneWord, 2, |it| {
+        is_safe_but_for(Mutant::StandbyVoidsOnOneWord, 2, |it| {
             it.back_up(0)
                 .complain(WITNESS, SITE_A)
                 .accept(WITNESS, SITE_A)
@@ -196,7 +196,7 @@ mod counterexamples {
     /// Counterexample B.
     #[test]
     fn a_node_returns_alone_on_an_old_disk() {
-        is_safe_but_for(Bug::TrustLoneDisk, 1, |it| {
+        is_safe_but_for(Mutant::TrustLoneDisk, 1, |it| {
             it.back_up(0).write().restart(&[0], NodeDisk::Old).talk(WITNESS, &[0]).meet(&[0]);
         });
     }
@@ -204,7 +204,7 @@ mod counterexamples {
     /// Counterexample C.
     #[test]
     fn a_site_returns_with_an_omitted_member_and_an_old_disk() {
-        is_safe_but_for(Bug::OmitWithoutConsent, 1, |it| {
+        is_safe_but_for(Mutant::OmitWithoutConsent, 1, |it| {
             it.back_up(1).write_without(0).restart(&[0], NodeDisk::Intact);
             it.restart(&[1], NodeDisk::Old).talk(WITNESS, SITE_A).meet(SITE_A);
             it.go_on_with(WITNESS, SITE_A);
@@ -214,7 +214,7 @@ mod counterexamples {
     /// Counterexample C, with a standby in the place of the three members.
     #[test]
     fn the_witness_returns_to_the_member_that_a_standby_did_without() {
-        is_safe_but_for(Bug::StandbySkipsMember, 2, |it| {
+        is_safe_but_for(Mutant::StandbySkipsMember, 2, |it| {
             it.back_up(1).talk(STANDBY, &[1, 2, 3]).go_on_with(STANDBY, &[1, 2, 3]).write();
             it.restart(&[1], NodeDisk::Old).talk(WITNESS, SITE_A).meet(SITE_A);
             it.go_on_with(WITNESS, SITE_A);
@@ -223,7 +223,7 @@ mod counterexamples {
 
     #[test]
     fn the_witness_keeps_an_omitted_member_and_an_old_disk() {
-        is_safe_but_for(Bug::KeepOmitted, 1, |it| {
+        is_safe_but_for(Mutant::KeepOmitted, 1, |it| {
             it.allow_omission().back_up(1).write_without(0).restart(&[1], NodeDisk::Old);
             it.talk(WITNESS, SITE_A).go_on_with(WITNESS, SITE_A);
         });
@@ -231,7 +231,7 @@ mod counterexamples {
 
     #[test]
     fn an_omitted_member_vouches_for_an_old_disk() {
-        is_safe_but_for(Bug::TrustOmitted, 1, |it| {
+        is_safe_but_for(Mutant::TrustOmitted, 1, |it| {
             it.allow_omission().back_up(1).write_without(0).restart(&[1], NodeDisk::Old);
             it.talk(WITNESS, SITE_A).meet(SITE_A).go_on_with(WITNESS, SITE_A);
         });
@@ -239,7 +239,7 @@ mod counterexamples {
 
     #[test]
     fn the_loser_confirms_a_winners_old_disk() {
-        is_safe_but_for(Bug::ConfirmByOnePeer, 1, |it| {
+        is_safe_but_for(Mutant::ConfirmByOnePeer, 1, |it| {
             it.go_on_with(WITNESS, SITE_A).back_up(0).go_on_with(WITNESS, &[0]).write();
             it.restart(&[0], NodeDisk::Old).confirm(0).meet(SITE_A);
         });
@@ -247,7 +247,7 @@ mod counterexamples {
 
     #[test]
     fn a_replaced_witness_confirms_a_winners_old_disk() {
-        is_safe_but_for(Bug::OmitUnheard, 2, |it| {
+        is_safe_but_for(Mutant::OmitUnheard, 2, |it| {
             it.allow_omission().back_up(0).talk(STANDBY, ALL).go_on_with(STANDBY, SITE_A).write();
             it.restart(&[0], NodeDisk::Old).talk(WITNESS, &[0]).meet(&[0, 2, 3]);
         });
@@ -256,7 +256,7 @@ mod counterexamples {
     /// Only the first witness knows that its proposal is active, and it may yet say so.
     #[test]
     fn a_replaced_witness_confirms_a_winner_that_has_forgotten() {
-        is_safe_but_for(Bug::OmitUnheard, 2, |it| {
+        is_safe_but_for(Mutant::OmitUnheard, 2, |it| {
             it.allow_omission().back_up(0).talk(STANDBY, ALL);
             it.complain(STANDBY, SITE_A).accept(STANDBY, SITE_A).talk(STANDBY, &[1]);
             it.restart(&[0], NodeDisk::Old).talk(WITNESS, &[0]).meet(&[0, 2, 3]);
@@ -265,7 +265,7 @@ mod counterexamples {
 
     #[test]
     fn a_proposal_reaches_one_winner_after_the_other_has_forgotten_it() {
-        is_safe_but_for(Bug::AcceptForgottenProposal, 1, |it| {
+        is_safe_but_for(Mutant::AcceptForgottenProposal, 1, |it| {
             it.allow_omission().back_up(0).complain(WITNESS, SITE_A).accept(WITNESS, &[0]);
             it.restart(&[0], NodeDisk::Old).confirm(0).meet(&[0, 2, 3]).accept(WITNESS, &[1]);
         });
@@ -274,7 +274,7 @@ mod counterexamples {
     /// Node 0 answers the health check while it cannot be omitted. It is omitted before node 1 answers.
     #[test]
     fn an_answer_is_older_than_the_rollback_of_the_other_winner() {
-        is_safe_but_for(Bug::PollAcrossRestart, 1, |it| {
+        is_safe_but_for(Mutant::PollAcrossRestart, 1, |it| {
             it.report(WITNESS, &[0], 0b1100).rule(WITNESS, &[0], Sequel::Nothing);
             it.report(WITNESS, &[0], 0b1100).back_up(1).allow_omission().write_without(0);
             it.restart(&[1], NodeDisk::Old).talk(WITNESS, &[1]).stop_waiting(WITNESS);

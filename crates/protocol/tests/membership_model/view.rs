@@ -2,7 +2,7 @@
 
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::NodeId;
-use twinsite_protocol::sabotage::Bug;
+use twinsite_protocol::mutants::Mutant;
 
 use crate::node::Node;
 use crate::scenario::Flaw;
@@ -19,9 +19,9 @@ impl<'a> View<'a> {
     /// The views that could be opened. Each is given once, for its first member.
     pub(crate) fn possible(world: &'a World) -> impl Iterator<Item = View<'a>> {
         let views_of = move |node: &'a Shared<Node>| {
-            let config = node.stance()?;
+            let config = node.member_state()?;
             let omittable = config.members.iter().filter(|_| node.may_omit());
-            let choices = omittable.map(|seat| Some(seat.node)).chain([None]);
+            let choices = omittable.map(|placement| Some(placement.node)).chain([None]);
             let views = choices.map(move |omits| View { config, omits });
             Some(views.filter(move |view| view.members(world).next() == Some(node)))
         };
@@ -29,7 +29,7 @@ impl<'a> View<'a> {
             view.members(world).all(|node| {
                 node.is_ready_in(view.config)
                     && view.omits.is_none_or(|omitted| may_omit(node, omitted))
-                    && view.members(world).all(|mate| node.has_met(mate))
+                    && view.members(world).all(|peer| node.has_met(peer))
             })
         })
     }
@@ -53,6 +53,7 @@ impl<'a> View<'a> {
 }
 
 /// As `Replica::choose_omission`.
-fn may_omit(node: &Node, mate: NodeId) -> bool {
-    node.may_omit() && (node.has_heard_unbound(mate) || node.has(Flaw::Planted(Bug::OmitUnheard)))
+fn may_omit(node: &Node, peer: NodeId) -> bool {
+    node.may_omit()
+        && (node.has_heard_unbound(peer) || node.has(Flaw::Planted(Mutant::OmitUnheard)))
 }

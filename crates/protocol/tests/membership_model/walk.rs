@@ -17,7 +17,7 @@ use rand::{Rng, SeedableRng};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use twinsite_protocol::config::{Config, Term};
 use twinsite_protocol::ids::{NodeId, WitnessId};
-use twinsite_protocol::layout::Seat;
+use twinsite_protocol::layout::Placement;
 use twinsite_protocol::membership::Acceptor;
 
 use crate::action::{self, Action, Pace, Sequel};
@@ -150,14 +150,16 @@ impl Walker<'_> {
 
     /// The next move, in rounds of actions.
     fn plan(&mut self, world: &World) -> Vec<Vec<Action>> {
-        let seats = self.scenario.seats();
+        let placements = self.scenario.placements();
         let newest = Some(world.history.newest());
-        let is_behind =
-            |seat: &Seat| world.node(seat.node).acceptor().active_config.as_ref() != newest;
-        let (mut behind, informed): (Vec<_>, Vec<_>) = seats.iter().partition(|it| is_behind(it));
-        let victim = *pick(&mut self.rng, &seats);
+        let is_behind = |placement: &Placement| {
+            world.node(placement.node).acceptor().active_config.as_ref() != newest
+        };
+        let (mut behind, informed): (Vec<_>, Vec<_>) =
+            placements.iter().partition(|it| is_behind(it));
+        let victim = *pick(&mut self.rng, &placements);
         match below(&mut self.rng, 13) {
-            0 | 1 => self.conversation(seats, true),
+            0 | 1 => self.conversation(placements, true),
             2 if !informed.is_empty() => self.conversation(informed, true),
             // The nodes that lack the newest configuration try to go on without the others.
             3 if !behind.is_empty() => self.conversation(behind, false),
@@ -166,9 +168,9 @@ impl Walker<'_> {
                 [vec![self.rollback(victim.node)], self.conversation(behind, false)].concat()
             }
             6 => vec![vec![Action::SetQuorum { may_omit: true }]],
-            7 => self.without_witness(&seats),
+            7 => self.without_witness(&placements),
             8 if world.budget.rollbacks > 0 => {
-                [vec![self.rollback(victim.node)], self.without_witness(&seats)].concat()
+                [vec![self.rollback(victim.node)], self.without_witness(&placements)].concat()
             }
             5 if world.budget.rollbacks > 0 => vec![self.rollback(victim.node)],
             _ => {
@@ -179,12 +181,14 @@ impl Walker<'_> {
     }
 
     /// All the nodes but one try to go on by themselves, and may then let that one catch up.
-    fn without_witness(&mut self, seats: &[Seat]) -> Vec<Vec<Action>> {
-        let omitted = pick(&mut self.rng, seats).node;
-        let nodes = || seats.iter().map(|seat| seat.node).filter(|node| *node != omitted);
+    fn without_witness(&mut self, placements: &[Placement]) -> Vec<Vec<Action>> {
+        let omitted = pick(&mut self.rng, placements).node;
+        let nodes =
+            || placements.iter().map(|placement| placement.node).filter(|node| *node != omitted);
         let mut round = Vec::new();
         for to in nodes() {
-            round.extend(nodes().filter(|it| *it != to).map(|from| Action::Standing { from, to }));
+            round
+                .extend(nodes().filter(|it| *it != to).map(|from| Action::PeerStatus { from, to }));
             let level = Action::OpenView { with: to, resigns: false };
             round.extend([Action::Confirm(to), level, Action::Trust(to)]);
         }
@@ -202,27 +206,31 @@ impl Walker<'_> {
 
     /// The nodes work with one witness and with one another. If the conversation `is_faulty`, some
     /// may be absent, one's reports may stop, and it may break off at any point.
-    fn conversation(&mut self, mut seats: Vec<Seat>, is_faulty: bool) -> Vec<Vec<Action>> {
+    fn conversation(
+        &mut self,
+        mut placements: Vec<Placement>,
+        is_faulty: bool,
+    ) -> Vec<Vec<Action>> {
         let rng = &mut self.rng;
         let witness = WitnessId(rng.random_range(0..self.scenario.witnesses));
-        while seats.len() > 1 && rng.random_bool(if is_faulty { 0.5 } else { 0.2 }) {
-            seats.swap_remove(below(rng, seats.len()));
+        while placements.len() > 1 && rng.random_bool(if is_faulty { 0.5 } else { 0.2 }) {
+            placements.swap_remove(below(rng, placements.len()));
         }
-        let others = !seats.iter().map(|seat| 1 << seat.node.0).sum::<u8>();
+        let others = !placements.iter().map(|placement| 1 << placement.node.0).sum::<u8>();
         let suspects = if is_faulty && rng.random_bool(0.3) { 0 } else { others };
         let meets = !is_faulty || rng.random();
-        let mute = (is_faulty && rng.random_bool(0.3)).then(|| pick(rng, &seats).node);
+        let mute = (is_faulty && rng.random_bool(0.3)).then(|| pick(rng, &placements).node);
         let muted_from = below(rng, 6);
         let mut rounds = Vec::new();
         for round in 0..8 {
             let mut actions = Vec::new();
-            seats.shuffle(rng);
-            for seat in &seats {
-                let (node, mate) = (seat.node, pick(rng, &seats));
-                let sequels = [Sequel::Nothing, Sequel::Accept, Sequel::Seal(mate.node)];
+            placements.shuffle(rng);
+            for placement in &placements {
+                let (node, peer) = (placement.node, pick(rng, &placements));
+                let sequels = [Sequel::Nothing, Sequel::Accept, Sequel::Seal(peer.node)];
                 actions.extend(sequels.map(|then| Action::Rule { from: witness, to: node, then }));
-                if meets && mate != seat {
-                    actions.push(Action::Standing { from: mate.node, to: node });
+                if meets && peer != placement {
+                    actions.push(Action::PeerStatus { from: peer.node, to: node });
                 }
                 if mute != Some(node) || round < muted_from {
                     let pace = Pace::Prompt;
@@ -319,7 +327,7 @@ fn outline(world: &World) -> (u64, u64) {
             let configs = [&it.active_config, &it.accepted].map(|config| config.as_ref().map(size));
             (it.promised.map(term), configs, it.image)
         };
-        let run = (node.stance().is_some(), node.is_trusted(), node.may_be_omitted());
+        let run = (node.member_state().is_some(), node.is_trusted(), node.may_be_omitted());
         let has_restarted =
             world.witnesses.iter().any(|it| it.links[node.id().0 as usize] == Link::HalfOpen);
         let disks = (disk(node.acceptor()), node.is_complete());

@@ -4,7 +4,7 @@ use twinsite_protocol::config::{Config, Seal};
 use twinsite_protocol::ids::{GroupId, NodeId, Site, WitnessId};
 use twinsite_protocol::layout::{Layout, Resume, WhenStale};
 use twinsite_protocol::membership::{Announcement, Proposer};
-use twinsite_protocol::sabotage::Bug;
+use twinsite_protocol::mutants::Mutant;
 use twinsite_protocol::status::Rule;
 
 use crate::action::{Action, Pace, Sequel, WitnessDisk};
@@ -34,7 +34,7 @@ type Outcome = Option<Option<Rule>>;
 
 impl World {
     pub(crate) fn founded(scenario: &Scenario) -> World {
-        let seats = scenario.seats();
+        let placements = scenario.placements();
         let first = Config::first(&Layout {
             group: GroupId(0),
             key: Default::default(),
@@ -42,7 +42,7 @@ impl World {
             prefer: Site::A,
             when_stale: WhenStale::Forward,
             resume: Resume::Auto,
-            seats: seats.clone(),
+            placements: placements.clone(),
             founded: false,
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
@@ -52,9 +52,9 @@ impl World {
             vacating: Vec::new(),
             resync: Default::default(),
         });
-        let founder = |seat: &_| Shared::new(Node::founder(*seat, &first, scenario));
+        let founder = |placement: &_| Shared::new(Node::founder(*placement, &first, scenario));
         World {
-            nodes: std::array::from_fn(|index| seats.get(index).map(founder)),
+            nodes: std::array::from_fn(|index| placements.get(index).map(founder)),
             witnesses: [0, 1]
                 .map(|id| Witness::new(WitnessId(id), FIRST_NONCE, Proposer::default())),
             in_flight: Shared::new(InFlight::default()),
@@ -68,14 +68,14 @@ impl World {
     }
 
     pub(crate) fn node(&self, id: NodeId) -> &Shared<Node> {
-        self.nodes[id.0 as usize].as_ref().expect("the node has a seat")
+        self.nodes[id.0 as usize].as_ref().expect("the node has a placement")
     }
 
     pub(crate) fn members<'a>(
         &'a self,
         config: &'a Config,
     ) -> impl Iterator<Item = &'a Shared<Node>> + Clone {
-        config.members.iter().map(|seat| self.node(seat.node))
+        config.members.iter().map(|placement| self.node(placement.node))
     }
 
     pub(crate) fn keep_past_disks(&mut self) {
@@ -97,9 +97,9 @@ impl World {
             Action::RestartWitness { witness, disk, higher_nonce } => {
                 self.restart_witness(witness, disk, higher_nonce)?;
             }
-            Action::Standing { from, to } => {
+            Action::PeerStatus { from, to } => {
                 self.connect(from, to);
-                self.tell(to, Input::Standing(self.node(from).clone()));
+                self.tell(to, Input::PeerStatus(self.node(from).clone()));
             }
             Action::OpenView { with, resigns } => self.open_view(with, resigns)?,
             Action::Trust(node) => self.trust(node)?,
@@ -109,9 +109,9 @@ impl World {
             Action::Recall(node, age) => self.tell(node, Input::Recall(age)),
             Action::Thaw(node) => self.tell(node, Input::Thaw),
             Action::Write { omits } => _ = self.write(omits)?,
-            Action::Depart(node) => {
-                spend(&mut self.budget.departures)?;
-                self.tell(node, Input::Depart);
+            Action::Shutdown(node) => {
+                spend(&mut self.budget.shutdowns)?;
+                self.tell(node, Input::Shutdown);
             }
             Action::BackUp(node) => {
                 let backups = self.nodes().filter(|node| node.has_backup()).count();
@@ -213,7 +213,7 @@ impl World {
     /// As `ProposerClient::announcement_on`: the node's configuration, if `announcement` stands behind it.
     fn backed(&self, node: NodeId, announcement: &Announcement) -> Option<&Config> {
         let (node, active_config) = (self.node(node), announcement.active_config.as_ref()?);
-        node.stance().filter(|ours| {
+        node.member_state().filter(|ours| {
             node.heeds(announcement) && announcement.decides && ours.id == active_config.id
         })
     }
@@ -224,25 +224,26 @@ impl World {
         let known = self.witness(witness).proposer.active_config().map(|config| config.id);
         let node = self.node(id);
         let informed = known == Some(self.history.newest().id) && node.heeds(announcement);
-        if informed && announcement.decides && node.stance().is_some() && !node.is_complete() {
+        if informed && announcement.decides && node.member_state().is_some() && !node.is_complete()
+        {
             self.tell(id, Input::Doubt);
         }
     }
 
-    /// As `Replica::seek_trust`, where one mate is not enough.
+    /// As `Replica::seek_trust`, where one peer is not enough.
     fn trust(&mut self, id: NodeId) -> Option<()> {
         let node = self.node(id);
-        let config = node.stance().filter(|_| !node.is_trusted() && !node.is_doubtful())?;
-        let mates = self.members(config).filter(|mate| mate.id() != id);
-        let heard = mates.filter(|mate| mate.acceptor().promised <= node.acceptor().promised);
+        let config = node.member_state().filter(|_| !node.is_trusted() && !node.is_doubtful())?;
+        let peers = self.members(config).filter(|peer| peer.id() != id);
+        let heard = peers.filter(|peer| peer.acceptor().promised <= node.acceptor().promised);
         let is_behind =
             |it: &Node| it.is_member_of(config) && node.has_met(it) && node.may_match(it);
-        let behind = heard.clone().filter(|mate| is_behind(mate)).count();
-        let out = heard.filter(|mate| mate.is_out_of(config)).count();
+        let behind = heard.clone().filter(|peer| is_behind(peer)).count();
+        let out = heard.filter(|peer| peer.is_out_of(config)).count();
         let is_unrivalled = behind + out + 1 == config.members.len();
         require(match node.may_be_omitted() {
             true => behind >= 2 || (behind == 1 && is_unrivalled),
-            false => behind >= 2 || is_unrivalled || node.has(Flaw::Planted(Bug::TrustLoneDisk)),
+            false => behind >= 2 || is_unrivalled || node.has(Flaw::Planted(Mutant::TrustLoneDisk)),
         })?;
         self.tell(id, Input::Trust);
         Some(())
@@ -258,19 +259,19 @@ impl World {
         }
     }
 
-    /// As `Replica::seek_confirmation`. The mates need not have heard the node's standing.
+    /// As `Replica::seek_confirmation`. The peers need not have heard the node's standing.
     fn confirm(&mut self, id: NodeId) -> Option<()> {
         let node = self.node(id).clone();
-        let config = node.acceptor().membership().filter(|_| node.stance().is_none())?;
-        let is_hasty = node.has(Flaw::Planted(Bug::ConfirmByOnePeer));
-        let confirms = |mate: &&Shared<Node>| {
-            let is_heard = mate.acceptor().promised <= node.acceptor().promised;
-            let consents = mate.is_ready_in(config) && config.members.len() == NODES_MAX;
-            is_heard && (consents || (is_hasty && mate.is_member_of(config)))
+        let config = node.acceptor().membership().filter(|_| node.member_state().is_none())?;
+        let is_hasty = node.has(Flaw::Planted(Mutant::ConfirmByOnePeer));
+        let confirms = |peer: &&Shared<Node>| {
+            let is_heard = peer.acceptor().promised <= node.acceptor().promised;
+            let consents = peer.is_ready_in(config) && config.members.len() == NODES_MAX;
+            is_heard && (consents || (is_hasty && peer.is_member_of(config)))
         };
-        let mates: Vec<_> = self.members(config).filter(confirms).map(|mate| mate.id()).collect();
-        require(mates.len() >= if is_hasty { 1 } else { 3 })?;
-        mates.into_iter().for_each(|mate| self.connect(mate, id));
+        let peers: Vec<_> = self.members(config).filter(confirms).map(|peer| peer.id()).collect();
+        require(peers.len() >= if is_hasty { 1 } else { 3 })?;
+        peers.into_iter().for_each(|peer| self.connect(peer, id));
         self.tell(id, Input::Confirm);
         Some(())
     }
@@ -322,8 +323,8 @@ impl World {
     fn readmit(&mut self, id: NodeId) -> Option<()> {
         let source = self.write(Some(id))?[0];
         let (source, node) = (self.node(source).clone(), self.node(id));
-        require(node.is_out_of(source.stance()?) && node.acceptor().accepted.is_none())?;
-        self.tell(id, Input::Standing(source.clone()));
+        require(node.is_out_of(source.member_state()?) && node.acceptor().accepted.is_none())?;
+        self.tell(id, Input::PeerStatus(source.clone()));
         self.tell(id, Input::Readmit(source));
         Some(())
     }

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{Lsn, NodeId, Peer, ShardIndex, Site, WitnessId};
-use twinsite_protocol::layout::{Layout, Seat};
+use twinsite_protocol::layout::{Layout, Placement};
 use twinsite_protocol::membership::AcceptorStep;
-use twinsite_protocol::message::{Message, Note, Opening};
-use twinsite_protocol::node::{Ledger, Node, NodeInput, NodeOptions, NodeOutput, Record, Step};
-use twinsite_protocol::status::CopyState;
+use twinsite_protocol::message::{GroupMessage, Message, Opening};
+use twinsite_protocol::node::{
+    DurableState, Node, NodeInput, NodeOptions, NodeOutput, Record, Step,
+};
+use twinsite_protocol::status::ReplicaState;
 use twinsite_protocol::time::{Instant, TICK};
 use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
@@ -44,13 +46,13 @@ pub(crate) struct Cluster {
 impl Cluster {
     /// Founds a group with two copies a site, and waits until it serves. [`NODES`] have the first shard.
     pub(crate) fn serving(shards: u32) -> Cluster {
-        let seat = |node: u32| Seat {
+        let placement = |node: u32| Placement {
             shard: ShardIndex(node as u16 / 4),
             site: if node % 4 < 2 { Site::A } else { Site::B },
             node: NodeId(node),
         };
-        let seats = (0..4 * shards).map(seat).collect();
-        let (layout, now) = (Box::new(Layout { seats, ..layout() }), Instant(0));
+        let placements = (0..4 * shards).map(placement).collect();
+        let (layout, now) = (Box::new(Layout { placements, ..layout() }), Instant(0));
         let found = |id| start(id, vec![Record::Layout(id, layout.clone())], now);
         let witness = |id| Witness::new(WitnessId(id), id.into(), Vec::new(), now);
         let mut cluster = Cluster {
@@ -102,14 +104,14 @@ impl Cluster {
     /// Whether the answer is on its way to the first witness.
     pub(crate) fn has_answered_a_poll(&self, node: Peer) -> bool {
         self.in_flight[&(node, WITNESS)].iter().any(|message| {
-            matches!(message, Message::Note(_, Note::Report(_, report)) if report.answered.0 > 0)
+            matches!(message, Message::Group(_, GroupMessage::Report(_, report)) if report.answered.0 > 0)
         })
     }
 
     /// The openings of views that are on their way.
     pub(crate) fn openings(&self) -> Vec<&Opening> {
         let openings = self.in_flight.values().flatten().filter_map(|message| match message {
-            Message::Note(_, Note::Open(opening)) => Some(&**opening),
+            Message::Group(_, GroupMessage::Open(opening)) => Some(&**opening),
             _ => None,
         });
         openings.collect()
@@ -118,7 +120,7 @@ impl Cluster {
     /// Those of the first shard.
     pub(crate) fn serving_nodes(&self) -> Vec<Peer> {
         let state = |node: &Peer| self.nodes[index(*node)].0.status(self.now).remove(0).state;
-        NODES.into_iter().filter(|node| state(node) == CopyState::Serving).collect()
+        NODES.into_iter().filter(|node| state(node) == ReplicaState::Serving).collect()
     }
 
     /// The newest configuration that a witness has put in force.
@@ -147,7 +149,7 @@ impl Cluster {
         self.connect();
         for (path, queue) in self.in_flight.clone() {
             let is_held =
-                |it: &Message| self.held.contains(&path) && matches!(it, Message::Note(..));
+                |it: &Message| self.held.contains(&path) && matches!(it, Message::Group(..));
             let (held, arrived): (VecDeque<_>, VecDeque<_>) = queue.into_iter().partition(is_held);
             self.in_flight.insert(path, held);
             for message in arrived {
@@ -216,10 +218,10 @@ impl Cluster {
 }
 
 fn start(id: NodeId, disk: Disk, now: Instant) -> (Node, Disk) {
-    let mut ledger = Ledger::default();
-    disk.iter().for_each(|record| ledger.apply(record, &mut Vec::new()));
+    let mut durable_state = DurableState::default();
+    disk.iter().for_each(|record| durable_state.apply(record, &mut Vec::new()));
     let (witnesses, seed) = (vec![WitnessId(0), WitnessId(1)], now.0 + u64::from(id.0));
-    (Node::new(NodeOptions { id, witnesses, seed }, ledger, Lsn(0), now), disk)
+    (Node::new(NodeOptions { id, witnesses, seed }, durable_state, Lsn(0), now), disk)
 }
 
 fn index(peer: Peer) -> usize {

@@ -8,7 +8,7 @@ mod common;
 
 use twinsite_protocol::ids::{Peer, WitnessId};
 use twinsite_protocol::membership::AcceptorStep;
-use twinsite_protocol::sabotage::Bug;
+use twinsite_protocol::mutants::Mutant;
 
 use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
 
@@ -98,26 +98,32 @@ fn the_only_member_of_one_shard_returns_on_an_old_disk() -> bool {
 
 /// The history must also end badly if the rule is dropped, or it would prove nothing.
 #[track_caller]
-fn is_safe_but_for(bug: Bug, ends_badly: fn() -> bool) {
+fn is_safe_but_for(bug: Mutant, ends_badly: fn() -> bool) {
     assert!(!ends_badly(), "a node served after it had been removed");
     #[cfg(debug_assertions)]
-    twinsite_protocol::sabotage::plant(Some(bug));
+    twinsite_protocol::mutants::plant(Some(bug));
     assert!(!cfg!(debug_assertions) || ends_badly(), "the history does not show {bug:?}");
 }
 
 #[test]
 fn a_restarted_member_omits_no_peer_that_it_has_not_heard() {
-    is_safe_but_for(Bug::OmitUnheard, a_replaced_witness_confirms_an_old_disk);
+    is_safe_but_for(Mutant::OmitUnheard, a_replaced_witness_confirms_an_old_disk);
 }
 
 #[test]
 fn a_member_refuses_a_proposal_that_its_peer_may_have_forgotten() {
-    is_safe_but_for(Bug::AcceptForgottenProposal, a_proposal_arrives_after_a_peer_has_forgotten_it);
+    is_safe_but_for(
+        Mutant::AcceptForgottenProposal,
+        a_proposal_arrives_after_a_peer_has_forgotten_it,
+    );
 }
 
 #[test]
 fn a_change_keeps_two_members_of_each_shard() {
-    is_safe_but_for(Bug::LoneSurvivorOfFour, the_only_member_of_one_shard_returns_on_an_old_disk);
+    is_safe_but_for(
+        Mutant::LoneSurvivorOfFour,
+        the_only_member_of_one_shard_returns_on_an_old_disk,
+    );
 }
 
 /// Whole tails can fill a narrow link faster than it drains, and no view then ever opens.

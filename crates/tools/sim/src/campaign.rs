@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, Once};
 use std::time::Duration;
 
-use twinsite_protocol::sabotage::Bug;
+use twinsite_protocol::mutants::Mutant;
 
 use crate::check::Violation;
 use crate::coverage::{Coverage, Reach};
@@ -24,10 +24,10 @@ const EXAMPLES: usize = 5;
 pub struct Options {
     pub trace: bool,
     /// Whether a trace shows heartbeats too.
-    pub beats: bool,
+    pub heartbeats: bool,
     pub family: Family,
     /// It has an effect only in a build with debug assertions.
-    pub bug: Option<Bug>,
+    pub bug: Option<Mutant>,
 }
 
 /// What came of one seed.
@@ -61,7 +61,7 @@ pub fn run(seed: u64, options: Options) -> Run {
     catch_panics();
     plant(options.bug);
     let mut simulation = Simulation::new(seed, options.family, Trace::new(options.trace));
-    simulation.world.trace_beats = options.beats;
+    simulation.world.trace_heartbeats = options.heartbeats;
     SEED.set(Some(seed));
     let verdict = panic::catch_unwind(AssertUnwindSafe(|| simulation.run()));
     SEED.set(None);
@@ -153,7 +153,7 @@ fn catch_panics() {
 }
 
 #[cfg(debug_assertions)]
-use twinsite_protocol::sabotage::plant;
+use twinsite_protocol::mutants::plant;
 
 #[cfg(not(debug_assertions))]
-fn plant(_: Option<Bug>) {}
+fn plant(_: Option<Mutant>) {}

@@ -17,12 +17,12 @@ mod agenda;
 mod campaign;
 mod check;
 mod coverage;
-mod dice;
 mod evidence;
 mod faults;
 #[cfg(test)]
 mod race;
 mod referee;
+mod rng;
 mod scenario;
 mod script;
 mod simulation;

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use twinsite_protocol::sabotage::Bug;
+use twinsite_protocol::mutants::Mutant;
 use twinsite_sim::{Family, Options};
 
 /// Runs twinsite under seeded faults, and checks every promise.
@@ -31,7 +31,7 @@ struct Arguments {
     trace: bool,
     /// Trace heartbeats too.
     #[arg(long, requires = "trace")]
-    beats: bool,
+    heartbeats: bool,
     /// Print which states were reached, and how often.
     #[arg(long)]
     coverage: bool,
@@ -46,21 +46,21 @@ struct Arguments {
     scenario: Family,
     /// Plant a deliberate bug, such as AckBeforeSync.
     #[arg(long, value_parser = parse_bug)]
-    bug: Option<Bug>,
+    bug: Option<Mutant>,
 }
 
-fn parse_bug(name: &str) -> Result<Bug, String> {
+fn parse_bug(name: &str) -> Result<Mutant, String> {
     if !cfg!(debug_assertions) {
         return Err("this build has no deliberate bugs; use --profile sim".into());
     }
-    let bug = Bug::ALL.iter().copied().find(|bug| format!("{bug:?}").eq_ignore_ascii_case(name));
-    bug.ok_or_else(|| format!("the bugs are {:?}", Bug::ALL))
+    let bug = Mutant::ALL.iter().copied().find(|bug| format!("{bug:?}").eq_ignore_ascii_case(name));
+    bug.ok_or_else(|| format!("the bugs are {:?}", Mutant::ALL))
 }
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let Arguments { trace, beats, scenario, bug, .. } = arguments;
-    let options = Options { trace, beats, family: scenario, bug };
+    let Arguments { trace, heartbeats, scenario, bug, .. } = arguments;
+    let options = Options { trace, heartbeats, family: scenario, bug };
     let (text, passed) = match arguments.seed {
         Some(seed) if arguments.trace => {
             let run = twinsite_sim::run(seed, options);

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use twinsite_protocol::config::Config;
 use twinsite_protocol::gateway::{Failure, Outcome, Tag};
 use twinsite_protocol::ids::{GroupId, NodeId, Peer, WitnessId};
-use twinsite_protocol::layout::Seat;
-use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus};
+use twinsite_protocol::layout::Placement;
+use twinsite_protocol::status::{GroupStatus, ReplicaState, ReplicaStatus};
 
 use crate::agenda::Time;
 use crate::check::{
@@ -76,7 +76,7 @@ impl Referee {
         if request.is_write() {
             self.split.on_acknowledgement(evidence, &request)?;
             self.isolation.on_acknowledgement(world, &request)?;
-            if world.dice.chance(DURABILITY_SAMPLE) {
+            if world.rng.chance(DURABILITY_SAMPLE) {
                 p1_durable::on_acknowledgement(world, evidence, &request)?;
             }
         }
@@ -87,16 +87,16 @@ impl Referee {
         &mut self,
         world: &mut World,
         evidence: &mut Evidence,
-        copy: &CopyStatus,
+        copy: &ReplicaStatus,
     ) -> Verdict {
-        let (node, group) = (copy.seat.node, copy.group);
-        if copy.state == CopyState::Serving
+        let (node, group) = (copy.placement.node, copy.group);
+        if copy.state == ReplicaState::Serving
             && (evidence.harmed.remove(&(node, group))
                 | evidence.omitted.remove(&(node, group)).is_some())
         {
             p9_recovery::on_return(evidence, &evidence.image(world, group, node))?;
         }
-        if copy.state == CopyState::Serving {
+        if copy.state == ReplicaState::Serving {
             evidence.departures.on_serving(node, group);
         }
         // A disk that was replaced after a promotion does not show what was promoted. So each image
@@ -149,13 +149,13 @@ impl Referee {
             self.on_promotion(world, evidence, group, config.clone())?;
         }
         let members = evidence.membership(group).newest().members.clone();
-        for seat in members.iter().filter(|seat| !config.has(seat.node)) {
-            evidence.departures.on_removal(seat.node, group);
+        for placement in members.iter().filter(|placement| !config.has(placement.node)) {
+            evidence.departures.on_removal(placement.node, group);
         }
         let reign = Reign { since: world.now, config: config.clone() };
         evidence.memberships[group.0 as usize].reigns.push(reign);
-        for seat in &config.absent {
-            let copies = world.copies(seat.node);
+        for placement in &config.absent {
+            let copies = world.copies(placement.node);
             copies
                 .iter()
                 .filter(|copy| !evidence.is_deleted(copy.group))
@@ -175,8 +175,8 @@ impl Referee {
                 evidence.copies[node.0 as usize].clear();
                 let mut salvage = world.salvage(node);
                 for group in evidence.groups() {
-                    let seat = evidence.seat(group, node);
-                    let image = Image::of(&mut salvage, group, seat, &evidence.history);
+                    let placement = evidence.placement(group, node);
+                    let image = Image::of(&mut salvage, group, placement, &evidence.history);
                     p1_durable::on_image(world, evidence, &image)?;
                     p4_write_order::on_image(evidence, &image)?;
                 }
@@ -223,21 +223,22 @@ impl Referee {
         let membership = evidence.membership(group);
         // What is left on a harmed disk, or from another timeline, is whatever it is. But it must stay that.
         let forked = left_early && !membership.timeline_began().is_zero();
-        let is_unknown = |seat: &Seat| {
-            evidence.harmed.contains(&(seat.node, group))
-                || forked && !membership.newest().has(seat.node)
+        let is_unknown = |placement: &Placement| {
+            evidence.harmed.contains(&(placement.node, group))
+                || forked && !membership.newest().has(placement.node)
         };
         // Only with the operator's consent may a copy lack what was committed while it was omitted.
-        let omitted = |seat: &Seat| {
-            evidence.omitted.get(&(seat.node, group)).copied().filter(|_| accepted_older)
+        let omitted = |placement: &Placement| {
+            evidence.omitted.get(&(placement.node, group)).copied().filter(|_| accepted_older)
         };
-        let left_early = left_early || config.members.iter().any(|seat| omitted(seat).is_some());
-        let left = |seat: Seat| match is_unknown(&seat) {
+        let left_early =
+            left_early || config.members.iter().any(|placement| omitted(placement).is_some());
+        let left = |placement: Placement| match is_unknown(&placement) {
             true => Time::ZERO,
             false => membership
-                .absent_since(seat.node)
+                .absent_since(placement.node)
                 .into_iter()
-                .chain(omitted(&seat))
+                .chain(omitted(&placement))
                 .fold(world.now, Ord::min),
         };
         let split = |shard| Some((shard, config.members_of(shard).map(left).min()?));
@@ -256,7 +257,7 @@ impl Referee {
         }
         // A shard loses nothing for the sake of another shard's older image.
         for (shard, split) in splits {
-            let candidates = config.members_of(shard).map(|seat| seat.node);
+            let candidates = config.members_of(shard).map(|placement| placement.node);
             p10_fences::on_promotion(world, evidence, group, shard, candidates, split);
             evidence.history.forfeit(group, shard, split, world.now);
         }

@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use twinsite_protocol::ids::{GroupId, NodeId, ShardIndex, Site};
-use twinsite_protocol::layout::{Layout, Resume, Seat, WhenStale};
+use twinsite_protocol::layout::{Layout, Placement, Resume, WhenStale};
 
-use crate::actors::draw_first_seats;
+use crate::actors::draw_first_placements;
 use crate::agenda::{Time, ms};
-use crate::dice::Dice;
 use crate::evidence::sector::Pattern;
+use crate::rng::Rng;
 use crate::script::{Script, availability, safety};
 use crate::topology::Topology;
 use crate::world::Medium;
@@ -41,21 +41,21 @@ pub enum Family {
 }
 
 impl Family {
-    pub(crate) fn draw(self, dice: &mut Dice) -> Scenario {
+    pub(crate) fn draw(self, rng: &mut Rng) -> Scenario {
         use Family::*;
         let of_membership =
             [Availability, WitnessOutages, WitnessStorms, Counterexamples, CrossedShards];
         match self {
-            Mixed if dice.chance(0.15) => dice.one_of(&of_membership).draw(dice),
-            Mixed => Scenario::draw(dice),
-            Decay => Scenario::decay(dice),
-            Blips => Scenario::blip(dice),
-            BadFiles => Scenario::bad_files(dice),
-            Availability => availability::draw(dice),
-            WitnessOutages => safety::witness_outages(dice),
-            WitnessStorms => Scenario::witness_storm(dice),
-            Counterexamples => safety::counterexample(dice),
-            CrossedShards => safety::crossed_shards(dice),
+            Mixed if rng.chance(0.15) => rng.one_of(&of_membership).draw(rng),
+            Mixed => Scenario::draw(rng),
+            Decay => Scenario::decay(rng),
+            Blips => Scenario::blip(rng),
+            BadFiles => Scenario::bad_files(rng),
+            Availability => availability::draw(rng),
+            WitnessOutages => safety::witness_outages(rng),
+            WitnessStorms => Scenario::witness_storm(rng),
+            Counterexamples => safety::counterexample(rng),
+            CrossedShards => safety::crossed_shards(rng),
         }
     }
 }
@@ -65,8 +65,8 @@ pub(crate) struct Scenario {
     pub(crate) topology: Topology,
     /// As each group is founded.
     pub(crate) layouts: Vec<Layout>,
-    /// For each group, the one seat that each node may have in it.
-    pub(crate) seats: Vec<Vec<Seat>>,
+    /// For each group, the one placement that each node may have in it.
+    pub(crate) placements: Vec<Vec<Placement>>,
     /// Whether the manager moves copies, adds shards and changes the preferred site.
     pub(crate) moves: bool,
     /// Whether there is one more volume, whose hosts move between gateways and are detached.
@@ -195,8 +195,8 @@ impl Scenario {
             )
     }
 
-    pub(crate) fn draw(dice: &mut Dice) -> Scenario {
-        let mut one_or_two = |chance_of_two| 1 + u32::from(dice.chance(chance_of_two));
+    pub(crate) fn draw(rng: &mut Rng) -> Scenario {
+        let mut one_or_two = |chance_of_two| 1 + u32::from(rng.chance(chance_of_two));
         let (groups, shards, copies) = (one_or_two(0.2), one_or_two(0.2), one_or_two(0.2));
         let topology = Topology {
             nodes: 2 * shards * copies,
@@ -204,31 +204,31 @@ impl Scenario {
             witnesses: one_or_two(0.15) as u8,
         };
         let mut layouts: Vec<_> =
-            (0..groups).map(|group| draw_layout(dice, group, topology, shards)).collect();
-        let weather = Weather::draw(dice);
+            (0..groups).map(|group| draw_layout(rng, group, topology, shards)).collect();
+        let weather = Weather::draw(rng);
         let stormy = matches!(weather, Weather::Stormy { .. });
-        let start = if stormy && dice.chance(0.1) { ms(0) } else { ms(3000) };
-        let end = if stormy { dice.within(ms(12_000)..=ms(32_000)) } else { ms(14_000) };
-        let (load, medium) = match dice.within(0..=999) {
+        let start = if stormy && rng.chance(0.1) { ms(0) } else { ms(3000) };
+        let end = if stormy { rng.within(ms(12_000)..=ms(32_000)) } else { ms(14_000) };
+        let (load, medium) = match rng.within(0..=999) {
             // Where stalls are timed, the link must be able to carry what the hosts offer.
             0..8 if !stormy => (Load::Bulk, Medium::Narrow(250 << 20)),
-            0..8 => (Load::Bulk, Medium::Narrow(dice.one_of(&[4, 12, 40]) << 20)),
+            0..8 => (Load::Bulk, Medium::Narrow(rng.one_of(&[4, 12, 40]) << 20)),
             8..130 => (Load::Large, Medium::Values),
             130..230 => (Load::Small, Medium::Bytes),
             _ => (Load::Small, Medium::Values),
         };
-        let seats = layouts.iter().map(|layout| layout.seats.clone()).collect();
-        let moves = stormy && dice.chance(if topology.nodes > 2 { 0.35 } else { 0.05 });
+        let placements = layouts.iter().map(|layout| layout.placements.clone()).collect();
+        let moves = stormy && rng.chance(if topology.nodes > 2 { 0.35 } else { 0.05 });
         for layout in layouts.iter_mut().filter(|_| moves) {
-            layout.seats = draw_first_seats(dice, &layout.seats);
+            layout.placements = draw_first_placements(rng, &layout.placements);
         }
-        let pattern = dice.chance(0.7).then(|| dice.one_of(&Pattern::ALL));
+        let pattern = rng.chance(0.7).then(|| rng.one_of(&Pattern::ALL));
         let storm = start..end;
-        let fenced_volume = stormy && dice.chance(0.3);
+        let fenced_volume = stormy && rng.chance(0.3);
         Scenario {
             topology,
             layouts,
-            seats,
+            placements,
             moves,
             fenced_volume,
             weather,
@@ -239,34 +239,34 @@ impl Scenario {
         }
     }
 
-    /// Rot is mended at the first read, so it meets a resync only if there is much of both.
-    pub(crate) fn decay(dice: &mut Dice) -> Scenario {
-        let topology = Topology { nodes: dice.one_of(&[4, 4, 6]), gateways: 2, witnesses: 1 };
-        let mut layout = draw_layout(dice, 0, topology, 1);
-        let seats = vec![layout.seats.clone()];
-        layout.seats = draw_first_seats(dice, &layout.seats);
+    /// Rot is repaired at the first read, so it meets a resync only if there is much of both.
+    pub(crate) fn decay(rng: &mut Rng) -> Scenario {
+        let topology = Topology { nodes: rng.one_of(&[4, 4, 6]), gateways: 2, witnesses: 1 };
+        let mut layout = draw_layout(rng, 0, topology, 1);
+        let placements = vec![layout.placements.clone()];
+        layout.placements = draw_first_placements(rng, &layout.placements);
         let breaks = [Fault::Reset, Fault::PairCut, Fault::Lag, Fault::SlowDisk, Fault::PowerLoss];
         let all = Fault::CLEAN.into_iter().chain(breaks);
-        let faults = all.filter(|_| dice.chance(0.3)).chain([Fault::Decay]).collect();
-        let (gap, ambush) = (dice.spread(ms(600)..=ms(5000)), dice.one_of(&[0.06, 0.15, 0.4]));
+        let faults = all.filter(|_| rng.chance(0.3)).chain([Fault::Decay]).collect();
+        let (gap, ambush) = (rng.spread(ms(600)..=ms(5000)), rng.one_of(&[0.06, 0.15, 0.4]));
         Scenario {
             topology,
             layouts: vec![layout],
-            seats,
+            placements,
             moves: true,
             fenced_volume: false,
             weather: Weather::Stormy { faults, gap, ambush },
-            storm: ms(3000)..dice.within(ms(8000)..=ms(20_000)),
-            load: dice.one_of(&[Load::Small, Load::Large]),
+            storm: ms(3000)..rng.within(ms(8000)..=ms(20_000)),
+            load: rng.one_of(&[Load::Small, Load::Large]),
             pattern: None,
             medium: Medium::Values,
         }
     }
 
     /// Files go bad again and again, among many restarts, and mostly under data that has its own CRC.
-    pub(crate) fn bad_files(dice: &mut Dice) -> Scenario {
-        let topology = Topology { nodes: dice.one_of(&[2, 2, 4]), gateways: 2, witnesses: 1 };
-        let layout = draw_layout(dice, 0, topology, 1);
+    pub(crate) fn bad_files(rng: &mut Rng) -> Scenario {
+        let topology = Topology { nodes: rng.one_of(&[2, 2, 4]), gateways: 2, witnesses: 1 };
+        let layout = draw_layout(rng, 0, topology, 1);
         let others = [
             Fault::BadRedundantFile,
             Fault::OldNodeDisk,
@@ -274,46 +274,46 @@ impl Scenario {
             Fault::Blackout,
             Fault::Calamity,
         ];
-        let others = Fault::CLEAN.into_iter().chain(others).filter(|_| dice.chance(0.2));
+        let others = Fault::CLEAN.into_iter().chain(others).filter(|_| rng.chance(0.2));
         let faults = others.chain([Fault::BadFile, Fault::BadFile, Fault::PowerLoss]).collect();
-        let (gap, ambush) = (dice.spread(ms(1500)..=ms(4000)), dice.one_of(&[0.0, 0.02, 0.06]));
+        let (gap, ambush) = (rng.spread(ms(1500)..=ms(4000)), rng.one_of(&[0.0, 0.02, 0.06]));
         Scenario {
             fenced_volume: false,
             topology,
-            seats: vec![layout.seats.clone()],
+            placements: vec![layout.placements.clone()],
             layouts: vec![layout],
             moves: false,
             weather: Weather::Stormy { faults, gap, ambush },
-            storm: ms(3000)..dice.within(ms(20_000)..=ms(45_000)),
-            load: dice.one_of(&[Load::Small, Load::Large]),
-            pattern: dice.chance(0.6).then_some(Pattern::OwnCrc),
+            storm: ms(3000)..rng.within(ms(20_000)..=ms(45_000)),
+            load: rng.one_of(&[Load::Small, Load::Large]),
+            pattern: rng.chance(0.6).then_some(Pattern::OwnCrc),
             medium: Medium::Values,
         }
     }
 
     /// With two nodes a site, each can tell that the other site is still there.
-    pub(crate) fn blip(dice: &mut Dice) -> Scenario {
+    pub(crate) fn blip(rng: &mut Rng) -> Scenario {
         let topology = Topology { nodes: 4, gateways: 2, witnesses: 1 };
-        let layout = draw_layout(dice, 0, topology, 1);
+        let layout = draw_layout(rng, 0, topology, 1);
         Scenario::of_one_group(topology, layout, Weather::Benign(Fault::Blip), ms(3000)..ms(7000))
     }
 
     /// The witness is away for much of the time, so that views often omit a member.
-    fn witness_storm(dice: &mut Dice) -> Scenario {
+    fn witness_storm(rng: &mut Rng) -> Scenario {
         use Fault::*;
-        let shards = dice.one_of(&[1, 1, 2]);
+        let shards = rng.one_of(&[1, 1, 2]);
         let topology =
-            Topology { nodes: 4 * shards, gateways: 2, witnesses: dice.one_of(&[1, 1, 1, 2]) };
-        let layout = draw_layout(dice, 0, topology, shards);
+            Topology { nodes: 4 * shards, gateways: 2, witnesses: rng.one_of(&[1, 1, 1, 2]) };
+        let layout = draw_layout(rng, 0, topology, shards);
         let outages = [NodeKill, PowerLoss, Departure, Pause, PairCut, LinkCut, SiteLoss, Blackout];
         let disks = [OldNodeDisk, EmptyNodeDisk, OldWitnessDisk, EmptyWitnessDisk, SlowDisk];
-        let others = outages.into_iter().chain(disks).filter(|_| dice.chance(0.3));
+        let others = outages.into_iter().chain(disks).filter(|_| rng.chance(0.3));
         let faults = others.chain([WitnessKill, WitnessKill, WitnessCut, NodeKill]).collect();
-        let (gap, ambush) = (dice.spread(ms(600)..=ms(2500)), dice.one_of(&[0.02, 0.15, 0.4]));
-        let storm = ms(3000)..dice.within(ms(12_000)..=ms(25_000));
+        let (gap, ambush) = (rng.spread(ms(600)..=ms(2500)), rng.one_of(&[0.02, 0.15, 0.4]));
+        let storm = ms(3000)..rng.within(ms(12_000)..=ms(25_000));
         let weather = Weather::Stormy { faults, gap, ambush };
         Scenario {
-            moves: dice.chance(0.2),
+            moves: rng.chance(0.2),
             ..Scenario::of_one_group(topology, layout, weather, storm)
         }
     }
@@ -327,7 +327,7 @@ impl Scenario {
     ) -> Scenario {
         Scenario {
             topology,
-            seats: vec![layout.seats.clone()],
+            placements: vec![layout.placements.clone()],
             layouts: vec![layout],
             moves: false,
             fenced_volume: false,
@@ -345,42 +345,42 @@ impl Scenario {
 }
 
 impl Weather {
-    fn draw(dice: &mut Dice) -> Weather {
-        match dice.within(0..=99) {
-            0..10 => Weather::Clean(dice.one_of(&Fault::CLEAN)),
-            10..14 => Weather::Benign(dice.one_of(&Fault::BENIGN)),
+    fn draw(rng: &mut Rng) -> Weather {
+        match rng.within(0..=99) {
+            0..10 => Weather::Clean(rng.one_of(&Fault::CLEAN)),
+            10..14 => Weather::Benign(rng.one_of(&Fault::BENIGN)),
             _ => {
-                let share = dice.one_of(&[0.08, 0.15, 0.3, 0.6]);
+                let share = rng.one_of(&[0.08, 0.15, 0.3, 0.6]);
                 let all = Fault::CLEAN.into_iter().chain(Fault::BENIGN).chain(Fault::OTHERS);
-                let mut faults: Vec<Fault> = all.filter(|_| dice.chance(share)).collect();
+                let mut faults: Vec<Fault> = all.filter(|_| rng.chance(share)).collect();
                 // Most of what is worth testing lies on the far side of a split.
-                faults.push(dice.one_of(&Fault::CLEAN));
-                let gap = dice.spread(ms(600)..=ms(5000));
-                Weather::Stormy { faults, gap, ambush: dice.one_of(&[0.0, 0.02, 0.06, 0.15]) }
+                faults.push(rng.one_of(&Fault::CLEAN));
+                let gap = rng.spread(ms(600)..=ms(5000));
+                Weather::Stormy { faults, gap, ambush: rng.one_of(&[0.0, 0.02, 0.06, 0.15]) }
             }
         }
     }
 }
 
-/// Every node may have a seat in every group, but the groups deal the shards out differently.
-pub(crate) fn draw_layout(dice: &mut Dice, group: u32, topology: Topology, shards: u32) -> Layout {
-    let seat = |node: NodeId| Seat {
+/// Every node may have a placement in every group, but the groups deal the shards out differently.
+pub(crate) fn draw_layout(rng: &mut Rng, group: u32, topology: Topology, shards: u32) -> Layout {
+    let placement = |node: NodeId| Placement {
         shard: ShardIndex(((node.0 / 2 + group * (node.0 % 2)) % shards) as u16),
         site: Site::BOTH[node.0 as usize % 2],
         node,
     };
     let manual = Resume::Manual { acknowledged: [0; 2] };
     Layout {
-        prefer: dice.one_of(&Site::BOTH),
-        when_stale: if dice.chance(0.25) { WhenStale::Refuse } else { WhenStale::Forward },
-        resume: if dice.chance(0.12) { manual } else { Resume::Auto },
-        seats: topology.nodes().map(seat).collect(),
-        scrub_period: dice.one_of(&[ms(2000), ms(12_000), ms(3_600_000)]),
+        prefer: rng.one_of(&Site::BOTH),
+        when_stale: if rng.chance(0.25) { WhenStale::Refuse } else { WhenStale::Forward },
+        resume: if rng.chance(0.12) { manual } else { Resume::Auto },
+        placements: topology.nodes().map(placement).collect(),
+        scrub_period: rng.one_of(&[ms(2000), ms(12_000), ms(3_600_000)]),
         ..plain_layout(GroupId(group.into()))
     }
 }
 
-/// It has no seats yet.
+/// It has no placements yet.
 pub(crate) fn plain_layout(group: GroupId) -> Layout {
     Layout {
         group,
@@ -389,7 +389,7 @@ pub(crate) fn plain_layout(group: GroupId) -> Layout {
         prefer: Site::A,
         when_stale: WhenStale::Forward,
         resume: Resume::Auto,
-        seats: Vec::new(),
+        placements: Vec::new(),
         founded: false,
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),

@@ -6,17 +6,17 @@ use twinsite_protocol::config::Config;
 use twinsite_protocol::extent::{Extent, SECTOR};
 use twinsite_protocol::fence::FencingToken;
 use twinsite_protocol::ids::{GroupId, NodeId, Peer, WitnessId};
-use twinsite_protocol::status::{CopyStatus, GroupStatus};
+use twinsite_protocol::status::{GroupStatus, ReplicaStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
 use crate::actors::{Clients, Hosts, Manager};
 use crate::agenda::{Time, ms};
 use crate::check::{Verdict, Violation, p2_exposure, p6_short_stall, p9_recovery, require};
 use crate::coverage::{self, Mark};
-use crate::dice::Dice;
 use crate::evidence::{Evidence, Verb};
 use crate::faults::Nemesis;
 use crate::referee::Referee;
+use crate::rng::Rng;
 use crate::scenario::Family;
 use crate::topology::Name;
 use crate::trace::{Trace, trace};
@@ -47,10 +47,10 @@ pub(crate) struct Simulation {
 
 impl Simulation {
     pub(crate) fn new(seed: u64, family: Family, trace: Trace) -> Simulation {
-        let mut dice = Dice::new(seed);
-        let scenario = family.draw(&mut dice);
+        let mut rng = Rng::new(seed);
+        let scenario = family.draw(&mut rng);
         let mut world =
-            World::new(scenario.topology, scenario.medium, scenario.times_bulk(), dice, trace);
+            World::new(scenario.topology, scenario.medium, scenario.times_bulk(), rng, trace);
         trace!(world, "seed", "{seed} {scenario:?}");
         Simulation {
             referee: Referee::default(),
@@ -73,7 +73,7 @@ impl Simulation {
         Hosts::probe(&mut self.world, &mut self.evidence);
         self.probe(Verb::Write)?;
         self.verify()?;
-        // Reads and the scrub have mended most of the storm's rot, and left a comparison little to do.
+        // Reads and the scrub have repaired most of the storm's rot, and left a comparison little to do.
         if self.nemesis.decay_once_more(&mut self.world, &mut self.evidence) {
             self.verify()?;
         }
@@ -188,7 +188,7 @@ impl Simulation {
                 manager.step(world, evidence);
             } else {
                 if nemesis.step(world, evidence) {
-                    clients.burst(&mut world.dice, world.now);
+                    clients.burst(&mut world.rng, world.now);
                 }
                 self.referee.isolation.survey(world);
                 self.referee.split.survey(world);
@@ -260,7 +260,7 @@ impl Simulation {
         Ok(())
     }
 
-    fn take_copies(&mut self, node: NodeId, copies: Vec<CopyStatus>) -> Verdict {
+    fn take_copies(&mut self, node: NodeId, copies: Vec<ReplicaStatus>) -> Verdict {
         if self.evidence.copies[node.0 as usize] == copies {
             return Ok(());
         }
@@ -318,7 +318,7 @@ impl Simulation {
         let Simulation { world, evidence, .. } = self;
         if !evidence.is_deleted(group) && self.referee.on_config(world, evidence, group, config)? {
             self.manager.on_config(world, evidence, group);
-            self.clients.burst(&mut world.dice, world.now);
+            self.clients.burst(&mut world.rng, world.now);
         }
         Ok(())
     }
@@ -327,14 +327,14 @@ impl Simulation {
     fn mark(&mut self, peer: Peer, mark: Mark) {
         let world = &mut self.world;
         let rarity = 1.0 / world.coverage.count(mark) as f64;
-        if self.nemesis.ambush(world, peer, mark, rarity) || world.dice.chance(rarity / 20.0) {
-            self.clients.burst(&mut world.dice, world.now);
+        if self.nemesis.ambush(world, peer, mark, rarity) || world.rng.chance(rarity / 20.0) {
+            self.clients.burst(&mut world.rng, world.now);
         }
     }
 }
 
-fn summary(copy: &CopyStatus) -> String {
-    let CopyStatus { group, state, layout_revision, at_risk, resyncs, .. } = copy;
+fn summary(copy: &ReplicaStatus) -> String {
+    let ReplicaStatus { group, state, layout_revision, at_risk, resyncs, .. } = copy;
     let config = copy.config.as_ref().map(|config| config.id);
     let verify = copy.verify.filter(|verify| verify.done).map(|verify| verify.request);
     format!(

@@ -39,8 +39,8 @@ impl Trace {
 
 /// Patterns in derived `Debug` output, and what to write instead. Each `#` stands for a word.
 const SHORTHAND: &[(&str, &str)] = &[
-    ("Seat { shard: ShardIndex(#), site: A, node: NodeId(#) }", "s#:n#a"),
-    ("Seat { shard: ShardIndex(#), site: B, node: NodeId(#) }", "s#:n#b"),
+    ("Placement { shard: ShardIndex(#), site: A, node: NodeId(#) }", "s#:n#a"),
+    ("Placement { shard: ShardIndex(#), site: B, node: NodeId(#) }", "s#:n#b"),
     ("Term { counter: #, witness: WitnessId(#), nonce: # }", "t#w#"),
     ("Timeline { promotions: #, term: # }", "timeline#"),
     ("ConfigId { timeline: #, term: #, epoch: # }", "#.#.e#"),
@@ -95,7 +95,7 @@ mod tests {
 
     #[test]
     fn names_are_shortened() {
-        let line = format!("{:?} Seat {{ x }}", (ConfigId::default(), NodeId(3)));
-        assert_eq!(super::shorten(&line), "(era0.t0w0.e0, n3) Seat { x }");
+        let line = format!("{:?} Placement {{ x }}", (ConfigId::default(), NodeId(3)));
+        assert_eq!(super::shorten(&line), "(era0.t0w0.e0, n3) Placement { x }");
     }
 }

@@ -28,7 +28,7 @@ fn every_promise_holds() {
         "rule handover",
         "rule rearranged",
         "rule new-shard",
-        "record DropCopy",
+        "record DropReplica",
         "record DeleteGroup",
         "record Step.Missed.Unsent",
         "record Step.Staging.Delete",
@@ -117,27 +117,29 @@ fn crossed_shards_never_give_a_wrong_answer() {
 #[cfg(debug_assertions)]
 #[test]
 fn every_deliberate_bug_is_caught() {
-    use twinsite_protocol::sabotage::Bug;
+    use twinsite_protocol::mutants::Mutant;
 
     /// The search stops at the first failure, which for most bugs is among the first seeds.
     const SEEDS_MAX: u64 = 20_000;
 
-    let is_caught = |bug: &Bug| {
+    let is_caught = |bug: &Mutant| {
         let sound = only(match bug {
-            Bug::SealInDoubt | Bug::DropRepairs => Family::Decay,
-            Bug::PredictableSalt | Bug::LinearChecksum | Bug::SkipRescrub => Family::BadFiles,
-            Bug::LoneSurvivorOfFour
-            | Bug::StandbySkipsMember
-            | Bug::PromoteOmitted
-            | Bug::TrustLoneDisk
-            | Bug::OmitWithoutConsent
-            | Bug::OmitWithoutLeaseWait
-            | Bug::ReuseViewNumber
-            | Bug::KeepOmitted
-            | Bug::TrustOmitted => Family::Counterexamples,
-            Bug::ServeCrossedInSplit | Bug::ServeCrossedAfterPromotion | Bug::AdmitPartOfSite => {
-                Family::CrossedShards
+            Mutant::SealInDoubt | Mutant::DropRepairs => Family::Decay,
+            Mutant::PredictableSalt | Mutant::LinearChecksum | Mutant::SkipRescrub => {
+                Family::BadFiles
             }
+            Mutant::LoneSurvivorOfFour
+            | Mutant::StandbySkipsMember
+            | Mutant::PromoteOmitted
+            | Mutant::TrustLoneDisk
+            | Mutant::OmitWithoutConsent
+            | Mutant::OmitWithoutLeaseWait
+            | Mutant::ReuseViewNumber
+            | Mutant::KeepOmitted
+            | Mutant::TrustOmitted => Family::Counterexamples,
+            Mutant::ServeCrossedInSplit
+            | Mutant::ServeCrossedAfterPromotion
+            | Mutant::AdmitPartOfSite => Family::CrossedShards,
             _ => Family::Mixed,
         });
         let summary = sweep(0..SEEDS_MAX, Options { bug: Some(*bug), ..sound }, cores(), 1);
@@ -146,6 +148,6 @@ fn every_deliberate_bug_is_caught() {
         let mut seeds = summary.failures.values().flat_map(|seeds| seeds.keys());
         seeds.any(|seed| twinsite_sim::run(*seed, sound).violation.is_none())
     };
-    let missed: Vec<Bug> = Bug::ALL.iter().copied().filter(|bug| !is_caught(bug)).collect();
+    let missed: Vec<Mutant> = Mutant::ALL.iter().copied().filter(|bug| !is_caught(bug)).collect();
     assert!(missed.is_empty(), "no checker caught {missed:?}");
 }

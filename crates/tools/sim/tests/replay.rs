@@ -4,7 +4,7 @@ use twinsite_sim::{Options, run};
 
 #[test]
 fn a_seed_replays_exactly() {
-    let traced = Options { trace: true, beats: true, ..Options::default() };
+    let traced = Options { trace: true, heartbeats: true, ..Options::default() };
     for seed in 0..12 {
         let first = run(seed, traced);
         // Another thread has other hash keys and other addresses.

@@ -186,7 +186,7 @@ fn a_lost_shard_starts_again_on_a_new_node_and_disks_that_turn_up_keep_its_volum
     lab.control("add-node --site a").succeeds();
     scene.give_up_v();
 
-    // The node at site a has lost its seat, and the one at site b has not.
+    // The node at site a has lost its placement, and the one at site b has not.
     scene.control("start", &lost);
     lab.expect_mirrored("g", "w", &scene.w);
     let of_v = |report: Value| {

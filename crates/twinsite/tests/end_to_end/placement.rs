@@ -186,13 +186,13 @@ fn wait_until_short_of_room(scene: &Scene) {
 }
 
 #[test]
-fn a_node_that_returns_gets_its_seat_back_if_its_replacement_is_lost() {
+fn a_node_that_returns_gets_its_placement_back_if_its_replacement_is_lost() {
     let scene = Scene::start("--nodes-per-site 2 --repair-after 2s", 1, 1);
     let (before, old) = (scene.holders(), scene.holder());
     let spare = ["a-node-0", "a-node-1"].into_iter().find(|node| *node != old).unwrap();
     scene.lab.admin("resync pause").succeeds();
     scene.lab.control(&format!("kill {old}")).succeeds();
-    eventually("the spare has the seat", || scene.holder() == spare);
+    eventually("the spare has the placement", || scene.holder() == spare);
     scene.lab.control(&format!("kill {spare}")).succeeds();
     scene.lab.control(&format!("start {old}")).succeeds();
     scene.lab.admin("resync resume").succeeds();

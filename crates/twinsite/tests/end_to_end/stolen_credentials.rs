@@ -14,8 +14,8 @@ use twinsite_identity::{Credential, server_name};
 use twinsite_net::wire::{ConnectionId, Hello, Outbox};
 use twinsite_protocol::config::{Config, ConfigInner};
 use twinsite_protocol::ids::{GroupId, GroupKey, NodeId, Peer, ShardIndex, Site, WitnessId};
-use twinsite_protocol::layout::Seat;
-use twinsite_protocol::message::{Lane, Message, Note};
+use twinsite_protocol::layout::Placement;
+use twinsite_protocol::message::{GroupMessage, Lane, Message};
 
 use crate::harness::*;
 
@@ -63,7 +63,7 @@ impl Thief {
             stream.write_all(b"!")?;
             io::Result::Ok(stream)
         };
-        Ok(Thief { lanes: [open(Lane::Beat)?, open(Lane::Data)?] })
+        Ok(Thief { lanes: [open(Lane::Heartbeat)?, open(Lane::Data)?] })
     }
 
     fn send(&mut self, message: &Message) -> io::Result<()> {
@@ -81,9 +81,10 @@ impl Thief {
 
 /// Says that a far later configuration is in force, in which the real members are out.
 fn forged_note(record: &Value, thief: NodeId, key: GroupKey) -> Message {
-    let mut layout = serde_json::from_value::<Vec<Seat>>(record["seats"].clone()).unwrap();
+    let mut layout =
+        serde_json::from_value::<Vec<Placement>>(record["placements"].clone()).unwrap();
     layout.sort();
-    let member = Seat { shard: ShardIndex(0), site: Site::B, node: thief };
+    let member = Placement { shard: ShardIndex(0), site: Site::B, node: thief };
     let mut config = Config::from(ConfigInner {
         id: Default::default(),
         prefer: Site::B,
@@ -101,11 +102,11 @@ fn forged_note(record: &Value, thief: NodeId, key: GroupKey) -> Message {
     });
     config.id.timeline.promotions = 9;
     let group = GroupId(record["id"].as_u64().unwrap());
-    Message::Note(group, Note::Active { key, config, promised: None })
+    Message::Group(group, GroupMessage::Active { key, config, promised: None })
 }
 
 #[test]
-fn the_witness_believes_only_nodes_that_have_been_given_a_seat() {
+fn the_witness_believes_only_nodes_that_have_been_given_a_placement() {
     let lab = Lab::up("--nodes-per-site 2");
     lab.add_volume("v", "g", "a", "1MiB");
     let (spare, record, data) = (spare_node(&lab), group_record(&lab), noise(1, 4 * KIB));

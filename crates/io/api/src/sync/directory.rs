@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::fence::{AccessEpoch, AttachmentEpoch};
 use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::ids::VolumeId;
-use twinsite_protocol::layout::Seat;
+use twinsite_protocol::layout::Placement;
 
 use super::wire::GatewayOrder;
 use crate::Name;
@@ -25,8 +25,8 @@ pub struct Listing {
     pub address: VolumeAddress,
     pub size: u64,
     /// Those of the whole group.
-    pub seats: Vec<Seat>,
-    /// Of the layout that the seats are from. An old catalog's must not replace newer ones.
+    pub placements: Vec<Placement>,
+    /// Of the layout that the placements are from. An old catalog's must not replace newer ones.
     pub revision: u64,
     /// The gateways and NBD clients that it is attached to.
     pub hosts: BTreeMap<Name, AttachmentEpoch>,
@@ -46,8 +46,8 @@ impl Directory {
                         listing.size = listing.size.max(known.size);
                         listing.access = listing.access.max(known.access);
                         if known.revision > listing.revision {
-                            (listing.seats, listing.revision) =
-                                (known.seats.clone(), known.revision);
+                            (listing.placements, listing.revision) =
+                                (known.placements.clone(), known.revision);
                         }
                     }
                     if *known == listing {

@@ -14,7 +14,7 @@ use crate::Name;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GivenUpStatus {
     pub group: GroupId,
-    /// Proves that the node has had a seat in the group.
+    /// Proves that the node has had a placement in the group.
     pub key: GroupKey,
     pub parcels: Vec<ParcelStatus>,
     /// Why more cannot be saved just now. The resync waits meanwhile.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, WitnessId};
-use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
+use twinsite_protocol::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
 use super::Contact;
@@ -19,7 +19,7 @@ const NOTICES_MAX: usize = 65_536;
 /// All that a node has to say.
 #[derive(Clone, Debug)]
 pub struct NodeStatus {
-    pub copies: Update<CopyStatus>,
+    pub copies: Update<ReplicaStatus>,
     pub given_up: Vec<GivenUpStatus>,
     pub disk: Option<DiskUse>,
 }
@@ -38,7 +38,7 @@ pub fn node(
     let role = Node {
         status: Box::new(status),
         obey: Box::new(obey),
-        copies: Tracker::new(|status: &CopyStatus| status.group),
+        copies: Tracker::new(|status: &ReplicaStatus| status.group),
         given_up: Tracker::new(|status: &GivenUpStatus| status.group),
     };
     exchange::spawn(manager, id, role)
@@ -123,7 +123,7 @@ type Obey<Order> = Box<dyn FnMut(Vec<Order>) + Send>;
 struct Node {
     status: Gather<NodeStatus>,
     obey: Obey<NodeOrder>,
-    copies: Tracker<CopyStatus>,
+    copies: Tracker<ReplicaStatus>,
     given_up: Tracker<GivenUpStatus>,
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::ids::{GroupId, VolumeId};
 use twinsite_protocol::layout::{Layout, ResyncLimit};
 pub use twinsite_protocol::status::Changes;
-use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
+use twinsite_protocol::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
 use super::{Errand, GivenUpStatus, Listing, Parcel, Removals, Vitals};
@@ -76,7 +76,7 @@ pub struct Reply<Order> {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeNews {
-    pub copies: Changes<CopyStatus>,
+    pub copies: Changes<ReplicaStatus>,
     pub given_up: Changes<GivenUpStatus>,
     pub disk: Option<DiskUse>,
 }

@@ -112,18 +112,18 @@ impl Pairing {
             self.single.insert((peer, connection), half);
             return None;
         };
-        let (beat, data) = match (half.hello.lane, other.hello.lane) {
-            (Lane::Beat, Lane::Data) => (half, other),
-            (Lane::Data, Lane::Beat) => (other, half),
+        let (heartbeat, data) = match (half.hello.lane, other.hello.lane) {
+            (Lane::Heartbeat, Lane::Data) => (half, other),
+            (Lane::Data, Lane::Heartbeat) => (other, half),
             _ => return None,
         };
-        let newest = self.newest_answered.entry(peer).or_insert(beat.answered);
-        if beat.answered < *newest {
+        let newest = self.newest_answered.entry(peer).or_insert(heartbeat.answered);
+        if heartbeat.answered < *newest {
             return None;
         }
-        *newest = beat.answered;
-        let (proven, beat, data) = (data.proven, beat.socket, data.socket);
-        Some(Opened { proven, beat, data, compress, in_use: None })
+        *newest = heartbeat.answered;
+        let (proven, heartbeat, data) = (data.proven, heartbeat.socket, data.socket);
+        Some(Opened { proven, heartbeat, data, compress, in_use: None })
     }
 
     /// Waits until some lanes have been single for too long, and drops them.

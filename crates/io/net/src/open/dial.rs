@@ -47,10 +47,10 @@ pub(crate) async fn dial_forever(
         let eager = lost.is_some_and(|at| at.elapsed() < EAGER_FOR);
         let attempt = timeout(HANDSHAKE_PATIENCE, dial(&endpoint, peer, &address, compress, eager));
         match attempt.await.unwrap_or(Err(Error::TimedOut)) {
-            Ok((proven, beat, data)) => {
+            Ok((proven, heartbeat, data)) => {
                 last_failure = LastFailure::default();
                 let (in_use, dropped) = oneshot::channel();
-                let opened = Opened { proven, beat, data, compress, in_use: Some(in_use) };
+                let opened = Opened { proven, heartbeat, data, compress, in_use: Some(in_use) };
                 let _ = endpoint.opened.send(opened).await;
                 let _ = dropped.await;
                 lost = Some(Instant::now());
@@ -80,11 +80,12 @@ async fn dial(
     let (from, connection) = (endpoint.me, ConnectionId(rand::random()));
     let hello = |lane| Hello { from, to: peer, lane, connection, compress };
     let lane = |lane| greet(endpoint, address, hello(lane), eager);
-    let ((mut beat, proven), (mut data, _)) = tokio::try_join!(lane(Lane::Beat), lane(Lane::Data))?;
+    let ((mut heartbeat, proven), (mut data, _)) =
+        tokio::try_join!(lane(Lane::Heartbeat), lane(Lane::Data))?;
     endpoint.mutes.lifted(peer).await;
-    send(&mut beat, &[CONFIRMATION]).await?;
+    send(&mut heartbeat, &[CONFIRMATION]).await?;
     send(&mut data, &[CONFIRMATION]).await?;
-    Ok((proven, beat, data))
+    Ok((proven, heartbeat, data))
 }
 
 async fn greet(

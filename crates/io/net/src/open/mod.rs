@@ -42,7 +42,7 @@ pub(crate) struct Endpoint {
 /// A connection whose handshake is complete.
 pub(crate) struct Opened {
     pub(crate) proven: Proven,
-    pub(crate) beat: Socket,
+    pub(crate) heartbeat: Socket,
     pub(crate) data: Socket,
     /// As in the dialler's hello.
     pub(crate) compress: bool,

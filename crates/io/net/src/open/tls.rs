@@ -26,7 +26,7 @@ const WITNESS_READ_AHEAD: usize = 8 << 10;
 const WRITE_BATCH: usize = 256 << 10;
 
 /// Signatures take long, and any stranger can ask for them, so they are kept off the thread that
-/// carries writes and beats. The sockets stay registered with that thread's runtime.
+/// carries writes and heartbeats. The sockets stay registered with that thread's runtime.
 static HANDSHAKER: LazyLock<Runtime> = LazyLock::new(|| {
     let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("handshakes").build();
     runtime.expect("a process that is starting can spawn a thread")

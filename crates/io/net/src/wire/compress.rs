@@ -8,7 +8,7 @@ use super::FrameError;
 use super::ration::rationed;
 
 /// Shorter bodies hold no data, and somebody is waiting for them. Longer ones are rare, and would
-/// hold up beats at both ends.
+/// hold up heartbeats at both ends.
 const PLAIN_LENS: std::ops::RangeInclusive<usize> = 512..=1 << 20;
 
 /// Compressing pays if it saves one byte in this many.

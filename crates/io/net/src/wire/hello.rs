@@ -64,7 +64,7 @@ impl Hello {
         Ok(Hello {
             from: get_peer(&mut fields)?,
             to: get_peer(&mut fields)?,
-            lane: if get_flag(&mut fields)? { Lane::Data } else { Lane::Beat },
+            lane: if get_flag(&mut fields)? { Lane::Data } else { Lane::Heartbeat },
             connection: ConnectionId(fields.get_u64_le()),
             compress: get_flag(&mut fields)?,
         })

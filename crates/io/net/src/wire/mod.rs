@@ -10,7 +10,7 @@ pub use hello::{ConnectionId, Hello, HelloError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_protocol::ids::{GroupId, GroupKey, Site};
-use twinsite_protocol::message::{Lane, Message, Note};
+use twinsite_protocol::message::{GroupMessage, Lane, Message};
 
 /// What frames are made of.
 pub trait Payload: Serialize + DeserializeOwned {
@@ -26,7 +26,7 @@ pub trait Payload: Serialize + DeserializeOwned {
         None
     }
 
-    /// The group that the sender says it has been given a seat in, and the key that must prove it.
+    /// The group that the sender says it has been given a placement in, and the key that must prove it.
     fn claimed_group(&self) -> Option<(GroupId, GroupKey)> {
         None
     }
@@ -35,7 +35,7 @@ pub trait Payload: Serialize + DeserializeOwned {
 impl Payload for Message {
     /// Resync times its chunks and probes, and would take the rest of a frame for a queue on the link.
     fn ends_frame(&self) -> bool {
-        matches!(self, Message::Note(_, Note::Resync(..) | Note::Probe))
+        matches!(self, Message::Group(_, GroupMessage::Resync(..) | GroupMessage::Probe))
     }
 
     fn lane(&self) -> Lane {
@@ -43,11 +43,11 @@ impl Payload for Message {
     }
 
     fn claimed_site(&self) -> Option<Site> {
-        if let Message::Note(_, Note::Watch { site }) = self { Some(*site) } else { None }
+        if let Message::Group(_, GroupMessage::Watch { site }) = self { Some(*site) } else { None }
     }
 
     fn claimed_group(&self) -> Option<(GroupId, GroupKey)> {
-        let Message::Note(group, note) = self else { return None };
+        let Message::Group(group, note) = self else { return None };
         Some((*group, note.group_key()?))
     }
 }

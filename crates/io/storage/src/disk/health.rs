@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use rustix::io::Errno;
-use twinsite_protocol::time::DISK_PATIENCE;
+use twinsite_protocol::time::DISK_TIMEOUT;
 use twinsite_settings::DiskFaults;
 
 /// Every operation on a [`super::FileDisk`] runs through [`Health::watch`].
@@ -39,7 +39,7 @@ pub(super) enum Access {
 
 impl Health {
     pub(crate) const TICK: Duration = Duration::from_millis(50);
-    const PATIENCE_TICKS: u64 = (DISK_PATIENCE.as_millis() / Health::TICK.as_millis()) as u64;
+    const PATIENCE_TICKS: u64 = (DISK_TIMEOUT.as_millis() / Health::TICK.as_millis()) as u64;
 
     pub(crate) fn new(report: impl Fn(bool) + Send + Sync + 'static) -> Health {
         Health { state: Mutex::default(), report: Box::new(report) }

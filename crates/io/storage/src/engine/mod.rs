@@ -29,7 +29,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use twinsite_protocol::ids::{Lsn, NodeId};
-use twinsite_protocol::node::{Ledger, NodeInput, Record};
+use twinsite_protocol::node::{DurableState, NodeInput, Record};
 use twinsite_protocol::store::{StoreOp, Unencoded};
 use twinsite_vigil::Vigil;
 
@@ -76,14 +76,14 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// Claims the folder and recovers it. Returns the ledger and the last record in it.
+    /// Claims the folder and recovers it. Returns the durable state and the last record in it.
     ///
     /// `deliver` is called from the engine's threads, possibly before this returns, and must not
     /// block. An error is delivered at most once and is final: the process should exit.
     pub fn open(
         options: EngineOptions,
         deliver: impl Fn(Result<NodeInput, DiskError>) + Send + Sync + 'static,
-    ) -> Result<(Engine, Ledger, Lsn), ClaimError> {
+    ) -> Result<(Engine, DurableState, Lsn), ClaimError> {
         let deliver: threads::Deliver = Arc::new(deliver);
         let start = || Engine::start(options.clone(), deliver.clone());
         let start_empty = |reason| {
@@ -134,7 +134,7 @@ impl Engine {
     fn start(
         options: EngineOptions,
         deliver: threads::Deliver,
-    ) -> Result<(Engine, Ledger, Lsn), OpenError> {
+    ) -> Result<(Engine, DurableState, Lsn), OpenError> {
         let mut threads = Threads::new(Folder::lock(&options.dir)?, deliver);
         let geometry = Geometry::PRODUCTION;
         let geometry =
@@ -145,7 +145,7 @@ impl Engine {
             .spawn("watchdog", move |context| watchdog::run(&context, &to_release, faults_file))?;
 
         let seed = RandomState::new().hash_one(options.node);
-        let Recovered { ledger, last, damaged, journal, store } =
+        let Recovered { durable_state, last, damaged, journal, store } =
             recover(&mut threads.context().disk, geometry, options.node, seed)?;
         ballast.restore();
         if damaged {
@@ -178,7 +178,7 @@ impl Engine {
             checkpointer: to_saver,
             _threads: threads,
         };
-        Ok((engine, ledger, last))
+        Ok((engine, durable_state, last))
     }
 }
 

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::ids::{Lsn, NodeId};
-use twinsite_protocol::sabotage::{self, Bug};
+use twinsite_protocol::mutants::{self, Mutant};
 
 use super::superblock::{SUPERBLOCK_LEN, Stamp};
 use crate::checksum;
@@ -84,7 +84,7 @@ impl Mark {
 
     /// The mark of the checkpoint that ends a recovery. `seed` must be random.
     pub(crate) fn next_run(self, geometry: Geometry, lsn: Lsn, seed: u64) -> Mark {
-        let salt = match sabotage::active(Bug::PredictableSalt) {
+        let salt = match mutants::active(Mutant::PredictableSalt) {
             true => self.run.salt.wrapping_add(1),
             false => checksum::of_bytes(seed, &self.run.salt.to_le_bytes()),
         };

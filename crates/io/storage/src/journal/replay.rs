@@ -7,7 +7,7 @@
 
 use bytes::{Buf, Bytes};
 use twinsite_protocol::ids::Lsn;
-use twinsite_protocol::sabotage::{self, Bug};
+use twinsite_protocol::mutants::{self, Mutant};
 
 use super::format::{Cursor, HEADER_LEN, Header, Mark, Place, Run};
 use super::superblock::{SUPERBLOCK_LEN, Superblock};
@@ -68,7 +68,7 @@ impl Replay {
                 return Ok(None);
             }
             let may_overlap =
-                std::mem::take(&mut self.at_start) || sabotage::active(Bug::PredictableSalt);
+                std::mem::take(&mut self.at_start) || mutants::active(Mutant::PredictableSalt);
             if self.body_after > self.last || self.body_after < self.last && !may_overlap {
                 return Err(OpenError::BadBatch { after: self.last });
             }

@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use twinsite_storage::{DiskError, FileKind, OpenError, SimDisk};
 
 use crate::model::{Model, Op, any_op};
-use crate::rig::{GEOMETRY, Rig, dice};
+use crate::rig::{GEOMETRY, Rig, rng};
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -76,7 +76,7 @@ fn stop(disk: &mut SimDisk, random: &mut impl FnMut(u64) -> u64) {
 }
 
 fn restart(mut disk: SimDisk, crash: &Crash) -> Rig {
-    let mut random = dice(crash.seed);
+    let mut random = rng(crash.seed);
     stop(&mut disk, &mut random);
     for operations in &crash.in_recovery {
         disk.fail_after(*operations);
@@ -100,7 +100,7 @@ fn live_and_recover(mut old: Rig, steps: &[Step], crash: &Crash) -> Rig {
 
     // What recovery gave must also survive a power loss.
     let mut copy = new.disk.clone();
-    copy.power_loss(dice(crash.seed));
+    copy.power_loss(rng(crash.seed));
     let mut copy = Rig::recover(&mut copy, GEOMETRY).unwrap();
     assert_eq!(copy.ops, new.ops);
     assert_eq!(copy.image(), Model::of(&new.ops).image);
@@ -143,7 +143,7 @@ proptest! {
             let mut disk = SimDisk::new();
             disk.fail_after(operations);
             prop_assert!(Rig::recover(&mut disk, GEOMETRY).is_err());
-            stop(&mut disk, &mut dice(seed ^ operations));
+            stop(&mut disk, &mut rng(seed ^ operations));
             prop_assert!(Rig::recover(&mut disk, GEOMETRY).unwrap().ops.is_empty());
         }
     }

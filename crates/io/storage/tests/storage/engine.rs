@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use twinsite_protocol::extent::{Extent, SECTOR};
 use twinsite_protocol::ids::{Lsn, NodeId, VolumeId};
-use twinsite_protocol::node::{Ledger, NodeInput, Record};
+use twinsite_protocol::node::{DurableState, NodeInput, Record};
 use twinsite_protocol::store::{Answer, Asker, Query, QueryId, StoreOp, Unencoded};
 use twinsite_settings::DiskFaults;
 use twinsite_storage::{DiskError, Engine, EngineOptions};
 use twinsite_vigil::Vigil;
 
 use crate::model::{Model, Op, Sector, sectors_of};
-use crate::rig::dice;
+use crate::rig::rng;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const VOLUME_SECTORS: u64 = 8192;
@@ -77,7 +77,7 @@ impl Node {
     fn begin_checkpoint(&mut self) {
         self.append();
         self.await_synced();
-        let state = postcard::to_stdvec(&Ledger::default()).unwrap().into();
+        let state = postcard::to_stdvec(&DurableState::default()).unwrap().into();
         self.engine.perform([StoreOp::Checkpoint {
             lsn: self.last,
             state: Unencoded::new(move || bytes::Bytes::clone(&state)),
@@ -108,7 +108,7 @@ fn inject(dir: &Path, faults: DiskFaults) {
 }
 
 fn random_writes(seed: u64) -> Vec<Op> {
-    let mut random = dice(seed);
+    let mut random = rng(seed);
     let write = |_| {
         let start = random(VOLUME_SECTORS - 100);
         let value = if random(4) == 0 { Sector::Zero } else { Sector::Data(1 + random(255) as u8) };

@@ -11,7 +11,7 @@ use twinsite_storage::{
 };
 
 use crate::model::{Model, Op, Sector, any_op, read};
-use crate::rig::{GEOMETRY, History, Rig, dice};
+use crate::rig::{GEOMETRY, History, Rig, rng};
 
 const CHECKPOINTS: [FileId; 2] = [FileId::Checkpoint(0), FileId::Checkpoint(1)];
 
@@ -24,7 +24,7 @@ fn restart(mut rig: Rig) -> Rig {
 }
 
 fn roll_back(rig: &mut Rig, files: &[FileId], old: &SimDisk) {
-    files.iter().for_each(|file| rig.disk.inject(*file, FileFault::RolledBack, old, dice(0)));
+    files.iter().for_each(|file| rig.disk.inject(*file, FileFault::RolledBack, old, rng(0)));
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn a_spill_file_that_has_lost_the_last_batch_is_damage() {
         let old = rig.disk.clone();
         rig.append(Op::Filler(vec![1; 2 * GEOMETRY.journal_bytes as usize]), false);
         rig.write_batch().unwrap();
-        rig.disk.inject(FileId::Spill, fault, &old, dice(1));
+        rig.disk.inject(FileId::Spill, fault, &old, rng(1));
         assert_eq!(restart(rig).ops, [Op::Damaged], "{fault:?}");
     }
 }
@@ -136,7 +136,7 @@ fn a_truncated_journal_is_damage_wherever_recovery_crashes() {
         let mut disk = rig.disk.clone();
         disk.fail_after(operations);
         let finished = Rig::recover(&mut disk, Geometry::TINY).is_ok();
-        disk.power_loss(dice(operations));
+        disk.power_loss(rng(operations));
         assert_eq!(Rig::recover(&mut disk, Geometry::TINY).unwrap().ops, [Op::Damaged]);
         if finished {
             break;
@@ -271,7 +271,7 @@ proptest! {
         for file in kinds.into_iter().flat_map(|kind| rig.disk.names_of(kind)) {
             for fault in FileFault::ALL {
                 let mut disk = rig.disk.clone();
-                disk.inject(file, fault, &old.disk, dice(seed));
+                disk.inject(file, fault, &old.disk, rng(seed));
                 check(&rig.ops, Rig::recover(&mut disk, geometry).unwrap(), file, fault, old);
             }
         }

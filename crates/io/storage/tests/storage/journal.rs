@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use twinsite_storage::{Disk, FileId, FileKind, Geometry, OpenError, ReadDisk, SimDisk};
 
 use crate::model::{Model, Op, SECTORS, Sector};
-use crate::rig::{GEOMETRY, Rig, dice};
+use crate::rig::{GEOMETRY, Rig, rng};
 
 /// Where the ring begins in its file, after the superblock.
 const RING_START: u64 = 3 * 4096;
@@ -96,7 +96,7 @@ fn damage_is_recorded_exactly_once_wherever_recovery_crashes() {
             let mut disk = rig.disk.clone();
             disk.fail_after(operations);
             let finished = Rig::recover(&mut disk, Geometry::TINY).is_ok();
-            disk.power_loss(dice(operations));
+            disk.power_loss(rng(operations));
             assert_eq!(Rig::recover(&mut disk, Geometry::TINY).unwrap().ops, expected);
             if finished {
                 break;
@@ -218,8 +218,8 @@ fn a_large_store_survives_a_power_loss_at_every_operation_of_a_checkpoint() {
             rig.journal.want_checkpoint();
             rig.disk.fail_after(operations);
             finished = rig.settle().is_ok();
-            rig.disk.power_loss(dice(operations));
-            rig.disk.rot(FileKind::Checkpoint, dice(operations + checkpoints));
+            rig.disk.power_loss(rng(operations));
+            rig.disk.rot(FileKind::Checkpoint, rng(operations + checkpoints));
             assert_eq!(Rig::recover(&mut rig.disk, GEOMETRY).unwrap().image(), image);
         }
         assert!(finished);
@@ -237,8 +237,8 @@ proptest! {
         let mut rig = Rig::new(GEOMETRY);
         lens.iter().for_each(|len| rig.run([filler(1, *len)]));
         match unreadable {
-            true => rig.disk.ruin(FileKind::Journal, dice(seed)),
-            false => rig.disk.rot(FileKind::Journal, dice(seed)),
+            true => rig.disk.ruin(FileKind::Journal, rng(seed)),
+            false => rig.disk.rot(FileKind::Journal, rng(seed)),
         };
         let found = Rig::recover(&mut rig.disk, GEOMETRY).unwrap().ops;
         match found.strip_suffix(&[Op::Damaged]) {

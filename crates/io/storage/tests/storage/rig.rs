@@ -14,7 +14,7 @@ use crate::model::{Op, Sectors, read_image};
 pub(crate) const GEOMETRY: Geometry =
     Geometry { journal_bytes: 5 << 10, batch_bytes: 1 << 10, ..Geometry::TINY };
 
-/// A ledger that remembers every record.
+/// A durable state that remembers every record.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct History(pub(crate) Vec<Op>);
 
@@ -52,7 +52,7 @@ impl Rig {
     pub(crate) fn recover(disk: &mut SimDisk, geometry: Geometry) -> Result<Rig, OpenError> {
         // Like a real node, it has a different seed at each start.
         let seed = disk.operations();
-        let Recovered { ledger: History(ops), last, journal, store, .. } =
+        let Recovered { durable_state: History(ops), last, journal, store, .. } =
             recover_as(disk, geometry, NodeId(1), seed)?;
         assert_eq!(last.0, ops.len() as u64);
         let (disk, durable, applied) = (disk.clone(), ops.len(), ops.len());
@@ -187,7 +187,7 @@ fn retry_if_full(
 }
 
 /// A source of randomness for the simulated disk.
-pub(crate) fn dice(mut state: u64) -> impl FnMut(u64) -> u64 {
+pub(crate) fn rng(mut state: u64) -> impl FnMut(u64) -> u64 {
     move |bound| {
         state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
         (state >> 33) % bound

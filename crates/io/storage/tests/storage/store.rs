@@ -10,7 +10,7 @@ use twinsite_protocol::store::{Answer, Digests, Fingerprint, Query};
 use twinsite_storage::{Disk, FileId, FileKind, Geometry, ReadDisk, Shape};
 
 use crate::model::*;
-use crate::rig::{GEOMETRY, Rig, dice};
+use crate::rig::{GEOMETRY, Rig, rng};
 
 const LAST_SECTOR: u64 = VOLUME_SIZE_MAX / SECTOR - 1;
 
@@ -170,7 +170,7 @@ fn space_that_a_crash_kept_from_being_given_back_is_given_back_after_it() {
 #[test]
 fn rewriting_takes_bounded_space() {
     let (_, mut rig) = after(vec![write(0..SECTORS, Sector::Data(1))]);
-    let mut random = dice(1);
+    let mut random = rng(1);
     for _ in 0..500 {
         let start = random(SECTORS / BLOCK_SECTORS) * BLOCK_SECTORS;
         rig.run([write(start..start + BLOCK_SECTORS, Sector::Data(2))]);
@@ -281,8 +281,8 @@ proptest! {
         // In a layer that is yet to be folded, those holes hide data.
         let is_layered = rig.store.has_chores() || later.iter().any(|op| matches!(op, Op::Admit { .. }));
         match unreadable {
-            true => rig.disk.ruin(kind, dice(seed)),
-            false => rig.disk.rot(kind, dice(seed)),
+            true => rig.disk.ruin(kind, rng(seed)),
+            false => rig.disk.rot(kind, rng(seed)),
         };
         rig.run(later);
         rig.tidy_up();

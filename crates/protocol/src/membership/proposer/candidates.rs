@@ -13,15 +13,15 @@ use std::cmp::Reverse;
 use super::{Proposer, StepContext, Watermarks};
 use crate::config::{Config, LogPoint, RemovedReplica};
 use crate::ids::{NodeId, ShardIndex, Site};
-use crate::layout::Seat;
+use crate::layout::Placement;
 use crate::membership::{Fitness, Report};
-use crate::sabotage::{self, Bug};
+use crate::mutants::{self, Mutant};
 use crate::status::{ImageAge, OlderImage, PromotedImage};
 use crate::time::WallTime;
 
 /// An image within the witness's reach.
 pub(super) struct Candidate {
-    pub(super) seat: Seat,
+    pub(super) placement: Placement,
     pub(super) log_point: LogPoint,
     damaged: bool,
     /// Whether another image at its site is known to have writes that were committed without it.
@@ -43,8 +43,10 @@ impl Candidate {
     pub(super) fn as_older(&self) -> Option<OlderImage> {
         match self.age {
             Age::Latest => None,
-            Age::LeftEarlier(at) => Some(OlderImage { seat: self.seat, left: Some(at) }),
-            Age::RolledBack | Age::Omitted => Some(OlderImage { seat: self.seat, left: None }),
+            Age::LeftEarlier(at) => Some(OlderImage { placement: self.placement, left: Some(at) }),
+            Age::RolledBack | Age::Omitted => {
+                Some(OlderImage { placement: self.placement, left: None })
+            }
         }
     }
 
@@ -56,9 +58,9 @@ impl Candidate {
 
 /// The shards of `base` that none of `candidates` has an image of.
 pub(super) fn shards_without(base: &Config, candidates: &[Candidate]) -> Vec<ShardIndex> {
-    let mut shards: Vec<_> = base.members.iter().map(|seat| seat.shard).collect();
+    let mut shards: Vec<_> = base.members.iter().map(|placement| placement.shard).collect();
     shards.dedup();
-    shards.retain(|shard| candidates.iter().all(|candidate| candidate.seat.shard != *shard));
+    shards.retain(|shard| candidates.iter().all(|candidate| candidate.placement.shard != *shard));
     shards
 }
 
@@ -73,14 +75,15 @@ impl Proposer {
     ) -> Vec<Candidate> {
         let mut candidates = self.best_images(base, site, watermarks);
         let mut borrowed = self.best_images(base, site.other(), watermarks);
-        borrowed
-            .retain(|it| candidates.iter().all(|candidate| candidate.seat.shard != it.seat.shard));
+        borrowed.retain(|it| {
+            candidates.iter().all(|candidate| candidate.placement.shard != it.placement.shard)
+        });
         if !candidates.is_empty() && !borrowed.is_empty() {
             candidates.append(&mut borrowed);
             for candidate in candidates.iter_mut().filter(|candidate| candidate.age == Age::Latest)
             {
                 candidate.age = base
-                    .removed_replica(candidate.seat.node)
+                    .removed_replica(candidate.placement.node)
                     .map_or(candidate.age, |it| Age::LeftEarlier(it.at));
             }
         }
@@ -88,17 +91,17 @@ impl Proposer {
     }
 
     fn best_images(&self, base: &Config, site: Site, watermarks: Watermarks) -> Vec<Candidate> {
-        let at_site = base.seats().filter(|seat| seat.site == site);
+        let at_site = base.placements().filter(|placement| placement.site == site);
         let mut candidates: Vec<_> =
             at_site.filter_map(|it| self.candidate(base, it, watermarks)).collect();
         candidates.sort_by_key(|candidate| {
             let older = (candidate.age != Age::Latest)
                 .then_some((candidate.behind_sibling, Reverse(candidate.log_point)));
-            (candidate.seat.shard, older, candidate.damaged)
+            (candidate.placement.shard, older, candidate.damaged)
         });
         // An image that is older, or is known to have lost records, is taken alone or not at all.
         candidates.dedup_by(|candidate, better| {
-            candidate.seat.shard == better.seat.shard
+            candidate.placement.shard == better.placement.shard
                 && (candidate.damaged || candidate.age != Age::Latest)
         });
         candidates
@@ -110,15 +113,16 @@ impl Proposer {
         shard: ShardIndex,
         site: Site,
         nodes: &[NodeId],
-    ) -> Option<Seat> {
+    ) -> Option<Placement> {
         let reports = nodes.iter().filter_map(|node| self.live(*node));
-        let empty = reports.filter(|it| it.fitness == Fitness::Blank && it.seat.shard == shard);
-        empty.map(|report| report.seat).min_by_key(|seat| seat.site != site)
+        let empty =
+            reports.filter(|it| it.fitness == Fitness::Blank && it.placement.shard == shard);
+        empty.map(|report| report.placement).min_by_key(|placement| placement.site != site)
     }
 
-    /// The reports of the other members of `seat`'s shard.
-    fn peer_reports(&self, base: &Config, seat: Seat) -> impl Iterator<Item = &Report> {
-        let peers = base.members_of(seat.shard).filter(move |it| it.node != seat.node);
+    /// The reports of the other members of `placement`'s shard.
+    fn peer_reports(&self, base: &Config, placement: Placement) -> impl Iterator<Item = &Report> {
+        let peers = base.members_of(placement.shard).filter(move |it| it.node != placement.node);
         peers.filter_map(|it| self.live(it.node))
     }
 
@@ -126,43 +130,49 @@ impl Proposer {
     /// recorded that. One of them may have been rolled back since, so it takes one trusted log to rule
     /// it out, or two whole ones.
     fn may_have_been_omitted(&self, base: &Config, report: &Report) -> bool {
-        let peers = || self.peer_reports(base, report.seat);
+        let peers = || self.peer_reports(base, report.placement);
         let is_ruled_out = peers().any(|it| it.fitness == Fitness::Trusted)
             || peers().filter(|it| !it.is_out() && !it.damaged).count() >= 2;
-        peers().any(|it| it.omissions.omitted.contains(&report.seat.node))
+        peers().any(|it| it.omissions.omitted.contains(&report.placement.node))
             || (report.omissions.may_be_omitted && !is_ruled_out)
     }
 
-    fn candidate(&self, base: &Config, seat: Seat, watermarks: Watermarks) -> Option<Candidate> {
-        let report = self.live(seat.node).filter(|report| report.fitness != Fitness::Blank)?;
-        let removed_replica = base.removed_replica(seat.node);
+    fn candidate(
+        &self,
+        base: &Config,
+        placement: Placement,
+        watermarks: Watermarks,
+    ) -> Option<Candidate> {
+        let report = self.live(placement.node).filter(|report| report.fitness != Fitness::Blank)?;
+        let removed_replica = base.removed_replica(placement.node);
         let owed = removed_replica
             .map(|it| it.log_point)
-            .or_else(|| watermarks(seat.node))
+            .or_else(|| watermarks(placement.node))
             .unwrap_or_default();
         let log_point = match report.sealed {
-            Some((seal, log_point)) if base.admission_of(seat.node) == Some(seal) => log_point,
+            Some((seal, log_point)) if base.admission_of(placement.node) == Some(seal) => log_point,
             _ if report.fitness == Fitness::Trusted => owed,
             _ => report.log_point,
         };
-        let among_last = !base.has_site(seat.site) && base.fallback.contains(&seat.node);
+        let among_last = !base.has_site(placement.site) && base.fallback.contains(&placement.node);
         let age = match removed_replica {
             Some(removed_replica)
-                if removed_replica.omitted && !sabotage::active(Bug::PromoteOmitted) =>
+                if removed_replica.omitted && !mutants::active(Mutant::PromoteOmitted) =>
             {
                 Age::Omitted
             }
             None if self.may_have_been_omitted(base, report) => Age::Omitted,
-            _ if log_point < owed && !sabotage::active(Bug::TrustOldCandidate) => Age::RolledBack,
+            _ if log_point < owed && !mutants::active(Mutant::TrustOldCandidate) => Age::RolledBack,
             // Nothing says how much a member should have beyond its watermark.
             None if report.damaged => Age::RolledBack,
             Some(removed_replica) if !among_last => Age::LeftEarlier(removed_replica.at),
             _ => Age::Latest,
         };
         // An omitted log may end in entries that never committed, so its length proves nothing.
-        let mut siblings = self.peer_reports(base, seat).filter(|it| it.seat.site == seat.site);
-        let behind_sibling = siblings.any(|it| it.omissions.omitted.contains(&seat.node));
-        Some(Candidate { seat, log_point, damaged: report.damaged, behind_sibling, age })
+        let mut siblings =
+            self.peer_reports(base, placement).filter(|it| it.placement.site == placement.site);
+        let behind_sibling = siblings.any(|it| it.omissions.omitted.contains(&placement.node));
+        Some(Candidate { placement, log_point, damaged: report.damaged, behind_sibling, age })
     }
 
     /// The images that a promotion of each site would take now. There are none while every member
@@ -176,13 +186,13 @@ impl Proposer {
             return Default::default();
         };
         let describe = |candidate: Candidate| {
-            let age = match (candidate.age, base.removed_replica(candidate.seat.node)) {
+            let age = match (candidate.age, base.removed_replica(candidate.placement.node)) {
                 (Age::Latest, None) => ImageAge::Current,
                 (Age::Latest, Some(removed_replica)) => ImageAge::LeftWithSite(removed_replica.at),
                 (Age::LeftEarlier(at), _) => ImageAge::LeftEarlier(at),
                 (Age::RolledBack | Age::Omitted, _) => ImageAge::Unknown,
             };
-            PromotedImage { seat: candidate.seat, age }
+            PromotedImage { placement: candidate.placement, age }
         };
         Site::BOTH
             .map(|site| self.candidates(base, site, watermarks).into_iter().map(describe).collect())
@@ -192,18 +202,19 @@ impl Proposer {
     /// committed is durable at those who now leave, unless they were omitted. A member that learns of an
     /// omission after its report refuses the proposal.
     pub(super) fn note_removed_replicas(&self, next: &mut Config, context: &StepContext) {
-        let removed_replica = |seat: &Seat| {
-            next.removed_replica(seat.node).copied().unwrap_or_else(|| {
-                let knows =
-                    |it: &Report| it.seat.shard == seat.shard && it.fitness == Fitness::Trusted;
+        let removed_replica = |placement: &Placement| {
+            next.removed_replica(placement.node).copied().unwrap_or_else(|| {
+                let knows = |it: &Report| {
+                    it.placement.shard == placement.shard && it.fitness == Fitness::Trusted
+                };
                 let told =
                     self.members_present().filter(|(_, it)| knows(it)).map(|(_, it)| it.log_point);
                 let log_point =
-                    told.chain((context.watermarks)(seat.node)).max().unwrap_or_default();
-                let mut kept = next.members_of(seat.shard).filter_map(|it| self.live(it.node));
-                let omitted = kept.any(|it| it.omissions.omitted.contains(&seat.node));
+                    told.chain((context.watermarks)(placement.node)).max().unwrap_or_default();
+                let mut kept = next.members_of(placement.shard).filter_map(|it| self.live(it.node));
+                let omitted = kept.any(|it| it.omissions.omitted.contains(&placement.node));
                 RemovedReplica {
-                    node: seat.node,
+                    node: placement.node,
                     at: context.wall,
                     log_point,
                     omitted,

@@ -3,13 +3,13 @@
 
 use crate::config::{Config, Seal};
 use crate::ids::{NodeId, Site};
-use crate::layout::Seat;
+use crate::layout::Placement;
 use crate::membership::{Fitness, Report};
-use crate::sabotage::{self, Bug};
+use crate::mutants::{self, Mutant};
 use crate::status::Rule;
 
 pub(super) struct Choice {
-    pub(super) members: Vec<Seat>,
+    pub(super) members: Vec<Placement>,
     pub(super) rule: Rule,
 }
 
@@ -18,19 +18,23 @@ pub(super) fn choose<'a>(
     config: &Config,
     answer: impl Fn(NodeId) -> Option<&'a Report>,
 ) -> Option<Choice> {
-    let answered = config.members.iter().filter_map(|seat| Some((*seat, answer(seat.node)?)));
+    let answered =
+        config.members.iter().filter_map(|placement| Some((*placement, answer(placement.node)?)));
     let is_omitted = |node| {
         answered.clone().any(|(_, report)| report.omissions.omitted.contains(&node))
-            && !sabotage::active(Bug::KeepOmitted)
+            && !mutants::active(Mutant::KeepOmitted)
     };
-    let is_able = |(seat, report): &(Seat, &Report)| !report.is_out() && !is_omitted(seat.node);
+    let is_able = |(placement, report): &(Placement, &Report)| {
+        !report.is_out() && !is_omitted(placement.node)
+    };
     let able: Vec<_> = answered.clone().filter(is_able).collect();
     let lesser_rule = match config.members.iter().filter(|s| answer(s.node).is_some()).count() {
         count if count < config.members.len() => Rule::Silence,
         count if count > able.len() => Rule::Unfit,
         _ => Rule::Reissue,
     };
-    let staying: Vec<_> = able.iter().copied().filter(|(_, report)| !report.departing).collect();
+    let staying: Vec<_> =
+        able.iter().copied().filter(|(_, report)| !report.shutting_down).collect();
     let is_out = |node| answer(node).is_some_and(Report::is_out);
     let quorum = |choice| {
         with_quorum(config, choice, &able, is_out)
@@ -54,24 +58,26 @@ pub(super) fn choose<'a>(
 fn with_quorum(
     config: &Config,
     mut choice: Choice,
-    able: &[(Seat, &Report)],
+    able: &[(Placement, &Report)],
     is_out: impl Fn(NodeId) -> bool,
 ) -> Option<Choice> {
     let chosen = choice.members.clone();
     // No later term relies on a member that knows itself to be out, so it counts towards the quorum.
-    let counts = |node| chosen.iter().any(|seat| seat.node == node) || is_out(node);
-    let is_short = |seat: &&Seat| {
-        !config.keeps_enough_of(seat.shard, counts) && !sabotage::active(Bug::LoneSurvivorOfFour)
+    let counts = |node| chosen.iter().any(|placement| placement.node == node) || is_out(node);
+    let is_short = |placement: &&Placement| {
+        !config.keeps_enough_of(placement.shard, counts)
+            && !mutants::active(Mutant::LoneSurvivorOfFour)
     };
     for first in chosen.iter().filter(is_short) {
-        let may_stay = |seat: &Seat| {
-            let stays_partial =
-                !config.is_whole_at(seat.site) && chosen.iter().any(|it| it.site == seat.site);
-            seat.site == first.site || stays_partial || chosen.iter().all(|it| it == first)
+        let may_stay = |placement: &Placement| {
+            let stays_partial = !config.is_whole_at(placement.site)
+                && chosen.iter().any(|it| it.site == placement.site);
+            placement.site == first.site || stays_partial || chosen.iter().all(|it| it == first)
         };
-        let others = able.iter().map(|(seat, _)| *seat).filter(may_stay);
-        let others = others.filter(|seat| seat.shard == first.shard && seat != first);
-        choice.members.push(others.min_by_key(|seat| seat.site != first.site)?);
+        let others = able.iter().map(|(placement, _)| *placement).filter(may_stay);
+        let others =
+            others.filter(|placement| placement.shard == first.shard && placement != first);
+        choice.members.push(others.min_by_key(|placement| placement.site != first.site)?);
     }
     Some(choice)
 }
@@ -79,22 +85,23 @@ fn with_quorum(
 /// What each site could go on with if it won every dispute, the preferred site first.
 fn possible_winners(
     config: &Config,
-    able: &[(Seat, &Report)],
+    able: &[(Placement, &Report)],
     lesser_rule: Rule,
 ) -> impl Iterator<Item = Choice> {
     [config.prefer, config.prefer.other()].into_iter().filter_map(move |winner| {
-        let (mut members, dispute) = settle_disputes(able, winner);
+        let (mut members, dispute) = resolve_disputes(able, winner);
         // A site that loses a shard leaves as a whole, so that its images keep the order of writes.
         // One that already lacked a shard has no such order to keep, and leaves only at a split.
-        let is_whole = |site| config.is_covered_by(&members, |seat| seat.site == site);
+        let is_whole = |site| config.is_covered_by(&members, |placement| placement.site == site);
         let whole = Site::BOTH.map(is_whole);
         let may_stay_partial = |site: Site| {
             whole[site.other().index()]
                 && !config.is_whole_at(site)
                 && dispute != Some(Rule::Preference)
         };
-        members.retain(|seat| whole[seat.site.index()] || may_stay_partial(seat.site));
-        if !config.is_covered_by(&members, |seat| is_trusted(able, seat.node)) {
+        members
+            .retain(|placement| whole[placement.site.index()] || may_stay_partial(placement.site));
+        if !config.is_covered_by(&members, |placement| is_trusted(able, placement.node)) {
             return None;
         }
         // The other site wins a dispute only when the preferred one could not carry on alone.
@@ -114,49 +121,58 @@ fn possible_winners(
 /// gets that help only if the other site has no ordered image left to lose.
 fn cross_sites(
     config: &Config,
-    able: &[(Seat, &Report)],
+    able: &[(Placement, &Report)],
     is_behind: impl Fn(NodeId) -> bool,
     lesser_rule: Rule,
 ) -> Option<Choice> {
-    let (members, dispute) = settle_disputes(able, config.prefer);
-    let is_mirrored =
-        |seat: Seat| members.iter().any(|it| it.shard == seat.shard && it.site != seat.site);
-    let could_serve = |(seat, report): &(Seat, &Report)| {
-        !members.contains(seat) || is_mirrored(*seat) || report.reaches_other_site
+    let (members, dispute) = resolve_disputes(able, config.prefer);
+    let is_mirrored = |placement: Placement| {
+        members.iter().any(|it| it.shard == placement.shard && it.site != placement.site)
     };
-    let is_whole = |site| config.is_covered_by(&members, |seat| seat.site == site);
+    let could_serve = |(placement, report): &(Placement, &Report)| {
+        !members.contains(placement) || is_mirrored(*placement) || report.reaches_other_site
+    };
+    let is_whole = |site| config.is_covered_by(&members, |placement| placement.site == site);
     let has_ordered_image = |site| {
-        config.is_covered_by(&config.members, |seat| seat.site == site && !is_behind(seat.node))
+        config.is_covered_by(&config.members, |placement| {
+            placement.site == site && !is_behind(placement.node)
+        })
     };
     let may_be_helped = |site: Site| {
-        config.is_covered_by(&members, |seat| seat.site == site && is_trusted(able, seat.node))
-            && !has_ordered_image(site.other())
+        config.is_covered_by(&members, |placement| {
+            placement.site == site && is_trusted(able, placement.node)
+        }) && !has_ordered_image(site.other())
     };
     let is_viable = Site::BOTH.into_iter().all(|site| !is_whole(site) || may_be_helped(site))
-        && config.is_covered_by(&members, |seat| is_trusted(able, seat.node))
+        && config.is_covered_by(&members, |placement| is_trusted(able, placement.node))
         && able.iter().all(could_serve);
     let is_newly_crossed = !config.is_crossed() && !Site::BOTH.into_iter().any(is_whole);
     let rule = if is_newly_crossed { Rule::Crossed } else { dispute.unwrap_or(lesser_rule) };
     is_viable.then_some(Choice { members, rule })
 }
 
-fn is_trusted(able: &[(Seat, &Report)], node: NodeId) -> bool {
-    able.iter().any(|(seat, report)| seat.node == node && report.fitness == Fitness::Trusted)
+fn is_trusted(able: &[(Placement, &Report)], node: NodeId) -> bool {
+    able.iter()
+        .any(|(placement, report)| placement.node == node && report.fitness == Fitness::Trusted)
 }
 
 /// Drops one party to each complaint, sparing `winner`.
-fn settle_disputes(able: &[(Seat, &Report)], winner: Site) -> (Vec<Seat>, Option<Rule>) {
-    let merit = |seat: &Seat| {
-        (seat.site == winner, is_trusted(able, seat.node), std::cmp::Reverse(seat.node))
+fn resolve_disputes(able: &[(Placement, &Report)], winner: Site) -> (Vec<Placement>, Option<Rule>) {
+    let merit = |placement: &Placement| {
+        (
+            placement.site == winner,
+            is_trusted(able, placement.node),
+            std::cmp::Reverse(placement.node),
+        )
     };
-    let mut kept: Vec<Seat> = able.iter().map(|(seat, _)| *seat).collect();
+    let mut kept: Vec<Placement> = able.iter().map(|(placement, _)| *placement).collect();
     let mut dispute = None;
     for (accuser, report) in able {
         for suspect in &report.suspects {
-            let accused = kept.iter().copied().find(|seat| seat.node == *suspect);
+            let accused = kept.iter().copied().find(|placement| placement.node == *suspect);
             let Some(accused) = accused.filter(|_| kept.contains(accuser)) else { continue };
             let loser = std::cmp::min_by_key(*accuser, accused, merit);
-            kept.retain(|seat| *seat != loser);
+            kept.retain(|placement| *placement != loser);
             if accuser.site != accused.site {
                 dispute = Some(Rule::Preference);
             }
@@ -170,11 +186,13 @@ fn settle_disputes(able: &[(Seat, &Report)], winner: Site) -> (Vec<Seat>, Option
 /// it returns whole or not at all.
 pub(super) fn admissible(
     config: &Config,
-    mut offers: Vec<(Seat, Option<Seal>)>,
+    mut offers: Vec<(Placement, Option<Seal>)>,
     has_ordered_image: bool,
-) -> Vec<(Seat, Option<Seal>)> {
-    let seats: Vec<_> = offers.iter().map(|(seat, _)| *seat).collect();
-    let whole = |site| config.is_covered_by(&seats, |seat| seat.site == site);
-    offers.retain(|(seat, _)| config.has_site(seat.site) || whole(seat.site) || !has_ordered_image);
+) -> Vec<(Placement, Option<Seal>)> {
+    let placements: Vec<_> = offers.iter().map(|(placement, _)| *placement).collect();
+    let whole = |site| config.is_covered_by(&placements, |placement| placement.site == site);
+    offers.retain(|(placement, _)| {
+        config.has_site(placement.site) || whole(placement.site) || !has_ordered_image
+    });
     offers
 }

@@ -8,9 +8,9 @@ use super::choice::{self, Choice};
 use super::{Phase, Proposer, StepContext, Timeout};
 use crate::config::Config;
 use crate::ids::Site;
-use crate::layout::Seat;
+use crate::layout::Placement;
 use crate::membership::Report;
-use crate::sabotage::{self, Bug};
+use crate::mutants::{self, Mutant};
 use crate::status::Rule;
 
 impl Proposer {
@@ -22,7 +22,7 @@ impl Proposer {
     /// Whether `report` is the first from a member's run, and the other members answered before it. One
     /// of them may have been omitted since, and this member may have been rolled back and forgotten that.
     pub(super) fn is_outdated_by(&self, report: &Report) -> bool {
-        let Seat { node, shard, .. } = report.seat;
+        let Placement { node, shard, .. } = report.placement;
         let is_awaited = match &self.phase {
             Phase::Checking => true,
             Phase::Proposed(proposal, rule) => proposal.has(node) && *rule != Rule::Promotion,
@@ -37,7 +37,7 @@ impl Proposer {
                 .replicas
                 .get(node)
                 .is_none_or(|last| last.report.incarnation != report.incarnation)
-            && !sabotage::active(Bug::PollAcrossRestart)
+            && !mutants::active(Mutant::PollAcrossRestart)
     }
 
     pub(super) fn follow_health_check(&mut self, context: &StepContext) {
@@ -64,7 +64,8 @@ impl Proposer {
             (Some(choice), Some(base)) => {
                 let mut kept = base.keeping(choice.members);
                 // An image that was rolled back does not go with those of the other shards.
-                let sharded = base.members.iter().any(|seat| seat.shard != base.members[0].shard);
+                let sharded =
+                    base.members.iter().any(|placement| placement.shard != base.members[0].shard);
                 let knows = |report: &Report| report.active_config_id() == Some(base.id);
                 let unfit = |node| {
                     base.has(node) && self.promise(node).is_some_and(|it| knows(it) && it.is_out())
@@ -83,10 +84,10 @@ impl Proposer {
 
     /// Whether nothing is wrong but that `site` is leaving, at no risk to its hosts.
     fn exits_cleanly(&self, base: &Config, site: Site) -> bool {
-        let reports = || base.members.iter().map(|seat| self.present(seat.node));
+        let reports = || base.members.iter().map(|placement| self.present(placement.node));
         reports().all(|it| {
             it.is_some_and(|it| it.answered == self.health_check && it.suspects.is_empty())
-        }) && reports().flatten().any(|it| it.seat.site == site && it.clean_exit)
+        }) && reports().flatten().any(|it| it.placement.site == site && it.clean_exit)
     }
 
     pub(super) fn is_troubled(&self) -> bool {

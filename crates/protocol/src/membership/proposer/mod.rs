@@ -29,7 +29,7 @@ use super::{Announcement, HealthCheck, Report};
 use crate::config::{Config, LogPoint, Term};
 use crate::ids::{Incarnation, NodeId, WitnessId};
 use crate::status::Rule;
-use crate::tables::{Few, FewMap};
+use crate::tables::{SmallMap, SmallVec};
 use crate::time::WallTime;
 
 /// How many of a node's runs a term remembers the promises of.
@@ -73,8 +73,8 @@ struct ReplicaRecord {
     report: Report,
     /// Whether the connection that it came on is still open.
     live: bool,
-    /// The runs of this node that have promised to the present term.
-    promises: Few<Incarnation>,
+    /// The runs of this node that have promised the present term.
+    promises: SmallVec<Incarnation>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -90,7 +90,7 @@ pub struct Proposer {
     health_check: HealthCheck,
     /// The last epoch granted in this term.
     epoch: u32,
-    replicas: FewMap<NodeId, ReplicaRecord>,
+    replicas: SmallMap<NodeId, ReplicaRecord>,
 }
 
 impl Proposer {
@@ -232,9 +232,10 @@ impl Proposer {
     }
 
     /// The copies that should be told of announcements.
-    pub fn audience(&self) -> Few<NodeId, 8> {
-        let seats = self.active_config.iter().flat_map(Config::seats).map(|seat| seat.node);
-        let mut nodes: Few<_, 8> = seats.chain(self.replicas.keys()).collect();
+    pub fn audience(&self) -> SmallVec<NodeId, 8> {
+        let placements =
+            self.active_config.iter().flat_map(Config::placements).map(|placement| placement.node);
+        let mut nodes: SmallVec<_, 8> = placements.chain(self.replicas.keys()).collect();
         nodes.sort();
         nodes.dedup();
         nodes
@@ -242,7 +243,11 @@ impl Proposer {
 
     pub fn concerns(&self, node: NodeId) -> bool {
         self.replicas.get(node).is_some()
-            || self.active_config.iter().flat_map(Config::seats).any(|seat| seat.node == node)
+            || self
+                .active_config
+                .iter()
+                .flat_map(Config::placements)
+                .any(|placement| placement.node == node)
     }
 
     pub fn decides(&self) -> bool {
@@ -250,7 +255,7 @@ impl Proposer {
             && !matches!(self.phase, Phase::Preparing | Phase::Proposed(_, Rule::Promotion))
     }
 
-    /// The report of a copy that is connected now and promised to this term.
+    /// The report of a copy that is connected now and promised this term.
     fn present(&self, node: NodeId) -> Option<&Report> {
         self.live(node).filter(|report| report.promised == self.term)
     }
@@ -259,11 +264,11 @@ impl Proposer {
         self.active_config
             .iter()
             .flat_map(|config| &config.members)
-            .all(|seat| connected(seat.node))
+            .all(|placement| connected(placement.node))
     }
 
     fn members_present(&self) -> impl Iterator<Item = (NodeId, &Report)> {
         let members = self.active_config.iter().flat_map(|config| &config.members);
-        members.filter_map(|seat| Some((seat.node, self.present(seat.node)?)))
+        members.filter_map(|placement| Some((placement.node, self.present(placement.node)?)))
     }
 }

@@ -48,7 +48,7 @@ impl Proposer {
         let mut joiners = proposal.joiners_of(node, base);
         report.accepted_id() != Some(proposal.id)
             && ((base.has(node) && report.is_out())
-                || !report.omissions.allow(base, proposal, report.seat.shard)
+                || !report.omissions.allow(base, proposal, report.placement.shard)
                 || !report.omissions.are_recorded_in(proposal)
                 || joiners.any(|j| !report.joiners.contains(&(j, proposal.admission_of(j)))))
     }

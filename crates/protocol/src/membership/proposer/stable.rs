@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use super::{Phase, Proposer, StepContext, choice};
 use crate::config::{Config, Seal};
 use crate::ids::NodeId;
-use crate::layout::Seat;
+use crate::layout::Placement;
 use crate::membership::{Convoy, Fitness, Report};
-use crate::sabotage::{self, Bug};
+use crate::mutants::{self, Mutant};
 use crate::status::Rule;
 
 impl Proposer {
@@ -19,7 +19,7 @@ impl Proposer {
             }
             return;
         }
-        let sealed = self.sealing().into_iter().map(|(seat, seal)| Some((seat, seal?)));
+        let sealed = self.sealing().into_iter().map(|(placement, seal)| Some((placement, seal?)));
         let (Some(base), Some(sealed)) = (&self.active_config, sealed.collect::<Option<Vec<_>>>())
         else {
             return;
@@ -34,7 +34,7 @@ impl Proposer {
     }
 
     /// The joiners that could be admitted together, with the seals that they have so far.
-    pub(super) fn sealing(&self) -> Vec<(Seat, Option<Seal>)> {
+    pub(super) fn sealing(&self) -> Vec<(Placement, Option<Seal>)> {
         let Some(active_config) = self.active_config.as_ref() else {
             return Vec::new();
         };
@@ -48,10 +48,11 @@ impl Proposer {
         }
         let offers = self.members_present().flat_map(|(source, report)| {
             report.joiners.iter().filter_map(move |(joiner, seal)| {
-                let seat = self.present(*joiner).filter(|it| it.is_fully_connected())?.seat;
-                let fed =
-                    !active_config.has(*joiner) && active_config.source_of(seat) == Some(source);
-                fed.then_some((seat, *seal))
+                let placement =
+                    self.present(*joiner).filter(|it| it.is_fully_connected())?.placement;
+                let fed = !active_config.has(*joiner)
+                    && active_config.source_of(placement) == Some(source);
+                fed.then_some((placement, *seal))
             })
         });
         choice::admissible(active_config, offers.collect(), self.has_ordered_image(active_config))
@@ -65,8 +66,10 @@ impl Proposer {
     pub(super) fn has_ordered_image(&self, config: &Config) -> bool {
         let current = |node| self.live(node).filter(|it| it.active_config_id() == Some(config.id));
         let is_empty = |node| current(node).is_some_and(|it| it.fitness == Fitness::Blank);
-        let has_image = |seat: Seat| config.fallback.contains(&seat.node) && !is_empty(seat.node);
-        config.is_covered_by(&config.absent, has_image) && !sabotage::active(Bug::AdmitPartOfSite)
+        let has_image = |placement: Placement| {
+            config.fallback.contains(&placement.node) && !is_empty(placement.node)
+        };
+        config.is_covered_by(&config.absent, has_image) && !mutants::active(Mutant::AdmitPartOfSite)
     }
 
     /// A shard needs only one copy at the absent site, so its best counts.
@@ -75,9 +78,10 @@ impl Proposer {
             .active_config
             .as_ref()
             .filter(|it| it.has(member) && self.has_ordered_image(it))?;
-        let backlog = |seat: Seat| self.present(seat.node)?.backlog;
+        let backlog = |placement: Placement| self.present(placement.node)?.backlog;
         active_config.members.iter().copied().find_map(backlog)?;
-        let shards: BTreeSet<_> = active_config.members.iter().map(|seat| seat.shard).collect();
+        let shards: BTreeSet<_> =
+            active_config.members.iter().map(|placement| placement.shard).collect();
         let best = |shard| active_config.members_of(shard).filter_map(backlog).min();
         Some(Convoy::of(shards.into_iter().map(best)))
     }
@@ -91,10 +95,13 @@ impl Proposer {
                 && !it.omissions.may_be_omitted
                 && it.target.as_ref() == Some(target)
         };
-        let agreed = base.members.iter().all(|seat| current(seat.node).is_some_and(agrees));
-        let founds = |seat, it: &Report| it.seat == seat && it.fitness == Fitness::Blank;
-        let founder = |seat: Seat| {
-            current(seat.node).is_some_and(|it| founds(seat, it) && it.is_fully_connected())
+        let agreed =
+            base.members.iter().all(|placement| current(placement.node).is_some_and(agrees));
+        let founds =
+            |placement, it: &Report| it.placement == placement && it.fitness == Fitness::Blank;
+        let founder = |placement: Placement| {
+            current(placement.node)
+                .is_some_and(|it| founds(placement, it) && it.is_fully_connected())
         };
         target.next_step(base, founder).filter(|_| agreed && !self.admissions_held)
     }

@@ -7,9 +7,9 @@
 use super::{Phase, Proposer, StepContext};
 use crate::config::{Config, Term};
 use crate::ids::NodeId;
-use crate::layout::Seat;
+use crate::layout::Placement;
 use crate::membership::{Fitness, HealthCheck, Report};
-use crate::sabotage::{self, Bug};
+use crate::mutants::{self, Mutant};
 use crate::status::Rule;
 
 impl Proposer {
@@ -41,8 +41,8 @@ impl Proposer {
     /// in force, so this one must.
     pub(super) fn count_promises(&mut self) -> Option<Rule> {
         let active_config = self.active_config.as_ref().filter(|_| self.term.is_some())?;
-        let skip = sabotage::active(Bug::SkipPromises)
-            && active_config.members.iter().any(|seat| self.promise(seat.node).is_some());
+        let skip = mutants::active(Mutant::SkipPromises)
+            && active_config.members.iter().any(|placement| self.promise(placement.node).is_some());
         let open = self.newest_open_proposal();
         let inherited = open.filter(|proposal| self.is_accepted_by_all(proposal)).cloned();
         if !(skip || self.has_quorum(active_config) && open.is_some() == inherited.is_some()) {
@@ -62,9 +62,9 @@ impl Proposer {
     fn has_quorum(&self, active_config: &Config) -> bool {
         let is_reliable = |report: &Report| {
             (report.fitness == Fitness::Trusted || (self.has_decided && !report.is_out()))
-                && (report.has_sole_witness || sabotage::active(Bug::StandbySkipsMember))
+                && (report.has_sole_witness || mutants::active(Mutant::StandbySkipsMember))
         };
-        active_config.members.iter().all(|seat| self.promise(seat.node).is_some())
+        active_config.members.iter().all(|placement| self.promise(placement.node).is_some())
             || !active_config.could_go_on_with(|node| !self.promise(node).is_some_and(is_reliable))
     }
 
@@ -94,7 +94,8 @@ impl Proposer {
     /// because every term is sure to hear of those.
     fn newest_open_proposal(&self) -> Option<&Config> {
         let active_config = self.active_config.as_ref()?;
-        let reports = active_config.members.iter().filter_map(|seat| self.promise(seat.node));
+        let reports =
+            active_config.members.iter().filter_map(|placement| self.promise(placement.node));
         let accepted = reports.filter_map(|report| report.accepted.as_ref());
         let open =
             accepted.filter(|proposal| proposal.id > active_config.id && !self.is_void(proposal));
@@ -106,11 +107,11 @@ impl Proposer {
     /// A copy that is not trusted may have accepted it and been rolled back. If the proposal is another
     /// witness's, that witness may be running with it in force, so that copy's word alone is not enough.
     fn is_void(&self, proposal: &Config) -> bool {
-        let promises = proposal.members.iter().filter_map(|seat| self.promise(seat.node));
+        let promises = proposal.members.iter().filter_map(|placement| self.promise(placement.node));
         let denials: Vec<_> = promises.filter(|it| it.accepted_id() != Some(proposal.id)).collect();
         let is_ours = self.term.is_some_and(|term| term.witness == proposal.id.term.witness);
         let may_have_forgotten = |report: &Report| {
-            report.fitness != Fitness::Trusted && !sabotage::active(Bug::StandbyVoidsOnOneWord)
+            report.fitness != Fitness::Trusted && !mutants::active(Mutant::StandbyVoidsOnOneWord)
         };
         match denials[..] {
             [] => false,
@@ -121,26 +122,26 @@ impl Proposer {
 
     pub(super) fn is_accepted_by_all(&self, config: &Config) -> bool {
         let accepted = |node| self.promise(node).and_then(Report::accepted_id) == Some(config.id);
-        config.members.iter().all(|seat| accepted(seat.node))
+        config.members.iter().all(|placement| accepted(placement.node))
     }
 
-    /// A node that was rolled back may have forgotten its promise to us and be working with an older
+    /// A node that was rolled back may have forgotten its promise us and be working with an older
     /// term. So those who are removed, and have not promised in the run that the winners last worked
     /// with, must be too few to go on by themselves.
     pub(super) fn promises_cover(
         &self,
-        winners: &[Seat],
+        winners: &[Placement],
         answered: impl Fn(&Report) -> bool,
     ) -> bool {
         let Some(active_config) = &self.active_config else { return false };
-        let reports = || winners.iter().filter_map(|seat| self.present(seat.node));
+        let reports = || winners.iter().filter_map(|placement| self.present(placement.node));
         let may_be_unpromised = |node| {
             let promises = self.replicas.get(node).map_or(&[][..], |it| &it.promises);
             let mut runs_met = reports().flat_map(|it| &it.met).filter(|(met, _)| *met == node);
-            winners.iter().all(|seat| seat.node != node)
+            winners.iter().all(|placement| placement.node != node)
                 && !self.present(node).is_some_and(&answered)
                 && runs_met.any(|(_, incarnation)| !promises.contains(incarnation))
         };
-        sabotage::active(Bug::SkipPromises) || !active_config.could_go_on_with(may_be_unpromised)
+        mutants::active(Mutant::SkipPromises) || !active_config.could_go_on_with(may_be_unpromised)
     }
 }

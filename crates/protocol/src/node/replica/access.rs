@@ -7,12 +7,12 @@ use crate::config::{Config, ExposedShard};
 use crate::ids::{Peer, ShardIndex, Site};
 use crate::layout::WhenStale;
 use crate::membership::Fitness;
-use crate::message::{Preference, QuorumState, Route, Stance};
-use crate::node::host::{Cx, Host};
-use crate::node::ledger::Copy;
+use crate::message::{MemberState, Preference, QuorumState, Route};
+use crate::mutants::{self, Mutant};
+use crate::node::durable_state::DurableReplica;
+use crate::node::shared::{Cx, Shared};
 use crate::node::view::OpenView;
-use crate::sabotage::{self, Bug};
-use crate::status::{CopyState, CopyStatus, ScrubStatus, Wait};
+use crate::status::{ReplicaState, ReplicaStatus, ScrubStatus, Wait};
 use crate::time::Instant;
 
 /// How long hosts are kept waiting by a copy that has nobody to turn to.
@@ -21,21 +21,22 @@ const ISOLATION: Duration = Duration::from_secs(1);
 impl Replica {
     /// Checked after a request has arrived, and before it is numbered or read.
     pub(super) fn may_serve(&self, cx: &Cx) -> bool {
-        // A note that has not been considered yet may have taken a lease back.
-        !self.stirred && self.holds_leases(cx)
+        // A message that has not been considered yet may have taken a lease back.
+        !self.needs_reconcile && self.holds_leases(cx)
     }
 
     pub(super) fn holds_leases(&self, cx: &Cx) -> bool {
-        let ignore = sabotage::active(Bug::IgnoreLeases);
-        let leased = |peer| cx.host.sessions.holds_lease(cx.now, peer) || ignore;
-        cx.membership().is_some_and(|config| self.is_backed(config, cx.copy.seat.shard, leased))
+        let ignore = mutants::active(Mutant::IgnoreLeases);
+        let leased = |peer| cx.shared.connections.holds_lease(cx.now, peer) || ignore;
+        cx.membership()
+            .is_some_and(|config| self.is_backed(config, cx.durable.placement.shard, leased))
     }
 
     /// Whether the view is in order, and everyone whose lease it takes is `behind` us.
     fn is_backed(&self, config: &Config, shard: ShardIndex, behind: impl Fn(Peer) -> bool) -> bool {
         self.trust == Fitness::Trusted
             && self.view.as_ref().is_some_and(OpenView::is_established)
-            && self.participants(config).all(|mate| behind(mate.peer()))
+            && self.participants(config).all(|peer| behind(peer.id()))
             && self.is_seen_from_outside(config, shard, behind)
     }
 
@@ -50,9 +51,9 @@ impl Replica {
         behind: impl Fn(Peer) -> bool,
     ) -> bool {
         let Some(&ExposedShard { site, .. }) = config.exposure_of(shard) else { return true };
-        if config.is_crossed() && !sabotage::active(Bug::ServeCrossedInSplit) {
+        if config.is_crossed() && !mutants::active(Mutant::ServeCrossedInSplit) {
             let is_linked = self.other_site(site).any(&behind);
-            if !is_linked || sabotage::active(Bug::ServeCrossedAfterPromotion) {
+            if !is_linked || mutants::active(Mutant::ServeCrossedAfterPromotion) {
                 return is_linked;
             }
         }
@@ -60,71 +61,89 @@ impl Replica {
             .proposer_client
             .announcement_on(config)
             .map(|announcement| announcement.term.witness);
-        let mut outsiders = self.mates.iter().filter(|mate| mate.seat.site != site);
+        let mut outsiders = self.peers.iter().filter(|peer| peer.placement.site != site);
         witness.is_some_and(|witness| behind(Peer::Witness(witness)))
-            || outsiders.any(|mate| mate.stance(config) == Some(Stance::Out) && behind(mate.peer()))
-            || sabotage::active(Bug::ServeIsolated)
+            || outsiders.any(|peer| {
+                peer.member_state(config) == Some(MemberState::Out) && behind(peer.id())
+            })
+            || mutants::active(Mutant::ServeIsolated)
     }
 
     pub(super) fn update_routes(&mut self, cx: &mut Cx) {
         let route = self.route(cx);
-        self.routes = Site::BOTH.map(|site| match is_barred(cx.copy, site) {
+        self.routes = Site::BOTH.map(|site| match is_barred(cx.durable, site) {
             true => Route::Closed,
             false => route,
         });
-        cx.host.announce_routes(cx.group, |site| self.routes[site.index()]);
+        cx.shared.announce_routes(cx.group, |site| self.routes[site.index()]);
     }
 
     fn route(&mut self, cx: &mut Cx) -> Route {
         let Some(config) = cx.membership().filter(|_| self.trust != Fitness::Doubtful) else {
             return Route::Closed;
         };
-        let up = |peer| cx.host.sessions.is_up(peer);
-        let shard = cx.copy.seat.shard;
+        let up = |peer| cx.shared.connections.is_up(peer);
+        let shard = cx.durable.placement.shard;
         let backed = self.is_backed(config, shard, up);
-        let preference = match config.lead(shard, cx.copy.seat.site) == Some(cx.host.id) {
-            _ if cx.host.nearly_full => Preference::NearlyFull,
-            true => Preference::Lead,
-            false => Preference::Sibling,
-        };
-        let may_omit = usize::from(cx.copy.quorum() == QuorumState::AllButOne);
+        let preference =
+            match config.site_leader(shard, cx.durable.placement.site) == Some(cx.shared.id) {
+                _ if cx.shared.nearly_full => Preference::NearlyFull,
+                true => Preference::Leader,
+                false => Preference::Sibling,
+            };
+        let may_omit = usize::from(cx.durable.quorum() == QuorumState::AllButOne);
         // No witness can help a group that needs both sites while they are cut apart.
-        let is_cut = config.is_crossed() && !self.other_site(cx.copy.seat.site).any(up);
-        let hopeful = (cx.host.reaches_a_witness() && !is_cut)
+        let is_cut = config.is_crossed() && !self.other_site(cx.durable.placement.site).any(up);
+        let hopeful = (cx.shared.reaches_a_witness() && !is_cut)
             || (self.proposer_client.is_confirmed()
-                && self.mates.unreachable(cx, config).len() <= may_omit
+                && self.peers.unreachable(cx, config).len() <= may_omit
                 && self.is_seen_from_outside(config, shard, up));
         if backed || hopeful {
             self.isolated_since = None;
             return if backed { Route::Open(preference) } else { Route::Soon };
         }
         let since = *self.isolated_since.get_or_insert(cx.now);
-        match cx.has_passed(since.max(cx.host.sessions.awake_since()) + ISOLATION) {
+        match cx.has_passed(since.max(cx.shared.connections.awake_since()) + ISOLATION) {
             true => Route::Closed,
             false => Route::Soon,
         }
     }
 
-    pub(in crate::node) fn status(&self, now: Instant, copy: &Copy, host: &Host) -> CopyStatus {
-        let durable = host.journal.is_synced(self.proposer_client.acceptor_lsn());
-        let sequencer = copy.acceptor.membership().and_then(|it| it.sequencer(copy.seat.shard));
-        let scrub = (sequencer == Some(host.id)).then(|| copy.log.scrub());
-        CopyStatus {
-            group: copy.layout.group,
-            key: copy.layout.key,
-            seat: copy.seat,
-            layout_revision: copy.layout.revision,
-            settings: copy.layout.settings(),
-            config: copy.acceptor.active_config.clone().filter(|_| durable || copy.layout.founded),
-            state: self.state(now, copy, host),
-            volumes: copy.log.volumes().iter().map(|(volume, size)| (*volume, *size)).collect(),
-            fences: copy.log.fences().iter().map(|(id, fences)| (*id, fences.status())).collect(),
-            omitted: copy.omitted.to_vec(),
-            at_risk: self.at_risk(copy),
-            resyncs: self.sources.status(now, copy),
+    pub(in crate::node) fn status(
+        &self,
+        now: Instant,
+        durable: &DurableReplica,
+        shared: &Shared,
+    ) -> ReplicaStatus {
+        let is_synced = shared.journal.is_synced(self.proposer_client.acceptor_lsn());
+        let sequencer =
+            durable.acceptor.membership().and_then(|it| it.sequencer(durable.placement.shard));
+        let scrub = (sequencer == Some(shared.id)).then(|| durable.log.scrub());
+        ReplicaStatus {
+            group: durable.layout.group,
+            key: durable.layout.key,
+            placement: durable.placement,
+            layout_revision: durable.layout.revision,
+            settings: durable.layout.settings(),
+            config: durable
+                .acceptor
+                .active_config
+                .clone()
+                .filter(|_| is_synced || durable.layout.founded),
+            state: self.state(now, durable, shared),
+            volumes: durable.log.volumes().iter().map(|(volume, size)| (*volume, *size)).collect(),
+            fences: durable
+                .log
+                .fences()
+                .iter()
+                .map(|(id, fences)| (*id, fences.status()))
+                .collect(),
+            omitted: durable.omitted.to_vec(),
+            at_risk: self.at_risk(durable),
+            resyncs: self.sources.status(now, durable),
             verify: scrub.and_then(|scrub| scrub.requested()),
             scrub: scrub.map(|scrub| ScrubStatus {
-                scrubbed_bytes: scrub.scrubbed_bytes(copy.log.volumes()),
+                scrubbed_bytes: scrub.scrubbed_bytes(durable.log.volumes()),
                 lag_seconds: self.view.as_ref().map_or(0, |view| view.scrub_lag(now).as_secs()),
                 passes: scrub.passes,
                 last_pass: scrub.last_pass,
@@ -134,17 +153,21 @@ impl Replica {
         }
     }
 
-    fn state(&self, now: Instant, copy: &Copy, host: &Host) -> CopyState {
-        let Some(config) = copy.acceptor.membership() else { return CopyState::Out };
-        if self.is_backed(config, copy.seat.shard, |peer| host.sessions.holds_lease(now, peer)) {
-            return CopyState::Serving;
+    fn state(&self, now: Instant, durable: &DurableReplica, shared: &Shared) -> ReplicaState {
+        let Some(config) = durable.acceptor.membership() else { return ReplicaState::Out };
+        if self.is_backed(config, durable.placement.shard, |peer| {
+            shared.connections.holds_lease(now, peer)
+        }) {
+            return ReplicaState::Serving;
         }
-        let absent = self.mates.members(config);
-        let absent = absent.filter(|m| !matches!(m.stance(config), Some(Stance::Member { .. })));
-        let absent: Vec<_> = absent.map(|mate| mate.seat.node).collect();
-        let is_linked = self.other_site(copy.seat.site).any(|peer| host.sessions.is_up(peer));
-        CopyState::Waiting(match self.trust {
-            _ if host.sessions.is_withdrawn() => Wait::Disk,
+        let absent = self.peers.members(config);
+        let absent =
+            absent.filter(|m| !matches!(m.member_state(config), Some(MemberState::Member { .. })));
+        let absent: Vec<_> = absent.map(|peer| peer.placement.node).collect();
+        let is_linked =
+            self.other_site(durable.placement.site).any(|peer| shared.connections.is_up(peer));
+        ReplicaState::Waiting(match self.trust {
+            _ if shared.connections.is_withdrawn() => Wait::Disk,
             Fitness::Doubtful => Wait::Promotion,
             Fitness::Trusted if absent.is_empty() && config.is_crossed() && !is_linked => {
                 Wait::OtherSite
@@ -156,19 +179,21 @@ impl Replica {
 }
 
 /// Whether the group's settings keep the hosts at `site` from using this copy.
-fn is_barred(copy: &Copy, site: Site) -> bool {
+fn is_barred(durable: &DurableReplica, site: Site) -> bool {
     // A site that is back with only some shards is still stale as a whole.
     let is_partial = |config: &Config| !config.is_whole_at(site) && !config.is_crossed();
-    let is_stale = site != copy.seat.site || copy.acceptor.membership().is_some_and(is_partial);
-    is_held(copy, site) || (is_stale && copy.layout.when_stale == WhenStale::Refuse)
+    let is_stale =
+        site != durable.placement.site || durable.acceptor.membership().is_some_and(is_partial);
+    is_held(durable, site) || (is_stale && durable.layout.when_stale == WhenStale::Refuse)
 }
 
-fn is_held(copy: &Copy, site: Site) -> bool {
-    copy.acceptor.active_config.as_ref().is_some_and(|it| it.holds(site, copy.layout.resume))
+fn is_held(durable: &DurableReplica, site: Site) -> bool {
+    durable.acceptor.active_config.as_ref().is_some_and(|it| it.holds(site, durable.layout.resume))
 }
 
 /// Caches go stale when their hosts are shut out while others write. So it is enough that this
 /// site's hosts would be forwarded, or that the other site's are held.
-pub(super) fn may_exit_cleanly(copy: &Copy) -> bool {
-    copy.layout.when_stale == WhenStale::Forward || is_held(copy, copy.seat.site.other())
+pub(super) fn may_exit_cleanly(durable: &DurableReplica) -> bool {
+    durable.layout.when_stale == WhenStale::Forward
+        || is_held(durable, durable.placement.site.other())
 }

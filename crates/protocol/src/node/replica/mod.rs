@@ -3,26 +3,29 @@
 mod access;
 mod omission;
 mod opening;
+mod peer_status;
 mod space;
-mod standing;
 mod trust;
 
 use self::omission::Omission;
 use self::space::WritePolicy;
-use super::host::{Caller, Cx, Host};
-use super::ledger::Copy;
-use super::mates::{Mate, Mates};
+use super::durable_state::DurableReplica;
 use super::other_shards::OtherShards;
+use super::peers::{PeerReplica, PeerReplicas};
 use super::proposer_client::ProposerClient;
 use super::resync::{Joiner, SourceQuery, Sources};
+use super::shared::{Caller, Cx, Shared};
 use super::view::{Damage, OpenView, ViewQuery};
 use crate::class::Class;
 use crate::config::{Config, ConfigId};
+use crate::connections::Change;
 use crate::ids::{Lsn, NodeId, Peer, VolumeId};
 use crate::log::View;
 use crate::membership::Fitness;
-use crate::message::{Attempt, Note, Reply, ResyncNote, Route, Stance, Standing, Ticket, ViewNote};
-use crate::session::Change;
+use crate::message::{
+    Attempt, GroupMessage, MemberState, PeerStatus, Reply, ResyncMessage, Route, ViewMessage,
+    ViewNonce,
+};
 use crate::status::Exposure;
 use crate::store::Answer;
 use crate::time::{Instant, TICK};
@@ -38,12 +41,12 @@ pub(super) enum Purpose {
 
 pub(super) struct Replica {
     /// Whether something has happened that is not part of the steady flow of requests.
-    stirred: bool,
+    needs_reconcile: bool,
     /// A report waits for this record to be durable.
     report_due: Option<Lsn>,
-    mates: Mates,
+    peers: PeerReplicas,
     /// Whether its last report complained of another member.
-    suspects_a_mate: bool,
+    suspects_a_peer: bool,
     other_shards: OtherShards,
     proposer_client: ProposerClient,
     omission: Omission,
@@ -51,95 +54,99 @@ pub(super) struct Replica {
     trust: Fitness,
     /// Whether that trust rests on nothing but its own disk.
     self_vouched: bool,
-    ticket: Ticket,
-    /// What the mates were last told.
-    standing: Option<Standing>,
+    view_nonce: ViewNonce,
+    /// What the peers were last told.
+    peer_status: Option<PeerStatus>,
     view: Option<OpenView>,
     left_view_unannounced: bool,
-    /// A write is answered before its commit is durable. So until a view has settled the tail that
+    /// A write is answered before its commit is durable. So until a view has applied the tail that
     /// this run began with, any write in it may have been acknowledged.
     tail_in_doubt: bool,
     /// A promotion that we have been granted, and when we heard of it.
     promotion: Option<(ConfigId, Instant)>,
     /// The last proposal accepted in this run. The disk cannot have been swapped since.
     accepted: Option<ConfigId>,
-    /// Since when it has had neither its mates nor a witness.
+    /// Since when it has had neither its peers nor a witness.
     isolated_since: Option<Instant>,
     /// Whether the node is shutting down, and it is this copy's turn to say so.
-    departing: bool,
+    shutting_down: bool,
     /// For the gateways of each site.
     routes: [Route; 2],
     sources: Sources,
     joiner: Joiner,
-    /// What earlier views had no time to mend.
-    unmended: Vec<Damage>,
+    /// What earlier views had no time to repair.
+    unrepaired: Vec<Damage>,
     /// Whether it may need another member's sectors, so that none must be retired.
-    mending: bool,
+    repairing: bool,
     repaired_bytes: u64,
 }
 
 impl Replica {
-    pub(super) fn new(host: &mut Host, departing: bool) -> Replica {
+    pub(super) fn new(shared: &mut Shared, shutting_down: bool) -> Replica {
         Replica {
-            stirred: true,
+            needs_reconcile: true,
             report_due: None,
-            mates: Mates::default(),
-            suspects_a_mate: false,
+            peers: PeerReplicas::default(),
+            suspects_a_peer: false,
             other_shards: OtherShards::default(),
             proposer_client: ProposerClient::new(),
             omission: Omission::default(),
             trust: Fitness::Unvouched,
             self_vouched: false,
-            ticket: host.new_ticket(),
-            standing: None,
+            view_nonce: shared.new_view_nonce(),
+            peer_status: None,
             view: None,
             left_view_unannounced: false,
             tail_in_doubt: true,
             promotion: None,
             accepted: None,
             isolated_since: None,
-            departing,
+            shutting_down,
             routes: [Route::Soon; 2],
             sources: Sources::default(),
             joiner: Joiner::default(),
-            unmended: Vec::new(),
-            mending: false,
+            unrepaired: Vec::new(),
+            repairing: false,
             repaired_bytes: 0,
         }
     }
 
-    pub(super) fn stir(&mut self) {
-        self.stirred = true;
+    pub(super) fn request_reconcile(&mut self) {
+        self.needs_reconcile = true;
     }
 
-    pub(super) fn depart(&mut self) {
-        self.departing = true;
-        self.stir();
+    pub(super) fn begin_shutdown(&mut self) {
+        self.shutting_down = true;
+        self.request_reconcile();
     }
 
     pub(super) fn advance(&mut self, cx: &mut Cx) {
-        self.stirred |= self.report_due.take_if(|lsn| cx.is_synced(*lsn)).is_some();
+        self.needs_reconcile |= self.report_due.take_if(|lsn| cx.is_synced(*lsn)).is_some();
         loop {
-            if std::mem::take(&mut self.stirred) {
-                self.reconsider(cx);
+            if std::mem::take(&mut self.needs_reconcile) {
+                self.reconcile(cx);
             }
             self.advance_view(cx);
-            self.stirred |= self.sources.advance(cx);
-            if !self.stirred {
+            self.needs_reconcile |= self.sources.advance(cx);
+            if !self.needs_reconcile {
                 break;
             }
         }
         self.joiner.advance(cx);
-        let at_risk = self.at_risk(cx.copy);
+        let at_risk = self.at_risk(cx.durable);
         self.proposer_client.report_progress(cx, self.trust == Fitness::Trusted, at_risk);
     }
 
-    fn at_risk(&self, copy: &Copy) -> Exposure {
-        if self.tail_in_doubt { copy.at_risk.with_tail_of(&copy.log) } else { copy.at_risk.total }
+    fn at_risk(&self, durable: &DurableReplica) -> Exposure {
+        if self.tail_in_doubt {
+            durable.at_risk.with_tail_of(&durable.log)
+        } else {
+            durable.at_risk.total
+        }
     }
 
     /// Works out afresh where the copy stands, and tells whoever needs to know.
-    fn reconsider(&mut self, cx: &mut Cx) {
+    fn reconcile(&mut self, cx: &mut Cx) {
         self.seek_confirmation(cx);
         self.seek_trust(cx);
         self.forget_omissions(cx);
@@ -149,7 +156,7 @@ impl Replica {
         self.fence_omitted(cx);
         self.promise_view(cx);
         self.follow_proposal(cx);
-        self.publish_standing(cx);
+        self.publish_peer_status(cx);
         self.open_view_if_newest(cx);
         self.follow_witnesses(cx);
         self.report(cx);
@@ -164,7 +171,7 @@ impl Replica {
         self.sources.plan(
             cx,
             &config,
-            &self.mates,
+            &self.peers,
             self.proposer_client.announcement_on(&config),
             readmits,
         );
@@ -173,23 +180,23 @@ impl Replica {
     fn advance_view(&mut self, cx: &mut Cx) {
         let may_serve = self.may_serve(cx);
         // Whoever has accepted a proposal commits nothing until a newer configuration is active.
-        let bound = cx.copy.acceptor.accepted.is_some();
+        let bound = cx.durable.acceptor.accepted.is_some();
         let Some(view) = self.view.as_mut().filter(|_| !bound) else { return };
         let was_established = view.is_established();
-        let quorum = cx.copy.log.quorums().next();
-        view.commit(cx, &self.mates);
-        self.stirred |= view.is_established() != was_established;
-        self.stirred |= cx.copy.log.quorums().next() != quorum;
+        let quorum = cx.durable.log.quorums().next();
+        view.commit(cx, &self.peers);
+        self.needs_reconcile |= view.is_established() != was_established;
+        self.needs_reconcile |= cx.durable.log.quorums().next() != quorum;
         self.tail_in_doubt &= !view.is_established();
         view.serve(cx, may_serve);
-        view.mend_in_turn(cx, |cx| self.unmended.pop().or_else(|| self.sources.next_doubt(cx)));
-        let mending = view.is_mending_unasked() || !self.unmended.is_empty();
-        self.stirred |= std::mem::replace(&mut self.mending, mending) != mending;
+        view.repair_in_turn(cx, |cx| self.unrepaired.pop().or_else(|| self.sources.next_doubt(cx)));
+        let repairing = view.is_repairing_unasked() || !self.unrepaired.is_empty();
+        self.needs_reconcile |= std::mem::replace(&mut self.repairing, repairing) != repairing;
         if may_serve {
             view.follow_layout(cx);
         }
         view.verify(cx, may_serve);
-        if may_serve && view.has_no_small_write_in_flight() && !cx.host.write_window.has_room() {
+        if may_serve && view.has_no_small_write_in_flight() && !cx.shared.write_window.has_room() {
             self.admit_writes(cx, Class::Small);
         }
     }
@@ -231,26 +238,26 @@ impl Replica {
     pub(super) fn handle_layout(&mut self, cx: &mut Cx) {
         // The manager is told of a founder only once it is durable.
         self.proposer_client.probe(cx);
-        self.meet_mates(cx);
+        self.meet_peers(cx);
         self.sources.drop_unwanted(cx);
         if let Some(view) = &mut self.view {
             view.layout_changed();
         }
     }
 
-    pub(super) fn meet_mates(&mut self, cx: &mut Cx) {
-        for newcomer in self.mates.refresh(cx) {
-            self.repeat_standing(cx, newcomer);
+    pub(super) fn meet_peers(&mut self, cx: &mut Cx) {
+        for newcomer in self.peers.refresh(cx) {
+            self.repeat_peer_status(cx, newcomer);
         }
     }
 
     pub(super) fn may_be_dropped(&mut self, cx: &mut Cx) -> bool {
-        self.is_redundant(cx.copy) && self.joiner.part(cx)
+        self.is_redundant(cx.durable) && self.joiner.part(cx)
     }
 
-    /// Whether the copy has lost its seat, and the witness agrees that the group has no use for it.
-    fn is_redundant(&self, copy: &Copy) -> bool {
-        let (me, active_config) = (copy.seat, copy.acceptor.active_config.as_ref());
+    /// Whether the copy has lost its placement, and the witness agrees that the group has no use for it.
+    fn is_redundant(&self, durable: &DurableReplica) -> bool {
+        let (me, active_config) = (durable.placement, durable.acceptor.active_config.as_ref());
         let unneeded = |config: &Config| {
             let proposal = self
                 .proposer_client
@@ -261,15 +268,17 @@ impl Replica {
                 && proposal
                     .is_some_and(|proposal| !proposal.is_some_and(|proposal| proposal.has(me.node)))
         };
-        copy.layout.seat_of(me.node) != Some(me) && active_config.is_some_and(unneeded)
+        durable.layout.placement_of(me.node) != Some(me) && active_config.is_some_and(unneeded)
     }
 
     /// Whether there is any point in a node that is shutting down waiting for this copy's sake.
-    pub(super) fn awaits_handover(&self, copy: &Copy) -> bool {
-        copy.acceptor.membership().is_some_and(|config| {
-            let staying = |mate: &Mate| matches!(mate.stance(config), Some(Stance::Member { .. }));
+    pub(super) fn awaits_handover(&self, durable: &DurableReplica) -> bool {
+        durable.acceptor.membership().is_some_and(|config| {
+            let staying = |peer: &PeerReplica| {
+                matches!(peer.member_state(config), Some(MemberState::Member { .. }))
+            };
             self.proposer_client.announcement_on(config).is_some()
-                && self.mates.members(config).any(staying)
+                && self.peers.members(config).any(staying)
         })
     }
 
@@ -278,8 +287,8 @@ impl Replica {
         self.leave_view(cx);
         self.sources.stop(cx);
         self.other_shards.connect(cx, false);
-        self.mates.part_with(cx, |_| true);
-        cx.host.announce_routes(cx.group, |_| Route::Closed);
+        self.peers.part_with(cx, |_| true);
+        cx.shared.announce_routes(cx.group, |_| Route::Closed);
     }
 
     /// Returns whether the change concerns this replica.
@@ -287,15 +296,15 @@ impl Replica {
         match change {
             Change::Up(Peer::Witness(_)) => self.proposer_client.repeat_progress(),
             Change::Down(Peer::Witness(witness)) => self.proposer_client.lose(witness),
-            Change::Up(Peer::Node(node)) if self.mates.get(node).is_some() => {
+            Change::Up(Peer::Node(node)) if self.peers.get(node).is_some() => {
                 self.proposer_client.note_reconnection(node);
-                self.repeat_standing(cx, node);
+                self.repeat_peer_status(cx, node);
             }
             Change::Up(Peer::Node(node)) | Change::Down(Peer::Node(node))
-                if self.other_shards.has(node) && self.mates.get(node).is_none() => {}
+                if self.other_shards.has(node) && self.peers.get(node).is_none() => {}
             Change::Down(Peer::Node(node)) => {
-                let Some(mate) = self.mates.get_mut(node) else { return false };
-                mate.lose();
+                let Some(peer) = self.peers.get_mut(node) else { return false };
+                peer.lose();
                 self.sources.lose(cx, node);
                 let is_member = cx.membership().is_some_and(|config| config.has(node));
                 if is_member && self.omission.member != Some(node) {
@@ -305,67 +314,73 @@ impl Replica {
             }
             Change::Up(_) | Change::Down(_) => return false,
         }
-        self.stir();
+        self.request_reconcile();
         true
     }
 
-    pub(super) fn handle_note(&mut self, cx: &mut Cx, from: Peer, note: Note) {
-        match (from, note) {
-            (Peer::Gateway(gateway), Note::Request(id, request)) => {
-                let Some(caller) = cx.host.clients.caller(gateway, id) else { return };
+    pub(super) fn handle_message(&mut self, cx: &mut Cx, from: Peer, message: GroupMessage) {
+        match (from, message) {
+            (Peer::Gateway(gateway), GroupMessage::Request(id, request)) => {
+                let Some(caller) = cx.shared.clients.caller(gateway, id) else { return };
                 let open = matches!(self.routes[caller.site.index()], Route::Open(_));
                 match self.view.as_mut().filter(|view| open && view.is_established()) {
                     Some(view) => view.accept(cx, caller, request),
                     None => cx.reply(caller, Reply::Retry),
                 }
             }
-            (Peer::Witness(witness), Note::Announcement(announcement)) => {
+            (Peer::Witness(witness), GroupMessage::Announcement(announcement)) => {
                 if let Some(active_config) = self.proposer_client.hear(cx, witness, *announcement) {
                     self.learn(cx, &active_config);
                 }
-                self.stir();
+                self.request_reconcile();
             }
-            (Peer::Node(node), note) if self.mates.get(node).is_some() => {
-                self.handle_mate(cx, node, note);
+            (Peer::Node(node), message) if self.peers.get(node).is_some() => {
+                self.handle_peer(cx, node, message);
             }
             _ => {}
         }
     }
 
-    fn handle_mate(&mut self, cx: &mut Cx, from: NodeId, note: Note) {
-        match note {
-            Note::Standing { standing, asks } => self.handle_standing(cx, from, *standing, asks),
-            Note::Open(opening) => self.handle_opening(cx, *opening),
+    fn handle_peer(&mut self, cx: &mut Cx, from: NodeId, message: GroupMessage) {
+        match message {
+            GroupMessage::PeerStatus { peer_status, asks } => {
+                self.handle_peer_status(cx, from, *peer_status, asks)
+            }
+            GroupMessage::Open(opening) => self.handle_opening(cx, *opening),
             // This may overtake the opening of its view, which comes from a third member.
-            Note::InView(view, ViewNote::Reached(reached)) => {
-                if let Some(mate) = self.mates.get_mut(from) {
-                    mate.reached = Some((view, reached));
+            GroupMessage::InView(view, ViewMessage::Reached(reached)) => {
+                if let Some(peer) = self.peers.get_mut(from) {
+                    peer.reached = Some((view, reached));
                 }
             }
-            Note::InView(view, note) => {
+            GroupMessage::InView(view, message) => {
                 let Some(open) = self.view.as_mut().filter(|open| open.id() == view) else {
                     return;
                 };
-                match note {
-                    ViewNote::Fetched(pieces) => self.repaired_bytes += open.mend(cx, from, pieces),
-                    note => {
-                        if open.handle_note(cx, from, note).is_err() {
+                match message {
+                    ViewMessage::Fetched(pieces) => {
+                        self.repaired_bytes += open.repair(cx, from, pieces)
+                    }
+                    message => {
+                        if open.handle_message(cx, from, message).is_err() {
                             self.leave_view(cx);
                         }
                     }
                 }
             }
-            Note::Resync(attempt, note) => match *note {
-                ResyncNote::Readmit(seal) if self.joiner.is_fed_by(from, attempt) => {
+            GroupMessage::Resync(attempt, message) => match *message {
+                ResyncMessage::Readmit(seal) if self.joiner.is_fed_by(from, attempt) => {
                     self.handle_readmission(cx, seal);
                 }
-                note @ (ResyncNote::Begin { .. }
-                | ResyncNote::AskRoom
-                | ResyncNote::Deleted(_)
-                | ResyncNote::Survey { .. }
-                | ResyncNote::Chunk { .. }
-                | ResyncNote::Seal(..)) => self.joiner.handle_note(cx, from, attempt, note),
-                note => self.sources.handle_note(cx, from, attempt, note),
+                message @ (ResyncMessage::Begin { .. }
+                | ResyncMessage::AskRoom
+                | ResyncMessage::Deleted(_)
+                | ResyncMessage::Survey { .. }
+                | ResyncMessage::Chunk { .. }
+                | ResyncMessage::Seal(..)) => {
+                    self.joiner.handle_message(cx, from, attempt, message)
+                }
+                message => self.sources.handle_message(cx, from, attempt, message),
             },
             _ => {}
         }

@@ -28,31 +28,31 @@ use crate::config::{Config, Seal};
 use crate::ids::{Lsn, NodeId};
 use crate::log::Quorum;
 use crate::membership::{AcceptorStep, Fitness, Image, Omissions};
-use crate::message::{QuorumState, Readiness, Stance};
+use crate::message::{MemberState, QuorumState, Readiness};
+use crate::mutants::{self, Mutant};
 use crate::node::Step;
-use crate::node::host::Cx;
-use crate::node::ledger::Copy;
-use crate::node::mates::Mate;
+use crate::node::durable_state::DurableReplica;
+use crate::node::peers::PeerReplica;
+use crate::node::shared::Cx;
 use crate::node::view::OpenView;
-use crate::sabotage::{self, Bug};
 
 /// One member's part in choosing whom to omit.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Omission {
     /// The only member that this one cannot work with, if there is just one.
     pub(super) suspect: Option<NodeId>,
-    /// The member that its next view must omit. Its ticket is good for no other view.
+    /// The member that its next view must omit. Its view nonce is good for no other view.
     pub(super) member: Option<NodeId>,
     /// Whether the leases that it gave to that member have run out.
     pub(super) is_fenced: bool,
-    /// The number that it has promised for the view of its present ticket, and the record that says so.
+    /// The number that it has promised for the view of its present view nonce, and the record that says so.
     pub(super) promise: Option<(u32, Lsn)>,
 }
 
-impl Copy {
+impl DurableReplica {
     /// What the log says about the quorum. That counts only while each site has two members.
     pub(in crate::node) fn quorum(&self) -> QuorumState {
-        let applies = |config: &Config| config.has_two_a_site(self.seat.shard);
+        let applies = |config: &Config| config.has_two_a_site(self.placement.shard);
         let mut quorums = self.log.quorums();
         match quorums.next().filter(|_| self.acceptor.membership().is_some_and(applies)) {
             None => QuorumState::All,
@@ -65,12 +65,12 @@ impl Copy {
 
 impl Replica {
     pub(super) fn omissions(&self, cx: &Cx) -> Omissions {
-        let may_be_omitted = cx.copy.quorum() != QuorumState::All;
+        let may_be_omitted = cx.durable.quorum() != QuorumState::All;
         let reconnected =
             self.proposer_client.reconnected().iter().copied().filter(|_| may_be_omitted);
         Omissions {
             may_be_omitted,
-            omitted: cx.copy.omitted.clone(),
+            omitted: cx.durable.omitted.clone(),
             reconnected: reconnected.collect(),
         }
     }
@@ -80,10 +80,11 @@ impl Replica {
         let Some(config) = cx.membership().filter(|_| self.omission.member.is_none()) else {
             return;
         };
-        let has_witness = |mate: &Mate| mate.standing.as_ref().is_some_and(|it| it.has_witness);
+        let has_witness =
+            |peer: &PeerReplica| peer.peer_status.as_ref().is_some_and(|it| it.has_witness);
         let all_have_one =
-            self.proposer_client.has_witness() && self.mates.members(config).all(has_witness);
-        let wanted = match config.has_two_a_site(cx.copy.seat.shard) && !all_have_one {
+            self.proposer_client.has_witness() && self.peers.members(config).all(has_witness);
+        let wanted = match config.has_two_a_site(cx.durable.placement.shard) && !all_have_one {
             true => Quorum::AllButOne,
             false => Quorum::All,
         };
@@ -99,15 +100,15 @@ impl Replica {
         let Some(config) = cx.membership().filter(|_| !self.proposer_client.is_confirmed()) else {
             return;
         };
-        let confirms = |mate: &Mate| {
-            let lacks_witness = mate.standing.as_ref().is_some_and(|it| !it.has_witness);
-            matches!(mate.stance(config), Some(Stance::Member { readiness, quorum, .. })
+        let confirms = |peer: &PeerReplica| {
+            let lacks_witness = peer.peer_status.as_ref().is_some_and(|it| !it.has_witness);
+            matches!(peer.member_state(config), Some(MemberState::Member { readiness, quorum, .. })
                 if (lacks_witness || quorum != QuorumState::All) && readiness != Readiness::Busy)
         };
-        let mut members = self.mates.members(config);
-        let is_confirmed = match sabotage::active(Bug::ConfirmByOnePeer) {
-            true => members.any(|mate| mate.stance(config).is_some()),
-            false => config.has_two_a_site(cx.copy.seat.shard) && members.all(confirms),
+        let mut members = self.peers.members(config);
+        let is_confirmed = match mutants::active(Mutant::ConfirmByOnePeer) {
+            true => members.any(|peer| peer.member_state(config).is_some()),
+            false => config.has_two_a_site(cx.durable.placement.shard) && members.all(confirms),
         };
         if is_confirmed {
             self.proposer_client.confirm();
@@ -118,17 +119,17 @@ impl Replica {
     /// of its own follows the others', so that three agree when two cannot reach each other.
     pub(super) fn choose_omission(&mut self, cx: &mut Cx) {
         let (mut suspect, mut member) = (None, None);
-        let may_omit = cx.copy.quorum() == QuorumState::AllButOne
-            || sabotage::active(Bug::OmitWithoutConsent)
+        let may_omit = cx.durable.quorum() == QuorumState::AllButOne
+            || mutants::active(Mutant::OmitWithoutConsent)
                 && self.proposer_client.announcement().is_none();
         if let Some(config) = cx.membership().filter(|_| may_omit).cloned()
-            && config.has_two_a_site(cx.copy.seat.shard)
+            && config.has_two_a_site(cx.durable.placement.shard)
         {
-            match self.mates.suspects(cx, &config)[..] {
+            match self.peers.suspects(cx, &config)[..] {
                 [] => {
                     member = self
-                        .most_suspected(&config, &cx.copy.omitted)
-                        .filter(|node| *node != cx.host.id)
+                        .most_suspected(&config, &cx.durable.omitted)
+                        .filter(|node| *node != cx.shared.id)
                 }
                 [only] => (suspect, member) = (Some(only), Some(only)),
                 _ => {}
@@ -146,16 +147,17 @@ impl Replica {
     /// would not show. A peer that had not accepted it by the time that it was heard
     /// [never will](Omissions::reconnected).
     fn may_omit(&self, peer: NodeId) -> bool {
-        self.mates.get(peer).is_some_and(|mate| mate.was_heard_unbound)
-            || sabotage::active(Bug::OmitUnheard)
+        self.peers.get(peer).is_some_and(|peer| peer.was_heard_unbound)
+            || mutants::active(Mutant::OmitUnheard)
     }
 
     fn most_suspected(&self, config: &Config, omitted: &[NodeId]) -> Option<NodeId> {
         let suspects = || {
             // One that is behind itself is the cheapest to go on without, whomever it suspects.
-            let current = self.mates.members(config).filter(|it| !omitted.contains(&it.seat.node));
-            current.filter_map(|mate| match mate.stance(config)? {
-                Stance::Member { suspect, .. } => suspect,
+            let current =
+                self.peers.members(config).filter(|it| !omitted.contains(&it.placement.node));
+            current.filter_map(|peer| match peer.member_state(config)? {
+                MemberState::Member { suspect, .. } => suspect,
                 _ => None,
             })
         };
@@ -164,38 +166,41 @@ impl Replica {
 
     /// Waits out the leases of the omitted member. The caller has closed those of the last view.
     pub(super) fn fence_omitted(&mut self, cx: &mut Cx) {
-        if let Some(mate) = self.omission.member.and_then(|node| self.mates.get(node)) {
+        if let Some(peer) = self.omission.member.and_then(|node| self.peers.get(node)) {
             self.omission.is_fenced = self.omission.is_fenced
-                || cx.has_passed(mate.fenced_at())
-                || sabotage::active(Bug::OmitWithoutLeaseWait);
+                || cx.has_passed(peer.fenced_at())
+                || mutants::active(Mutant::OmitWithoutLeaseWait);
         }
     }
 
     /// The other members of its present or next view.
-    pub(super) fn participants<'a>(&'a self, config: &'a Config) -> impl Iterator<Item = &'a Mate> {
-        self.mates.members(config).filter(|mate| Some(mate.seat.node) != self.omission.member)
+    pub(super) fn participants<'a>(
+        &'a self,
+        config: &'a Config,
+    ) -> impl Iterator<Item = &'a PeerReplica> {
+        self.peers.members(config).filter(|peer| Some(peer.placement.node) != self.omission.member)
     }
 
     /// Promises a number for the next view: a new one, and as high as any other participant's.
     pub(super) fn promise_view(&mut self, cx: &mut Cx) {
         let is_needed = self.view.is_none()
             && self.proposer_client.is_confirmed()
-            && cx.copy.quorum() != QuorumState::All
-            && !sabotage::active(Bug::ReuseViewNumber);
+            && cx.durable.quorum() != QuorumState::All
+            && !mutants::active(Mutant::ReuseViewNumber);
         let Some(config) = cx.membership().filter(|_| is_needed) else { return };
-        let offers = self.participants(config).filter(|mate| mate.fresh_ticket().is_some());
-        let least = offers.filter_map(|mate| match mate.stance(config)? {
-            Stance::Member { next_view, log_end, .. } => {
+        let offers = self.participants(config).filter(|peer| peer.fresh_view_nonce().is_some());
+        let least = offers.filter_map(|peer| match peer.member_state(config)? {
+            MemberState::Member { next_view, log_end, .. } => {
                 next_view.or(Some(log_end.view.number + 1))
             }
             _ => None,
         });
-        let least = least.fold(cx.copy.log.end().view.number + 1, u32::max);
+        let least = least.fold(cx.durable.log.end().view.number + 1, u32::max);
         if self.omission.promise.is_some_and(|(number, _)| number < least) {
             self.leave_view(cx);
         }
         if self.omission.promise.is_none() {
-            let number = least.max(cx.copy.promised_view + 1);
+            let number = least.max(cx.durable.promised_view + 1);
             cx.record(Step::PromiseView(number));
             self.proposer_client.probe(cx);
             self.omission.promise = Some((number, self.proposer_client.acceptor_lsn()));
@@ -205,13 +210,15 @@ impl Replica {
     /// A member has caught up once it has entered our last view, or a later one.
     pub(super) fn forget_omissions(&mut self, cx: &mut Cx) {
         let Some(config) = cx.membership() else { return };
-        let is_behind = |node: &NodeId| match self.mates.get(*node).and_then(|it| it.stance(config))
-        {
-            Some(Stance::Member { log_end, .. }) => log_end.view < cx.copy.log.end().view,
-            _ => true,
-        };
-        if !cx.copy.omitted.iter().all(is_behind) {
-            let behind = cx.copy.omitted.iter().copied().filter(is_behind).collect();
+        let is_behind =
+            |node: &NodeId| match self.peers.get(*node).and_then(|it| it.member_state(config)) {
+                Some(MemberState::Member { log_end, .. }) => {
+                    log_end.view < cx.durable.log.end().view
+                }
+                _ => true,
+            };
+        if !cx.durable.omitted.iter().all(is_behind) {
+            let behind = cx.durable.omitted.iter().copied().filter(is_behind).collect();
             cx.record(Step::Omit(behind));
             self.sources.drop_unwanted(cx);
         }
@@ -222,9 +229,9 @@ impl Replica {
     pub(super) fn config_for_resync(&self, cx: &Cx) -> Option<Config> {
         let is_fit = self.trust == Fitness::Trusted
             && self.proposer_client.is_confirmed()
-            && cx.copy.acceptor.accepted.is_none();
+            && cx.durable.acceptor.accepted.is_none();
         let config = cx.membership().filter(|_| is_fit)?;
-        if cx.copy.quorum() == QuorumState::All {
+        if cx.durable.quorum() == QuorumState::All {
             return Some(config.clone());
         }
         let in_view = self.view.as_ref().is_some_and(OpenView::is_established);
@@ -234,11 +241,11 @@ impl Replica {
 
     /// The source has sealed this member's staged layer while it held every committed entry.
     pub(super) fn handle_readmission(&mut self, cx: &mut Cx, seal: Seal) {
-        let acceptor = &cx.copy.acceptor;
+        let acceptor = &cx.durable.acceptor;
         if acceptor.seal == Some(seal)
             && acceptor.image != Image::Current
             && acceptor.accepted.is_none()
-            && acceptor.active_config.as_ref().is_some_and(|config| config.has(cx.host.id))
+            && acceptor.active_config.as_ref().is_some_and(|config| config.has(cx.shared.id))
         {
             self.joiner.stop();
             self.proposer_client.persist(cx, AcceptorStep::Readmit);

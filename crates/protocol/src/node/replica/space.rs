@@ -8,8 +8,8 @@
 use std::time::Duration;
 
 use super::Replica;
-use crate::node::host::Cx;
-use crate::sabotage::{self, Bug};
+use crate::mutants::{self, Mutant};
+use crate::node::shared::Cx;
 
 /// How long writes wait for a full member to be removed.
 const HANDOVER_WAIT: Duration = Duration::from_secs(2);
@@ -26,17 +26,17 @@ pub(super) enum WritePolicy {
 impl Replica {
     /// Whether our disk is full, and the shard has a member whose disk is not.
     pub(super) fn leaves_for_lack_of_room(&self, cx: &Cx) -> bool {
-        let has_room = |config| self.mates.members(config).any(|mate| mate.full_since.is_none());
-        cx.host.full && cx.membership().is_some_and(has_room)
+        let has_room = |config| self.peers.members(config).any(|peer| peer.full_since.is_none());
+        cx.shared.full && cx.membership().is_some_and(has_room)
     }
 
     pub(super) fn write_policy(&self, cx: &mut Cx) -> WritePolicy {
-        if cx.host.nearly_full || cx.host.full {
+        if cx.shared.nearly_full || cx.shared.full {
             return WritePolicy::RefuseData;
         }
         let members = cx.membership().into_iter().flat_map(|config| self.participants(config));
-        match members.filter_map(|mate| mate.full_since).min() {
-            _ if sabotage::active(Bug::FillReserve) => WritePolicy::Admit,
+        match members.filter_map(|peer| peer.full_since).min() {
+            _ if mutants::active(Mutant::FillReserve) => WritePolicy::Admit,
             None => WritePolicy::Admit,
             Some(since) if cx.has_passed(since + HANDOVER_WAIT) => WritePolicy::RefuseData,
             Some(_) => WritePolicy::Wait,

@@ -33,11 +33,11 @@ use crate::config::Config;
 use crate::ids::Site;
 use crate::log::Index;
 use crate::membership::Fitness;
-use crate::message::{Credit, QuorumState, Stance};
+use crate::message::{Credit, MemberState, QuorumState};
+use crate::mutants::{self, Mutant};
 use crate::node::Step;
-use crate::node::host::Cx;
-use crate::sabotage::{self, Bug};
-use crate::tables::Few;
+use crate::node::shared::Cx;
+use crate::tables::SmallVec;
 
 /// What the other members' logs say about the log of a node that has restarted.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,25 +66,27 @@ impl Replica {
         if known.is_none() && evidence != Evidence::Vouched {
             return;
         }
-        let long_enough = Some(cx.copy.log.end().index) >= watermark;
-        if !long_enough && !cx.copy.damage.exists() {
+        let long_enough = Some(cx.durable.log.end().index) >= watermark;
+        if !long_enough && !cx.durable.damage.exists() {
             cx.record(Step::FellShort);
         }
         self.trust = match evidence {
-            _ if sabotage::active(Bug::TrustOwnDisk) => Fitness::Trusted,
+            _ if mutants::active(Mutant::TrustOwnDisk) => Fitness::Trusted,
             Evidence::Vouched => Fitness::Trusted,
             Evidence::Lacking => Fitness::Unvouched,
             Evidence::Inconclusive => Fitness::Doubtful,
             _ if !long_enough => Fitness::Doubtful,
-            Evidence::Unrivalled { alone: true } if cx.copy.damage.exists() => Fitness::Doubtful,
-            Evidence::Unrivalled { alone: false } if cx.copy.damage.exists() => Fitness::Unvouched,
+            Evidence::Unrivalled { alone: true } if cx.durable.damage.exists() => Fitness::Doubtful,
+            Evidence::Unrivalled { alone: false } if cx.durable.damage.exists() => {
+                Fitness::Unvouched
+            }
             Evidence::Corroborated | Evidence::Unrivalled { .. } => Fitness::Trusted,
         };
         let promoted = self.promotion.is_some_and(|(id, _)| id.timeline == timeline);
         self.self_vouched = self.trust == Fitness::Trusted
             && matches!((evidence, watermark), (Evidence::Unrivalled { .. }, None))
             && !promoted;
-        if self.trust == Fitness::Trusted && cx.copy.damage.exists() {
+        if self.trust == Fitness::Trusted && cx.durable.damage.exists() {
             cx.record(Step::Vouched);
         }
     }
@@ -93,17 +95,17 @@ impl Replica {
     /// member's that has not been rolled back.
     fn evidence(&self, cx: &Cx, config: &Config, watermark: Option<Index>) -> Evidence {
         let (mut unheard, mut outdone) = (false, false);
-        let mut may_omit = cx.copy.quorum() != QuorumState::All;
+        let mut may_omit = cx.durable.quorum() != QuorumState::All;
         // The sites of the peers whose logs look whole and are no newer, and how many are trusted.
-        let (mut whole, mut trusted) = (Few::<Site, 4>::new(), 0);
-        for mate in self.mates.members(config) {
-            match mate.stance(config) {
-                Some(Stance::Out) => {}
-                Some(Stance::Unconfirmed) | None => unheard = true,
-                Some(Stance::Member { log_end, .. }) if log_end > cx.copy.log.end() => {
+        let (mut whole, mut trusted) = (SmallVec::<Site, 4>::new(), 0);
+        for peer in self.peers.members(config) {
+            match peer.member_state(config) {
+                Some(MemberState::Out) => {}
+                Some(MemberState::Unconfirmed) | None => unheard = true,
+                Some(MemberState::Member { log_end, .. }) if log_end > cx.durable.log.end() => {
                     outdone = true
                 }
-                Some(Stance::Member { credit, log_end, quorum, .. }) => {
+                Some(MemberState::Member { credit, log_end, quorum, .. }) => {
                     if credit == Credit::Trusted && quorum == QuorumState::All {
                         return Evidence::Vouched;
                     }
@@ -112,15 +114,16 @@ impl Replica {
                     let meets_watermark =
                         credit == Credit::Unvouched && Some(log_end.index) >= watermark;
                     whole.extend(
-                        (credit == Credit::Trusted || meets_watermark).then_some(mate.seat.site),
+                        (credit == Credit::Trusted || meets_watermark)
+                            .then_some(peer.placement.site),
                     );
                 }
             }
         }
-        let is_whole = !cx.copy.damage.exists() && Some(cx.copy.log.end().index) >= watermark;
+        let is_whole = !cx.durable.damage.exists() && Some(cx.durable.log.end().index) >= watermark;
         let is_unrivalled = !unheard && !outdone;
         if may_omit {
-            let needed = if sabotage::active(Bug::TrustOmitted) { 1 } else { 2 };
+            let needed = if mutants::active(Mutant::TrustOmitted) { 1 } else { 2 };
             return match whole.len() + usize::from(is_whole) {
                 _ if trusted >= needed => Evidence::Vouched,
                 logs if logs > needed || (logs == 2 && is_unrivalled) => Evidence::Corroborated,
@@ -128,8 +131,8 @@ impl Replica {
                 _ => Evidence::Lacking,
             };
         }
-        let has_sibling = !whole.is_empty() || sabotage::active(Bug::TrustLoneDisk);
-        if whole.iter().any(|site| *site != cx.copy.seat.site)
+        let has_sibling = !whole.is_empty() || mutants::active(Mutant::TrustLoneDisk);
+        if whole.iter().any(|site| *site != cx.durable.placement.site)
             || (has_sibling && is_whole && watermark.is_some() && unheard && !outdone)
         {
             Evidence::Corroborated

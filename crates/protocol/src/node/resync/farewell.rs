@@ -13,8 +13,8 @@ use crate::ids::{GroupId, GroupKey, VolumeId};
 use crate::membership::Image;
 use crate::message::{Attempt, ChunkId};
 use crate::node::Step;
-use crate::node::host::Cx;
 use crate::node::replica::Purpose;
+use crate::node::shared::Cx;
 use crate::store::Query;
 
 /// Blocks of a copy's image that are about to be replaced by those of a later timeline.
@@ -48,33 +48,34 @@ pub(super) struct Farewell {
 /// Whether it ran in one site alone, or an image older than its own was promoted.
 fn has_unique_writes(cx: &Cx) -> bool {
     let removed_replica = cx
-        .copy
+        .durable
         .acceptor
         .active_config
         .as_ref()
-        .and_then(|config| config.removed_replica(cx.host.id));
-    cx.copy.at_risk.is_exposed()
+        .and_then(|config| config.removed_replica(cx.shared.id));
+    cx.durable.at_risk.is_exposed()
         || removed_replica.is_some_and(|removed_replica| removed_replica.passed_over)
 }
 
 /// Whether the shard has started again empty since this image was current. The image is then the
 /// only one of its volumes, which the operator gave up as lost.
 pub(super) fn has_lost_volumes(cx: &Cx) -> bool {
-    let acceptor = &cx.copy.acceptor;
+    let acceptor = &cx.durable.acceptor;
     let mut restarts = acceptor.active_config.iter().flat_map(|config| &config.restarts);
     acceptor.image != Image::Blank
-        && restarts
-            .any(|(shard, timeline)| *shard == cx.copy.seat.shard && cx.copy.timeline < *timeline)
+        && restarts.any(|(shard, timeline)| {
+            *shard == cx.durable.placement.shard && cx.durable.timeline < *timeline
+        })
 }
 
 impl Farewell {
     pub(super) fn if_due(cx: &Cx) -> Option<Farewell> {
-        let acceptor = &cx.copy.acceptor;
+        let acceptor = &cx.durable.acceptor;
         let config = acceptor.active_config.as_ref()?;
-        let outlived = cx.copy.timeline != config.id.timeline;
+        let outlived = cx.durable.timeline != config.id.timeline;
         // One that had merely been left behind has nothing that the group lacks. The fallback ends
         // when any copy at this site is admitted, so a survivor must not depend on it.
-        let deposed = cx.copy.deposed && config.fallback.contains(&cx.host.id);
+        let deposed = cx.durable.deposed && config.fallback.contains(&cx.shared.id);
         let ahead = deposed || has_unique_writes(cx);
         (outlived && ahead && acceptor.image != Image::Blank).then(Farewell::default)
     }
@@ -82,15 +83,15 @@ impl Farewell {
     /// For an ex-survivor that has been replaced, or an image of lost volumes. No resync will show
     /// where it differs.
     pub(super) fn of_whole_image(cx: &mut Cx) -> Farewell {
-        let acceptor = &cx.copy.acceptor;
+        let acceptor = &cx.durable.acceptor;
         let outlived =
-            acceptor.active_config.as_ref().is_some_and(|it| it.id.timeline != cx.copy.timeline);
+            acceptor.active_config.as_ref().is_some_and(|it| it.id.timeline != cx.durable.timeline);
         let is_unique = has_unique_writes(cx) || has_lost_volumes(cx);
         if !outlived || !is_unique || acceptor.image == Image::Blank {
             return Farewell::default();
         }
         // The tail may hold acknowledged writes, and only what is in the store is handed over.
-        cx.record(Step::Commit(cx.copy.log.end().index));
+        cx.record(Step::Commit(cx.durable.log.end().index));
         let mut farewell = Farewell::default();
         farewell.add_volumes_other_than(cx, &BTreeSet::new());
         farewell
@@ -99,7 +100,7 @@ impl Farewell {
     /// Keeps these volumes whole. Admission drops a volume that the source has never had, and no
     /// chunk names it. The catalog may have forgotten it, so nothing need create it there.
     pub(super) fn add_volumes_other_than(&mut self, cx: &Cx, known: &BTreeSet<VolumeId>) {
-        let others = cx.copy.log.volumes().iter().filter(|(volume, _)| !known.contains(volume));
+        let others = cx.durable.log.volumes().iter().filter(|(volume, _)| !known.contains(volume));
         self.lots.extend(others.map(|(volume, size)| Lot {
             last: ChunkId(0),
             volume: *volume,
@@ -148,12 +149,12 @@ impl Farewell {
         lot.extents = beyond(&lot.extents, &pieces);
         let given_up = GivenUp {
             group: cx.group,
-            key: cx.copy.layout.key,
-            timeline: cx.copy.timeline,
+            key: cx.durable.layout.key,
+            timeline: cx.durable.timeline,
             volume: lot.volume,
             pieces,
         };
-        cx.host.give_up(attempt, given_up);
+        cx.shared.give_up(attempt, given_up);
     }
 
     pub(super) fn handle_saved(&mut self) {

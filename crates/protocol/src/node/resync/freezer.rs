@@ -6,14 +6,14 @@
 use std::collections::BTreeSet;
 
 use crate::ids::GroupId;
-use crate::turns::Turns;
+use crate::ready_queue::ReadyQueue;
 
 const FROZEN_MAX: usize = 128;
 
 #[derive(Default)]
 pub(in crate::node) struct Freezer {
     frozen: BTreeSet<GroupId>,
-    waiting: Turns<GroupId>,
+    waiting: ReadyQueue<GroupId>,
 }
 
 impl Freezer {

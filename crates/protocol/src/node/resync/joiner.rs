@@ -8,10 +8,10 @@ use crate::config::Timeline;
 use crate::ids::{Lsn, NodeId};
 use crate::log::Index;
 use crate::membership::Image;
-use crate::message::{Attempt, Basis, ChunkId, Milestone, Note, ResyncNote, StagingId};
+use crate::message::{Attempt, Basis, ChunkId, GroupMessage, Milestone, ResyncMessage, StagingId};
 use crate::node::Step;
-use crate::node::host::Cx;
 use crate::node::replica::Purpose;
+use crate::node::shared::Cx;
 use crate::store::Answer;
 
 /// The joiner's end of an attempt.
@@ -19,7 +19,7 @@ struct Intake {
     source: NodeId,
     attempt: Attempt,
     /// Answers that wait for a record to be durable. The source's window bounds them.
-    answers: VecDeque<(Lsn, ResyncNote)>,
+    answers: VecDeque<(Lsn, ResyncMessage)>,
     farewell: Option<Farewell>,
 }
 
@@ -30,13 +30,13 @@ pub(in crate::node) struct Joiner {
     /// the disk is still busy with the first, so each has a name of its own.
     parting: Option<(Attempt, Farewell)>,
     /// A source's request to begin, which waits until an image of lost volumes has been handed over.
-    postponed: Option<(NodeId, Attempt, ResyncNote)>,
+    postponed: Option<(NodeId, Attempt, ResyncMessage)>,
     /// The timeline of the last such image that this run has handed over.
     handed_over: Option<Timeline>,
 }
 
-fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, note: ResyncNote) {
-    cx.send(to, Note::Resync(attempt, Box::new(note)));
+fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, message: ResyncMessage) {
+    cx.send(to, GroupMessage::Resync(attempt, Box::new(message)));
 }
 
 impl Joiner {
@@ -52,7 +52,7 @@ impl Joiner {
     pub(in crate::node) fn part(&mut self, cx: &mut Cx) -> bool {
         let (attempt, farewell) = self
             .parting
-            .get_or_insert_with(|| (Attempt(cx.host.dice.narrow()), Farewell::of_whole_image(cx)));
+            .get_or_insert_with(|| (Attempt(cx.shared.rng.narrow()), Farewell::of_whole_image(cx)));
         farewell.advance(cx, *attempt);
         farewell.is_over()
     }
@@ -67,17 +67,17 @@ impl Joiner {
 
     pub(in crate::node) fn advance(&mut self, cx: &mut Cx) {
         if self.postponed.is_some() && self.part(cx) {
-            self.handed_over = Some(cx.copy.timeline);
+            self.handed_over = Some(cx.durable.timeline);
             let (source, attempt, begin) = self.postponed.take().expect("it was just seen");
-            self.handle_note(cx, source, attempt, begin);
+            self.handle_message(cx, source, attempt, begin);
         }
         let Some(Intake { source, attempt, answers, farewell }) = &mut self.intake else { return };
         if let Some(farewell) = farewell {
             farewell.advance(cx, *attempt);
         }
-        let kept = |answer: &ResyncNote| match (answer, &farewell) {
-            (ResyncNote::Begun { .. }, Some(farewell)) => farewell.is_over(),
-            (ResyncNote::Staged { id, .. }, Some(farewell)) => farewell.has_kept(*id),
+        let kept = |answer: &ResyncMessage| match (answer, &farewell) {
+            (ResyncMessage::Begun { .. }, Some(farewell)) => farewell.is_over(),
+            (ResyncMessage::Staged { id, .. }, Some(farewell)) => farewell.has_kept(*id),
             _ => true,
         };
         while let Some((_, it)) = answers.pop_front_if(|(lsn, it)| cx.is_synced(*lsn) && kept(it)) {
@@ -85,20 +85,21 @@ impl Joiner {
         }
     }
 
-    pub(in crate::node) fn handle_note(
+    pub(in crate::node) fn handle_message(
         &mut self,
         cx: &mut Cx,
         from: NodeId,
         attempt: Attempt,
-        note: ResyncNote,
+        message: ResyncMessage,
     ) {
-        if let ResyncNote::Begin { config, staging, staged, basis, ref volumes } = note {
+        if let ResyncMessage::Begin { config, staging, staged, basis, ref volumes } = message {
             // Knowing the source's configuration, we know whether our last seal was admitted.
-            let known = cx.copy.acceptor.active_config.as_ref().is_some_and(|it| it.id == config);
-            if known && has_lost_volumes(cx) && self.handed_over != Some(cx.copy.timeline) {
+            let known =
+                cx.durable.acceptor.active_config.as_ref().is_some_and(|it| it.id == config);
+            if known && has_lost_volumes(cx) && self.handed_over != Some(cx.durable.timeline) {
                 // A parting from before the promotion was known has nothing to hand over.
                 self.parting.take_if(|(_, farewell)| farewell.is_over());
-                self.postponed = Some((from, attempt, note));
+                self.postponed = Some((from, attempt, message));
             } else if known && cx.membership().is_none() {
                 self.parting = None;
                 self.intake = Intake::begin(cx, from, attempt, staging, staged, basis);
@@ -106,7 +107,7 @@ impl Joiner {
                     farewell.add_volumes_other_than(cx, volumes);
                 }
                 if self.intake.is_none() {
-                    send(cx, from, attempt, ResyncNote::Unrelated);
+                    send(cx, from, attempt, ResyncMessage::Unrelated);
                 }
             }
             return;
@@ -116,35 +117,35 @@ impl Joiner {
         else {
             return;
         };
-        let (step, answer) = match note {
-            ResyncNote::AskRoom => {
-                let room = cx.host.room.offer(cx.now, from);
-                return send(cx, from, attempt, ResyncNote::Room(room));
+        let (step, answer) = match message {
+            ResyncMessage::AskRoom => {
+                let room = cx.shared.room.offer(cx.now, from);
+                return send(cx, from, attempt, ResyncMessage::Room(room));
             }
             // The source's log is believed where a layout is not: the members may never act on an
             // order from the catalog, and the source would then not send the volume's blocks again.
-            ResyncNote::Deleted(volumes) => {
+            ResyncMessage::Deleted(volumes) => {
                 for volume in volumes {
-                    if cx.copy.stores(volume) {
+                    if cx.durable.stores(volume) {
                         cx.record(Step::Staging(StagingStep::Delete(volume)));
                     }
                 }
                 return;
             }
-            ResyncNote::Survey { volume, from } => {
+            ResyncMessage::Survey { volume, from } => {
                 return cx.query(survey::query(volume, from), Purpose::Survey(attempt));
             }
-            ResyncNote::Chunk { id, volume, pieces, needs } => {
+            ResyncMessage::Chunk { id, volume, pieces, needs } => {
                 if let Some(farewell) = &mut intake.farewell {
                     farewell.add(id, volume, &pieces);
                 }
-                cx.host.room.claim(cx.now, from, needs);
-                let room = cx.host.room.offer(cx.now, from);
+                cx.shared.room.claim(cx.now, from, needs);
+                let room = cx.shared.room.offer(cx.now, from);
                 let at = Milestone { attempt, chunk: id };
-                (StagingStep::Chunk { at, volume, pieces }, ResyncNote::Staged { id, room })
+                (StagingStep::Chunk { at, volume, pieces }, ResyncMessage::Staged { id, room })
             }
-            ResyncNote::Seal(seal, handover) => {
-                (StagingStep::Seal(seal, handover), ResyncNote::Sealed(seal))
+            ResyncMessage::Seal(seal, handover) => {
+                (StagingStep::Seal(seal, handover), ResyncMessage::Sealed(seal))
             }
             _ => return,
         };
@@ -155,7 +156,7 @@ impl Joiner {
         match answer {
             Answer::Digest(ours) => {
                 if let Some(intake) = self.intake.as_ref().filter(|it| it.attempt == attempt) {
-                    send(cx, intake.source, attempt, ResyncNote::Surveyed(ours));
+                    send(cx, intake.source, attempt, ResyncMessage::Surveyed(ours));
                 }
             }
             Answer::Read(pieces) => {
@@ -184,22 +185,23 @@ impl Intake {
         staged: Option<Milestone>,
         basis: Option<Basis>,
     ) -> Option<Intake> {
-        let (copy, farewell) = (&*cx.copy, Farewell::if_due(cx));
-        let resumable = copy.staging.as_ref().filter(|it| it.can_resume(id, staged));
+        let (durable, farewell) = (&*cx.durable, Farewell::if_due(cx));
+        let resumable = durable.staging.as_ref().filter(|it| it.can_resume(id, staged));
         let start = |committed| (Step::Staging(StagingStep::Begin { id, committed }), ChunkId(0));
         let (step, reached) = match (resumable, basis) {
             (Some(staging), _) => (Step::Probe, staging.reached()),
             // The tail may hold acknowledged writes, and only what is in the store is handed over.
-            (None, Some(Basis::Store)) if farewell.is_some() => start(copy.log.end().index),
+            (None, Some(Basis::Store)) if farewell.is_some() => start(durable.log.end().index),
             (None, Some(Basis::Store)) => start(Index(0)),
             (None, Some(Basis::Log(timeline, position))) => {
-                let related = copy.acceptor.image != Image::Blank && timeline == copy.timeline;
-                (related && copy.log.contains(position)).then(|| start(position.index))?
+                let related =
+                    durable.acceptor.image != Image::Blank && timeline == durable.timeline;
+                (related && durable.log.contains(position)).then(|| start(position.index))?
             }
             (None, None) => return None,
         };
-        let room = cx.host.room.offer(cx.now, source);
-        let begun = ResyncNote::Begun { reached, room, gives_up: farewell.is_some() };
+        let room = cx.shared.room.offer(cx.now, source);
+        let begun = ResyncMessage::Begun { reached, room, gives_up: farewell.is_some() };
         let answers = VecDeque::from([(cx.record_and_wait(step), begun)]);
         Some(Intake { source, attempt, answers, farewell })
     }

@@ -1,6 +1,6 @@
 //! The sectors that a joiner was sent as lost.
 //!
-//! Each is in **doubt** until it has been mended or written, so that it is sent again, or until
+//! Each is in **doubt** until it has been repaired or written, so that it is sent again, or until
 //! every other member has been found to lack it too. No layer is sealed while one is.
 
 use std::collections::BTreeMap;

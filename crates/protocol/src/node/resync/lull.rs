@@ -1,13 +1,13 @@
 //! The moments in which every resync stands still, so that each can see the path without them.
 //!
 //! A node that stopped alone would see the others' queue. So all keep time by a witness's clock,
-//! which they know from its beats. Nothing but speed depends on their agreeing.
+//! which they know from its heartbeats. Nothing but speed depends on their agreeing.
 
 use std::time::Duration;
 
 use crate::time::Instant;
 
-/// In microseconds. The period keeps out of step with beats and with whatever happens each second.
+/// In microseconds. The period keeps out of step with heartbeats and with whatever happens each second.
 const PERIOD: u64 = 1_010_000;
 const LULL: u64 = 30_000;
 
@@ -15,7 +15,7 @@ const LULL: u64 = 30_000;
 /// it is enough for 2 ms of queue.
 const DRAIN: u64 = 12_000;
 
-/// A clock that seems this far behind is another one, and no slow beat.
+/// A clock that seems this far behind is another one, and no slow heartbeat.
 const LAG_MAX: i64 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,7 +32,7 @@ pub(super) struct Lulls {
 }
 
 impl Lulls {
-    /// A beat that was slow makes the clock look behind, so that is believed only by degrees.
+    /// A heartbeat that was slow makes the clock look behind, so that is believed only by degrees.
     pub(super) fn follow(&mut self, now: Instant, witness_time: Option<Instant>) {
         let heard = witness_time.map(|time| time.0.wrapping_sub(now.0) as i64);
         self.lead = heard.map(|heard| match self.lead.unwrap_or(heard).saturating_sub(heard) {
@@ -84,7 +84,7 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_beat_hardly_moves_them_but_another_clock_does() {
+    fn a_slow_heartbeat_hardly_moves_them_but_another_clock_does() {
         let mut lulls = following(0, 7 * PERIOD + DRAIN / 2);
         lulls.follow(Instant(0), Some(Instant(7 * PERIOD - LULL)));
         assert_eq!(lulls.phase(Instant(0)), Phase::Draining);

@@ -1,6 +1,6 @@
 //! What a member durably knows of what an absent copy lacks.
 //!
-//! It is derived from entries as they settle and saved with each checkpoint, so a write pays
+//! It is derived from entries as they apply and saved with each checkpoint, so a write pays
 //! nothing for it.
 
 use std::collections::BTreeMap;
@@ -11,9 +11,9 @@ use super::blocks::{BlockKind, DirtyBlocks};
 use super::losses::Losses;
 use crate::extent::{Extent, Piece};
 use crate::ids::VolumeId;
-use crate::log::{Log, Settled};
+use crate::log::{Applied, Log};
 use crate::message::{Basis, ChunkId, Milestone, StagingId};
-use crate::sabotage::{self, Bug};
+use crate::mutants::{self, Mutant};
 use crate::store::Digests;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,27 +111,27 @@ impl Missed {
         self.uncompared.as_ref()?.first_key_value().map(|(volume, from)| (*volume, *from))
     }
 
-    pub(in crate::node) fn note(&mut self, settled: &Settled) {
-        match settled {
-            Settled::Write(_, write) => {
+    pub(in crate::node) fn note(&mut self, applied: &Applied) {
+        match applied {
+            Applied::Write(_, write) => {
                 self.dirty.note_written(write.volume, &write.piece);
                 self.losses.note_written(write.volume, write.piece.extent());
             }
             // A copy from another history may know this volume already, with other contents.
-            Settled::Created(volume) => {
+            Applied::Created(volume) => {
                 _ = self.uncompared.as_mut().map(|it| it.insert(*volume, 0))
             }
-            Settled::Deleted(volume) => {
+            Applied::Deleted(volume) => {
                 self.dirty.remove_volume(*volume);
                 self.losses.remove_volume(*volume);
                 self.uncompared.as_mut().map(|it| it.remove(volume));
             }
-            Settled::Refused(_) | Settled::Rescrub(_) => {}
+            Applied::Refused(_) | Applied::Rescrub(_) => {}
         }
     }
 
     /// The absent copy may have been sent these as lost.
-    pub(in crate::node) fn note_mended(&mut self, volume: VolumeId, pieces: &[Piece]) {
+    pub(in crate::node) fn note_repaired(&mut self, volume: VolumeId, pieces: &[Piece]) {
         for piece in pieces.iter().filter(|_| self.staging.is_some()) {
             self.dirty.note_written(volume, piece);
             self.losses.note_written(volume, piece.extent());
@@ -173,7 +173,7 @@ impl Missed {
                 (self.basis, self.staged) = (None, Some(*upto));
                 for (_, chunk) in self.in_flight.extract_if(..=upto.chunk, |_, _| true) {
                     self.in_flight_bytes[chunk.kind as usize] -= chunk.bytes;
-                    if sabotage::active(Bug::ForgetRedirtied) {
+                    if mutants::active(Mutant::ForgetRedirtied) {
                         chunk.extents.iter().for_each(|it| self.dirty.remove(chunk.volume, *it));
                     }
                 }

@@ -12,7 +12,7 @@
 //! What the source cannot read it sends as lost, and it seals nothing until it has asked the other
 //! members for that: see [`losses`].
 //!
-//! A chunk is read in order with the writes that settle, and a later write marks its block again.
+//! A chunk is read in order with the writes that apply, and a later write marks its block again.
 //! So chunks never race with live writes, and the joiner needs no part in commits.
 
 mod blocks;

@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 
 use super::throttle::{Throttle, Urgency};
+use crate::connections::Connections;
 use crate::ids::{GroupId, Peer};
-use crate::message::Note;
-use crate::session::Sessions;
+use crate::message::GroupMessage;
 use crate::time::Instant;
 
 pub(super) struct Parcel {
     pub(super) group: GroupId,
-    pub(super) note: Note,
+    pub(super) message: GroupMessage,
     pub(super) bytes: u64,
     pub(super) urgency: Urgency,
 }
@@ -67,18 +67,18 @@ impl Path {
         self.crosses_link && (!self.waiting.is_empty() || self.throttle.awaits_receipts())
     }
 
-    pub(super) fn send(&mut self, now: Instant, to: Peer, sessions: &mut Sessions) {
+    pub(super) fn send(&mut self, now: Instant, to: Peer, connections: &mut Connections) {
         let Some(urgency) = self.waiting.iter().map(|parcel| parcel.urgency).max() else { return };
         while let Some(parcel) =
             self.waiting.pop_front_if(|parcel| self.throttle.admit(now, parcel.bytes, urgency))
         {
-            sessions.send(to, parcel.group, parcel.note);
+            connections.send(to, parcel.group, parcel.message);
         }
         if let Some(parcel) = self.waiting.front()
             && urgency != Urgency::Frozen
             && self.throttle.admit_probe(now)
         {
-            sessions.send(to, parcel.group, Note::Probe);
+            connections.send(to, parcel.group, GroupMessage::Probe);
         }
     }
 }
@@ -92,7 +92,7 @@ mod tests {
         let mut path = Path::default();
         let parcel = |bytes, urgency| {
             let group = GroupId(bytes / 10);
-            Parcel { group, note: Note::Receipt, bytes, urgency }
+            Parcel { group, message: GroupMessage::Receipt, bytes, urgency }
         };
         for bytes in [10, 20, 11, 21, 12] {
             path.enqueue(parcel(bytes, Urgency::Background));

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use super::lull::Lulls;
 use super::path::Path;
+use crate::connections::Connections;
 use crate::ids::{GroupId, NodeId, Peer};
 use crate::layout::ResyncLimit;
-use crate::session::Sessions;
 use crate::time::Instant;
 use crate::window::Window;
 
@@ -136,7 +136,7 @@ impl Scheduler {
         self.paths.remove(&node);
     }
 
-    pub(in crate::node) fn send(&mut self, now: Instant, sessions: &mut Sessions) {
+    pub(in crate::node) fn send(&mut self, now: Instant, connections: &mut Connections) {
         let in_company = self.last_mirrored_write.is_some_and(|at| now.since(at) < COMPANY);
         let on_link = self.paths.values().filter(|path| path.is_on_link()).count() as u64;
         let live_bytes = std::mem::take(&mut self.live_bytes);
@@ -146,7 +146,7 @@ impl Scheduler {
             }
             path.throttle.lulls = self.lulls;
             path.throttle.unopposed = !(path.crosses_link && in_company);
-            path.send(now, Peer::Node(*joiner), sessions);
+            path.send(now, Peer::Node(*joiner), connections);
         }
     }
 }

@@ -17,11 +17,13 @@ use crate::config::Seal;
 use crate::extent::{BLOCK, Extent, Piece};
 use crate::ids::{NodeId, VolumeId};
 use crate::membership::{Backlog, Convoy};
-use crate::message::{Attempt, ChunkId, Milestone, Note, PART_MAX, ResyncNote, StagingId, Ticket};
+use crate::message::{
+    Attempt, ChunkId, GroupMessage, Milestone, PART_MAX, ResyncMessage, StagingId, ViewNonce,
+};
+use crate::mutants::{self, Mutant};
 use crate::node::Step;
-use crate::node::host::Cx;
 use crate::node::replica::Purpose;
-use crate::sabotage::{self, Bug};
+use crate::node::shared::Cx;
 use crate::status::ResyncState;
 use crate::store::{Answer, Query};
 use crate::time::Instant;
@@ -70,7 +72,7 @@ struct Flight {
 pub(super) struct Source {
     joiner: NodeId,
     /// The joiner's, when the attempt began. A new one means that it has given up.
-    pub(super) ticket: Ticket,
+    pub(super) view_nonce: ViewNonce,
     pub(super) attempt: Attempt,
     phase: Phase,
     urgency: Urgency,
@@ -100,14 +102,14 @@ pub(super) struct Source {
 }
 
 impl Source {
-    pub(super) fn start(cx: &mut Cx, joiner: NodeId, ticket: Ticket) -> Source {
+    pub(super) fn start(cx: &mut Cx, joiner: NodeId, view_nonce: ViewNonce) -> Source {
         let source = Source {
             joiner,
-            ticket,
-            attempt: Attempt(cx.host.dice.narrow()),
+            view_nonce,
+            attempt: Attempt(cx.shared.rng.narrow()),
             phase: Phase::Greeting,
             urgency: Urgency::Background,
-            protects: cx.copy.log.size(),
+            protects: cx.durable.log.size(),
             gives_up: false,
             obstacle: None,
             in_doubt: false,
@@ -123,8 +125,8 @@ impl Source {
             survey: None,
             pace: Pace::default(),
         };
-        let staging = StagingId(cx.host.dice.wide());
-        let step = match cx.copy.missed.get(&joiner) {
+        let staging = StagingId(cx.shared.rng.wide());
+        let step = match cx.durable.missed.get(&joiner) {
             None => MissedStep::Compare(staging),
             Some(missed) if missed.staging.is_none() => MissedStep::Name(staging),
             Some(_) => MissedStep::Recall,
@@ -136,9 +138,9 @@ impl Source {
 
     pub(super) fn stop(self, cx: &mut Cx) {
         let flights = self.reading.iter().chain(&self.sent).map(|flight| flight.cost);
-        cx.host.resync.window.cancel(flights.chain(self.survey.map(|_| SURVEY_COST)).sum());
+        cx.shared.resync.window.cancel(flights.chain(self.survey.map(|_| SURVEY_COST)).sum());
         if !self.sent.is_empty() {
-            cx.host.resync.recall(self.joiner, cx.group);
+            cx.shared.resync.recall(self.joiner, cx.group);
         }
     }
 
@@ -197,19 +199,19 @@ impl Source {
     }
 
     pub(super) fn missed<'a>(&self, cx: &'a Cx) -> &'a Missed {
-        &cx.copy.missed[&self.joiner]
+        &cx.durable.missed[&self.joiner]
     }
 
     fn record(&self, cx: &mut Cx, step: MissedStep) {
         cx.record(Step::Missed(self.joiner, step));
     }
 
-    fn note(&self, note: ResyncNote) -> Note {
-        Note::Resync(self.attempt, Box::new(note))
+    fn note(&self, message: ResyncMessage) -> GroupMessage {
+        GroupMessage::Resync(self.attempt, Box::new(message))
     }
 
-    fn send(&self, cx: &mut Cx, note: ResyncNote) {
-        cx.send(self.joiner, self.note(note));
+    fn send(&self, cx: &mut Cx, message: ResyncMessage) {
+        cx.send(self.joiner, self.note(message));
     }
 
     fn query(&self, cx: &mut Cx, query: Query, why: SourceQuery) {
@@ -219,9 +221,9 @@ impl Source {
     fn greet(&self, cx: &mut Cx) {
         let &Missed { staging, staged, basis, .. } = self.missed(cx);
         if let (Some(config), Some(staging)) = (cx.membership(), staging) {
-            let (config, log) = (config.id, &cx.copy.log);
+            let (config, log) = (config.id, &cx.durable.log);
             let volumes = log.volumes().keys().chain(log.deleted()).copied().collect();
-            self.send(cx, ResyncNote::Begin { config, staging, staged, basis, volumes });
+            self.send(cx, ResyncMessage::Begin { config, staging, staged, basis, volumes });
         }
     }
 
@@ -232,18 +234,18 @@ impl Source {
         }
         self.send_deletions(cx);
         self.finish_survey(cx);
-        let little = cx.host.resync.path(self.joiner).throttle.short_burst();
+        let little = cx.shared.resync.path(self.joiner).throttle.short_burst();
         let missed = self.missed(cx);
         let (remaining, comparing) = (missed.remaining_bytes(), missed.next_to_compare().is_some());
         let comparing = comparing || self.survey.is_some();
-        self.in_doubt = missed.losses.has_doubts() && !sabotage::active(Bug::SealInDoubt);
+        self.in_doubt = missed.losses.has_doubts() && !mutants::active(Mutant::SealInDoubt);
         if missed.dirty.bytes() == 0 && !comparing {
             self.end_pass(missed.data_bytes());
         }
         self.pace.update(remaining, little, comparing);
         self.obstacle = self.find_obstacle(cx);
         self.keep_place(cx, frozen);
-        if self.obstacle.is_some() || self.is_resting() || cx.host.resync.is_held_by_cap(cx.now) {
+        if self.obstacle.is_some() || self.is_resting() || cx.shared.resync.is_held_by_cap(cx.now) {
             self.pace.relent();
         }
         let was_frozen = self.urgency == Urgency::Frozen;
@@ -254,22 +256,22 @@ impl Source {
             false => Urgency::Background,
         };
         if self.urgency == Urgency::Frozen && !was_frozen {
-            cx.host.resync.path(self.joiner).hasten(cx.group);
+            cx.shared.resync.path(self.joiner).hasten(cx.group);
         }
 
         if self.urgency == Urgency::Frozen && remaining == 0 && self.sent.is_empty() {
-            let seal = Seal(cx.host.dice.wide());
+            let seal = Seal(cx.shared.rng.wide());
             self.phase = Phase::Sealing(seal);
-            self.send(cx, ResyncNote::Seal(seal, Box::new(cx.copy.handover(self.joiner))));
+            self.send(cx, ResyncMessage::Seal(seal, Box::new(cx.durable.handover(self.joiner))));
         }
         self.rank(cx)
     }
 
     /// The joiner frees deleted volumes at once, since it may need their space to get any further.
     fn send_deletions(&mut self, cx: &mut Cx) {
-        let deleted = cx.copy.log.deleted();
+        let deleted = cx.durable.log.deleted();
         if std::mem::replace(&mut self.deletions_sent, deleted.len()) != deleted.len() {
-            self.send(cx, ResyncNote::Deleted(deleted.clone()));
+            self.send(cx, ResyncMessage::Deleted(deleted.clone()));
         }
     }
 
@@ -287,12 +289,12 @@ impl Source {
     }
 
     fn find_obstacle(&mut self, cx: &mut Cx) -> Option<ResyncState> {
-        if cx.host.resync.limit.paused || cx.copy.layout.resync.paused {
+        if cx.shared.resync.limit.paused || cx.durable.layout.resync.paused {
             return Some(ResyncState::Paused);
         }
         let (needed, free) = match self.joiner_is_full {
             true => (self.room_needed(cx).max(BLOCK), 0),
-            false => (self.room_needed(cx), cx.host.resync.path(self.joiner).room),
+            false => (self.room_needed(cx), cx.shared.resync.path(self.joiner).room),
         };
         if needed <= free {
             return None;
@@ -300,7 +302,7 @@ impl Source {
         if cx.has_passed(self.ask_room_at) {
             self.ask_room_at = cx.now + ROOM_PERIOD;
             cx.wake_at(self.ask_room_at);
-            self.send(cx, ResyncNote::AskRoom);
+            self.send(cx, ResyncMessage::AskRoom);
         }
         Some(ResyncState::NoRoom { needed, free })
     }
@@ -314,7 +316,7 @@ impl Source {
         let group = self.convoy().unwrap_or(own);
         let rank = match self.urgency {
             Urgency::Frozen => Rank::Frozen,
-            _ => Rank::Live(Reverse(cx.copy.layout.resync.priority), group.share, own.share),
+            _ => Rank::Live(Reverse(cx.durable.layout.resync.priority), group.share, own.share),
         };
         let free = self.obstacle.is_none() && !self.is_resting();
         (self.phase == Phase::Copying && free && has_work).then_some(rank)
@@ -325,9 +327,9 @@ impl Source {
         self.last_turn = Some(cx.now);
         match self.missed(cx).next_to_compare().filter(|_| self.survey.is_none()) {
             Some((volume, from)) => {
-                cx.host.resync.window.take(SURVEY_COST);
+                cx.shared.resync.window.take(SURVEY_COST);
                 self.survey = Some(Survey { volume, began: cx.now, ours: None, theirs: None });
-                self.send(cx, ResyncNote::Survey { volume, from });
+                self.send(cx, ResyncMessage::Survey { volume, from });
                 self.query(cx, survey::query(volume, from), SourceQuery::Survey);
             }
             None => self.read_chunk(cx),
@@ -340,7 +342,7 @@ impl Source {
         else {
             return;
         };
-        cx.host.resync.window.complete(SURVEY_COST, cx.now.since(began));
+        cx.shared.resync.window.complete(SURVEY_COST, cx.now.since(began));
         self.record(cx, result);
         self.survey = None;
     }
@@ -351,7 +353,7 @@ impl Source {
     }
 
     fn read_chunk(&mut self, cx: &mut Cx) {
-        let blocks = cx.host.resync.path(self.joiner).throttle.chunk_blocks(self.urgency);
+        let blocks = cx.shared.resync.path(self.joiner).throttle.chunk_blocks(self.urgency);
         let budget = Extent::of_blocks(0..blocks).len;
         let missed = self.missed(cx);
         let zeros = |from| {
@@ -379,8 +381,8 @@ impl Source {
         self.cursor = (kind, (volume, extents.last().map_or(0, |extent| extent.blocks().end)));
         let id = self.last_chunk;
         let cost = cost(extents.iter().map(|extent| extent.len).sum::<u64>().min(budget));
-        cx.host.resync.window.take(cost);
-        cx.host.resync.charge(cost as i64);
+        cx.shared.resync.window.take(cost);
+        cx.shared.resync.charge(cost as i64);
         self.record(cx, MissedStep::Sent { id, kind, volume, extents: extents.clone() });
         self.query(
             cx,
@@ -429,48 +431,49 @@ impl Source {
         }
         flight.payload = pieces.iter().map(Piece::payload).sum();
         let bytes = flight.payload + 16 * (1 + pieces.len() as u64);
-        cx.host.resync.charge(bytes as i64 - flight.cost as i64);
-        let note = self.note(ResyncNote::Chunk { id, volume, pieces, needs: self.room_needed(cx) });
-        let parcel = Parcel { group: cx.group, note, bytes, urgency: self.urgency };
-        let site = cx.copy.layout.seat_of(self.joiner).map(|seat| seat.site);
-        let path = cx.host.resync.path(self.joiner);
-        path.crosses_link = site != Some(cx.copy.seat.site);
+        cx.shared.resync.charge(bytes as i64 - flight.cost as i64);
+        let message =
+            self.note(ResyncMessage::Chunk { id, volume, pieces, needs: self.room_needed(cx) });
+        let parcel = Parcel { group: cx.group, message, bytes, urgency: self.urgency };
+        let site = cx.durable.layout.placement_of(self.joiner).map(|placement| placement.site);
+        let path = cx.shared.resync.path(self.joiner);
+        path.crosses_link = site != Some(cx.durable.placement.site);
         path.enqueue(parcel);
         self.sent.push_back(flight);
     }
 
-    pub(super) fn handle_note(&mut self, cx: &mut Cx, note: ResyncNote) {
-        match (self.phase, note) {
-            (Phase::Greeting, ResyncNote::Begun { reached, room, gives_up }) => {
+    pub(super) fn handle_message(&mut self, cx: &mut Cx, message: ResyncMessage) {
+        match (self.phase, message) {
+            (Phase::Greeting, ResyncMessage::Begun { reached, room, gives_up }) => {
                 (self.phase, self.last_chunk, self.gives_up) = (Phase::Copying, reached, gives_up);
                 let remaining = self.missed(cx).data_bytes();
-                let path = cx.host.resync.path(self.joiner);
+                let path = cx.shared.resync.path(self.joiner);
                 path.room = room;
                 self.pace = Pace::begin(remaining, path.throttle.short_burst());
             }
-            (Phase::Greeting, ResyncNote::Unrelated) => {
-                let staging = StagingId(cx.host.dice.wide());
+            (Phase::Greeting, ResyncMessage::Unrelated) => {
+                let staging = StagingId(cx.shared.rng.wide());
                 self.record(cx, MissedStep::Compare(staging));
                 self.greet(cx);
             }
-            (_, ResyncNote::Room(room)) => cx.host.resync.path(self.joiner).room = room,
-            (Phase::Copying, ResyncNote::Surveyed(theirs)) => {
+            (_, ResyncMessage::Room(room)) => cx.shared.resync.path(self.joiner).room = room,
+            (Phase::Copying, ResyncMessage::Surveyed(theirs)) => {
                 if let Some(survey) = &mut self.survey {
                     survey.theirs = Some(theirs);
                 }
             }
-            (Phase::Copying, ResyncNote::Staged { id, room }) => {
+            (Phase::Copying, ResyncMessage::Staged { id, room }) => {
                 let Some(flight) = self.sent.pop_front_if(|flight| flight.id == id) else { return };
-                let path = cx.host.resync.path(self.joiner);
+                let path = cx.shared.resync.path(self.joiner);
                 path.room = room;
                 let took = cx.now.since(flight.began).saturating_sub(path.throttle.round_trip());
-                cx.host.resync.window.complete(flight.cost, took);
+                cx.shared.resync.window.complete(flight.cost, took);
                 let upto = Milestone { attempt: self.attempt, chunk: id };
                 self.record(cx, MissedStep::Staged { upto, payload: flight.payload });
                 self.pace.in_convoy = self.place.is_some();
                 self.pace.note_staged(cx.now, flight.payload, self.missed(cx).data_bytes());
             }
-            (Phase::Sealing(ours), ResyncNote::Sealed(seal)) if seal == ours => {
+            (Phase::Sealing(ours), ResyncMessage::Sealed(seal)) if seal == ours => {
                 self.phase = Phase::Sealed(seal);
             }
             _ => {}

@@ -9,10 +9,10 @@ use crate::config::{Config, Seal};
 use crate::extent::Extent;
 use crate::ids::{NodeId, VolumeId};
 use crate::membership::{Announcement, Backlog};
-use crate::message::{Attempt, Note, ResyncNote, Stance};
-use crate::node::host::Cx;
-use crate::node::ledger::Copy;
-use crate::node::mates::Mates;
+use crate::message::{Attempt, GroupMessage, MemberState, ResyncMessage};
+use crate::node::durable_state::DurableReplica;
+use crate::node::peers::PeerReplicas;
+use crate::node::shared::Cx;
 use crate::status::{ResyncState, ResyncStatus};
 use crate::store::Answer;
 use crate::time::Instant;
@@ -54,7 +54,7 @@ impl Sources {
     }
 
     pub(in crate::node) fn stop(&mut self, cx: &mut Cx) {
-        cx.host.freezer.leave(cx.group);
+        cx.shared.freezer.leave(cx.group);
         std::mem::take(self).running.into_values().for_each(|source| source.stop(cx));
     }
 
@@ -66,7 +66,7 @@ impl Sources {
 
     /// The layout has changed, and the maps of those that it no longer wants have gone.
     pub(in crate::node) fn drop_unwanted(&mut self, cx: &mut Cx) {
-        let unwanted = self.running.keys().filter(|joiner| !cx.copy.missed.contains_key(joiner));
+        let unwanted = self.running.keys().filter(|joiner| !cx.durable.missed.contains_key(joiner));
         for joiner in unwanted.copied().collect::<Vec<_>>() {
             self.lose(cx, joiner);
         }
@@ -91,11 +91,11 @@ impl Sources {
         &mut self,
         cx: &mut Cx,
         config: &Config,
-        mates: &Mates,
+        peers: &PeerReplicas,
         announcement: Option<&Announcement>,
         readmits: Option<NodeId>,
     ) {
-        if mates.iter().all(|mate| config.has(mate.seat.node)) {
+        if peers.iter().all(|peer| config.has(peer.placement.node)) {
             return self.stop(cx);
         }
         let sealing = announcement
@@ -104,25 +104,30 @@ impl Sources {
             .copied()
             .chain(readmits);
         self.freeze_or_thaw(cx, &Vec::from_iter(sealing));
-        let sharded = config.members.iter().any(|seat| seat.shard != cx.copy.seat.shard);
+        let sharded =
+            config.members.iter().any(|placement| placement.shard != cx.durable.placement.shard);
 
-        for mate in mates.iter().filter(|mate| !config.has(mate.seat.node)) {
-            let ours = config.source_of(mate.seat) == Some(cx.host.id);
-            let willing = ours && mate.stance(config) == Some(Stance::Out);
-            let ticket = mate.standing.as_ref().filter(|_| willing).map(|standing| standing.ticket);
-            let joiner = mate.seat.node;
-            if self.running.get(&joiner).map(|source| source.ticket) != ticket {
+        for peer in peers.iter().filter(|peer| !config.has(peer.placement.node)) {
+            let ours = config.source_of(peer.placement) == Some(cx.shared.id);
+            let willing = ours && peer.member_state(config) == Some(MemberState::Out);
+            let view_nonce = peer
+                .peer_status
+                .as_ref()
+                .filter(|_| willing)
+                .map(|peer_status| peer_status.view_nonce);
+            let joiner = peer.placement.node;
+            if self.running.get(&joiner).map(|source| source.view_nonce) != view_nonce {
                 self.lose(cx, joiner);
-                self.running.extend(ticket.map(|it| (joiner, Source::start(cx, joiner, it))));
+                self.running.extend(view_nonce.map(|it| (joiner, Source::start(cx, joiner, it))));
             }
             if let Some(source) = self.running.get_mut(&joiner) {
-                source.joiner_is_full = mate.full_since.is_some();
+                source.joiner_is_full = peer.full_since.is_some();
                 let mut place = source.place.take().unwrap_or_default();
                 place.convoy = announcement.and_then(|announcement| announcement.convoy);
-                source.place = (sharded && !config.has_site(mate.seat.site)).then_some(place);
+                source.place = (sharded && !config.has_site(peer.placement.site)).then_some(place);
                 if let Some(seal) = source.seal().filter(|_| readmits == Some(joiner)) {
-                    let note = Box::new(ResyncNote::Readmit(seal));
-                    cx.send(joiner, Note::Resync(source.attempt, note));
+                    let message = Box::new(ResyncMessage::Readmit(seal));
+                    cx.send(joiner, GroupMessage::Resync(source.attempt, message));
                 }
             }
         }
@@ -132,7 +137,7 @@ impl Sources {
         self.resting_until.take_if(|until| cx.has_passed(*until));
         let wanted = self.offers().iter().any(|(joiner, _)| sealing.contains(joiner));
         let span = FREEZE * (1 << self.failures.min(2));
-        if wanted && cx.host.freezer.enter(cx.group) {
+        if wanted && cx.shared.freezer.enter(cx.group) {
             let until = *self.frozen_until.get_or_insert(cx.now + span);
             if !cx.has_passed(until) {
                 return;
@@ -140,7 +145,7 @@ impl Sources {
             self.failures += 1;
         }
         if self.frozen_until.take().is_some() {
-            cx.host.freezer.leave(cx.group);
+            cx.shared.freezer.leave(cx.group);
             self.resting_until = Some(cx.now + span).filter(|until| !cx.has_passed(*until));
             for (_, source) in self.running.extract_if(.., |_, source| source.is_sealing()) {
                 source.stop(cx);
@@ -153,7 +158,7 @@ impl Sources {
         let frozen = self.is_frozen();
         if let Some(rank) = self.running.values_mut().filter_map(|it| it.advance(cx, frozen)).min()
         {
-            cx.host.resync.ask_turn(cx.group, rank);
+            cx.shared.resync.ask_turn(cx.group, rank);
         }
         let offers = self.offers();
         let backlog = self.running.values().filter_map(|source| source.backlog(cx)).min();
@@ -168,8 +173,8 @@ impl Sources {
         loop {
             let ranked = self.running.values_mut().filter_map(|it| Some((it.rank(cx)?, it)));
             let Some((rank, source)) = ranked.min_by_key(|(rank, _)| *rank) else { return };
-            if !cx.host.resync.may_read(cx.now, rank) {
-                return cx.host.resync.ask_turn(cx.group, rank);
+            if !cx.shared.resync.may_read(cx.now, rank) {
+                return cx.shared.resync.ask_turn(cx.group, rank);
             }
             source.take_turn(cx);
         }
@@ -188,15 +193,15 @@ impl Sources {
         self.running.get_mut(&joiner).filter(|source| source.attempt == attempt)
     }
 
-    pub(in crate::node) fn handle_note(
+    pub(in crate::node) fn handle_message(
         &mut self,
         cx: &mut Cx,
         joiner: NodeId,
         attempt: Attempt,
-        note: ResyncNote,
+        message: ResyncMessage,
     ) {
         if let Some(source) = self.attempt(joiner, attempt) {
-            source.handle_note(cx, note);
+            source.handle_message(cx, message);
         }
     }
 
@@ -213,12 +218,18 @@ impl Sources {
         }
     }
 
-    pub(in crate::node) fn status(&self, now: Instant, copy: &Copy) -> Vec<ResyncStatus> {
-        let Some(config) = copy.acceptor.membership() else { return Vec::new() };
-        let absent = copy.layout.seats.iter().filter(|seat| !config.has(seat.node));
-        let fed = absent.filter(|seat| config.source_of(**seat) == Some(copy.seat.node));
+    pub(in crate::node) fn status(
+        &self,
+        now: Instant,
+        durable: &DurableReplica,
+    ) -> Vec<ResyncStatus> {
+        let Some(config) = durable.acceptor.membership() else { return Vec::new() };
+        let absent =
+            durable.layout.placements.iter().filter(|placement| !config.has(placement.node));
+        let fed = absent
+            .filter(|placement| config.source_of(**placement) == Some(durable.placement.node));
         let status = |joiner| {
-            let missed = copy.missed.get(&joiner);
+            let missed = durable.missed.get(&joiner);
             ResyncStatus {
                 joiner,
                 state: self
@@ -230,6 +241,6 @@ impl Sources {
                 copied_bytes: missed.map_or(0, |missed| missed.copied_bytes),
             }
         };
-        fed.map(|seat| status(seat.node)).collect()
+        fed.map(|placement| status(placement.node)).collect()
     }
 }

@@ -1,7 +1,7 @@
 //! What a joiner durably knows of its staged layer.
 //!
 //! The layer is relative to the joiner's store, which only ever holds committed writes. So the
-//! joiner's unsettled tail needs no undoing: it is part of the old image, and goes when that does.
+//! joiner's unapplied tail needs no undoing: it is part of the old image, and goes when that does.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -13,14 +13,14 @@ use crate::extent::Piece;
 use crate::ids::{NodeId, VolumeId};
 use crate::log::{Index, Log};
 use crate::message::{ChunkId, Milestone, StagingId};
-use crate::node::ledger::{AtRisk, Copy};
-use crate::sabotage::{self, Bug};
+use crate::mutants::{self, Mutant};
+use crate::node::durable_state::{AtRisk, DurableReplica};
 use crate::scrub::Rescrub;
 use crate::store::Change;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StagingStep {
-    /// Starts an empty layer, having settled the entries that are now known to be committed.
+    /// Starts an empty layer, having applied the entries that are now known to be committed.
     Begin {
         id: StagingId,
         committed: Index,
@@ -85,7 +85,7 @@ impl Staging {
     }
 }
 
-impl Copy {
+impl DurableReplica {
     pub(in crate::node) fn stage(&mut self, step: &StagingStep, changes: &mut Vec<Change>) {
         let group = self.layout.group;
         self.acceptor.seal = None;
@@ -103,7 +103,7 @@ impl Copy {
                 staging.has_losses |= pieces.iter().any(Piece::is_lost);
                 staging.volumes.insert(*volume);
                 let (volume, pieces) = (*volume, pieces.clone());
-                if sabotage::active(Bug::ResyncInPlace) {
+                if mutants::active(Mutant::ResyncInPlace) {
                     return changes
                         .extend(pieces.into_iter().map(|piece| Change::Write { volume, piece }));
                 }
@@ -116,7 +116,7 @@ impl Copy {
             (StagingStep::Delete(volume), Some(staging)) => {
                 staging.sealed = None;
                 staging.volumes.remove(volume);
-                if !sabotage::active(Bug::DropUnmarked) {
+                if !mutants::active(Mutant::DropUnmarked) {
                     self.log.delete_early(*volume);
                 }
                 changes.push(Change::DropVolume { volume: *volume });

@@ -6,13 +6,13 @@ use super::*;
 use crate::config::{Config, Timeline};
 use crate::extent::{BLOCK, Content};
 use crate::ids::{GroupId, Lsn, NodeId, ShardIndex, Site, VolumeId};
-use crate::layout::{Layout, Resume, Seat, WhenStale};
+use crate::layout::{Layout, Placement, Resume, WhenStale};
 use crate::log::{Entry, Index};
 use crate::membership::AcceptorStep;
-use crate::message::{Attempt, Basis, ChunkId, Milestone, ResyncNote, StagingId};
-use crate::node::host::{Cx, Host};
+use crate::message::{Attempt, Basis, ChunkId, Milestone, ResyncMessage, StagingId};
 use crate::node::replica::Purpose;
-use crate::node::{Ledger, NodeOptions, Record, Step};
+use crate::node::shared::{Cx, Shared};
+use crate::node::{DurableState, NodeOptions, Record, Step};
 use crate::store::Answer;
 use crate::time::Instant;
 
@@ -23,7 +23,7 @@ const OTHER: NodeId = NodeId(1);
 /// Gives `test` a copy with a volume of one block, which has gone on without the other site.
 fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
     let (id, now) = (NodeId(0), Instant(0));
-    let seat = |site, node| Seat { shard: ShardIndex(0), site, node };
+    let placement = |site, node| Placement { shard: ShardIndex(0), site, node };
     let layout = Layout {
         group: GROUP,
         key: Default::default(),
@@ -31,7 +31,7 @@ fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
         prefer: Site::A,
         when_stale: WhenStale::Forward,
         resume: Resume::Auto,
-        seats: vec![seat(Site::A, id), seat(Site::B, OTHER)],
+        placements: vec![placement(Site::A, id), placement(Site::B, OTHER)],
         vacating: Vec::new(),
         founded: false,
         volumes: Vec::new(),
@@ -41,14 +41,15 @@ fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
         scrub_period: crate::scrub::DEFAULT_PERIOD,
         resync: Default::default(),
     };
-    let mut alone = Config::first(&layout).keeping(vec![seat(Site::A, id)]);
+    let mut alone = Config::first(&layout).keeping(vec![placement(Site::A, id)]);
     alone.id.epoch += 1;
     alone.note_exposure(Default::default());
-    let mut ledger = Ledger::default();
-    ledger.apply(&Record::Layout(id, Box::new(layout)), &mut Vec::new());
+    let mut durable_state = DurableState::default();
+    durable_state.apply(&Record::Layout(id, Box::new(layout)), &mut Vec::new());
     let options = NodeOptions { id, witnesses: vec![], seed: 1 };
-    let host = &mut Host::new(&options, Default::default(), Lsn(0), now);
-    let cx = &mut Cx { now, group: GROUP, copy: ledger.copy_mut(GROUP).unwrap(), host };
+    let shared = &mut Shared::new(&options, Default::default(), Lsn(0), now);
+    let cx =
+        &mut Cx { now, group: GROUP, durable: durable_state.replica_mut(GROUP).unwrap(), shared };
     cx.record(Step::Acceptor(Box::new(AcceptorStep::Accept(alone.clone()))));
     cx.record(Step::Acceptor(Box::new(AcceptorStep::Active(alone.clone()))));
     cx.record(Step::Append(Entry::Resize { volume: VOLUME, size: BLOCK }));
@@ -63,20 +64,20 @@ fn the_block() -> Answer {
 #[test]
 fn chunks_that_still_wait_for_the_link_go_with_their_attempt() {
     as_survivor(|cx, _| {
-        let ticket = cx.host.new_ticket();
-        cx.copy.missed.get_mut(&OTHER).unwrap().dirty.add(
+        let view_nonce = cx.shared.new_view_nonce();
+        cx.durable.missed.get_mut(&OTHER).unwrap().dirty.add(
             blocks::BlockKind::Data,
             VOLUME,
             Extent::of_blocks(0..1),
         );
-        let mut source = Source::start(cx, OTHER, ticket);
-        let begun = ResyncNote::Begun { reached: ChunkId(0), room: u64::MAX, gives_up: false };
-        source.handle_note(cx, begun);
+        let mut source = Source::start(cx, OTHER, view_nonce);
+        let begun = ResyncMessage::Begun { reached: ChunkId(0), room: u64::MAX, gives_up: false };
+        source.handle_message(cx, begun);
         source.take_turn(cx);
         source.handle_answer(cx, SourceQuery::Chunk(ChunkId(1)), the_block());
-        assert!(!cx.host.resync.path(OTHER).is_empty());
+        assert!(!cx.shared.resync.path(OTHER).is_empty());
         source.stop(cx);
-        assert!(cx.host.resync.path(OTHER).is_empty());
+        assert!(cx.shared.resync.path(OTHER).is_empty());
     });
 }
 
@@ -91,14 +92,14 @@ fn a_second_parting_does_not_take_what_was_read_for_the_first() {
         let mut joiner = Joiner::default();
         assert!(!joiner.part(cx));
         let (basis, volumes) = (Some(Basis::Store), [VOLUME].into());
-        let begin = ResyncNote::Begin { config, staging, staged, basis, volumes };
-        joiner.handle_note(cx, OTHER, Attempt(1), begin);
+        let begin = ResyncMessage::Begin { config, staging, staged, basis, volumes };
+        joiner.handle_message(cx, OTHER, Attempt(1), begin);
         assert!(!joiner.part(cx));
-        for (_, (_, purpose)) in std::mem::take(&mut cx.host.queries) {
+        for (_, (_, purpose)) in std::mem::take(&mut cx.shared.queries) {
             let Purpose::Farewell(attempt) = purpose else { panic!("nothing else is read") };
             joiner.handle_answer(cx, attempt, the_block());
         }
-        assert_eq!(cx.host.giving_up.len(), 1);
+        assert_eq!(cx.shared.giving_up.len(), 1);
     });
 }
 
@@ -111,7 +112,7 @@ fn a_layer_is_resumed_only_if_it_holds_the_very_chunks_that_the_source_counted()
         for at in [at(1, 1), at(1, 2), at(1, 3), at(3, 4)] {
             cx.record(Step::Staging(StagingStep::Chunk { at, volume: VOLUME, pieces: Vec::new() }));
         }
-        let layer = cx.copy.staging.as_ref().unwrap();
+        let layer = cx.durable.staging.as_ref().unwrap();
         assert!([None, Some(at(1, 2)), Some(at(3, 4))].iter().all(|it| layer.can_resume(id, *it)));
         // Attempt 2 went to a disk that had only the first chunk.
         assert!([at(2, 2), at(1, 4), at(3, 5)].iter().all(|it| !layer.can_resume(id, Some(*it))));

@@ -152,7 +152,7 @@ impl Throttle {
         !self.sent.is_empty()
     }
 
-    /// Takes note of live writes that the node has sent over the link since the last call.
+    /// Takes message of live writes that the node has sent over the link since the last call.
     pub(super) fn note_live(&mut self, now: Instant, bytes: u64) {
         self.surge.note(now, bytes, self.level());
     }

@@ -9,26 +9,26 @@
 //! either site that is one round trip, with the two sites' syncs side by side.
 
 mod lines;
-mod mend;
+mod repair;
 mod service;
 mod verify;
 
 use std::collections::VecDeque;
 
-pub(super) use self::mend::Damage;
-use self::mend::Mender;
+pub(super) use self::repair::Damage;
+use self::repair::Repairer;
 pub(super) use self::service::answer_caller;
 use self::service::{Admitted, Service};
 use self::verify::Verifier;
-use super::host::Cx;
-use super::ledger::Step;
-use super::mates::Mates;
+use super::durable_state::Step;
+use super::peers::PeerReplicas;
 use super::replica::Purpose;
+use super::shared::Cx;
 use crate::class::Class;
 use crate::ids::{Lsn, NodeId, Peer, VolumeId};
 use crate::log::{Entry, Index, Quorum, Tail, View, Write};
-use crate::message::{Note, Reached, ViewNote};
-use crate::sabotage::{self, Bug};
+use crate::message::{GroupMessage, Reached, ViewMessage};
+use crate::mutants::{self, Mutant};
 use crate::scrub::Rescrub;
 use crate::store::{Answer, Digests};
 use crate::time::Instant;
@@ -65,7 +65,7 @@ pub(super) struct OpenView {
     forwarded: VecDeque<(Author, Entry)>,
     follows_layout: bool,
     service: Service,
-    mender: Mender,
+    repairer: Repairer,
     /// Our answer to a step of the scrub, until we have tried to repair the damage in it.
     unsent_digests: Option<(Index, Digests)>,
     verifier: Verifier,
@@ -78,36 +78,37 @@ impl OpenView {
         tail: Tail,
         omits: Option<NodeId>,
     ) -> Option<OpenView> {
-        let (config, me) = (cx.membership()?, cx.copy.seat);
+        let (config, me) = (cx.membership()?, cx.durable.placement);
         let config = omits.map_or_else(|| config.clone(), |node| config.without(node));
         let sequencer = config.sequencer(me.shard)?;
-        let mut others: Vec<_> = config.members_of(me.shard).filter(|seat| *seat != me).collect();
-        others.sort_by_key(|seat| seat.site != me.site);
-        let feeder = |site, node| match config.lead(me.shard, site) {
+        let mut others: Vec<_> =
+            config.members_of(me.shard).filter(|placement| *placement != me).collect();
+        others.sort_by_key(|placement| placement.site != me.site);
+        let feeder = |site, node| match config.site_leader(me.shard, site) {
             Some(lead) if lead != node => lead,
             _ => sequencer,
         };
         let fed =
             others.iter().filter(|s| s.node != sequencer && feeder(s.site, s.node) == me.node);
-        let downstream = fed.map(|seat| seat.node).collect();
+        let downstream = fed.map(|placement| placement.node).collect();
         let upstream = feeder(me.site, me.node);
 
         let lsn = cx.record_and_wait(Step::Enter(id, Box::new(tail)));
         Some(OpenView {
             id,
             sequencer,
-            others: others.iter().map(|seat| seat.node).collect(),
+            others: others.iter().map(|placement| placement.node).collect(),
             upstream,
             downstream,
             established: false,
             durable: None,
-            unsynced: VecDeque::from([(lsn, cx.copy.log.end().index)]),
+            unsynced: VecDeque::from([(lsn, cx.durable.log.end().index)]),
             forwarded: VecDeque::new(),
             follows_layout: false,
             service: Service::default(),
-            mender: Mender::default(),
+            repairer: Repairer::default(),
             unsent_digests: None,
-            verifier: Verifier::resume(&cx.copy.log),
+            verifier: Verifier::resume(&cx.durable.log),
         })
     }
 
@@ -119,8 +120,8 @@ impl OpenView {
             }
         }
         self.service.close(cx);
-        self.mender.close(cx);
-        cx.host.scrubs.cancel(cx.group);
+        self.repairer.close(cx);
+        cx.shared.scrubs.cancel(cx.group);
     }
 
     pub(super) fn id(&self) -> View {
@@ -131,16 +132,16 @@ impl OpenView {
         self.established
     }
 
-    fn send(&self, cx: &mut Cx, to: NodeId, note: ViewNote) {
-        cx.send(to, Note::InView(self.id, note));
+    fn send(&self, cx: &mut Cx, to: NodeId, message: ViewMessage) {
+        cx.send(to, GroupMessage::InView(self.id, message));
     }
 
     /// Starts a gateway's entry on its way. `expires` is on our clock.
     fn propose(&mut self, cx: &mut Cx, admitted: Admitted, entry: Entry, expires: Instant) {
-        if !cx.copy.at_risk.is_exposed() {
-            cx.host.resync.note_live(entry.payload());
+        if !cx.durable.at_risk.is_exposed() {
+            cx.shared.resync.note_live(entry.payload());
         }
-        if self.sequencer == cx.host.id {
+        if self.sequencer == cx.shared.id {
             let index = self.number(cx, entry, None);
             return self.service.await_commit(index, admitted);
         }
@@ -150,8 +151,8 @@ impl OpenView {
     /// Sends an entry towards the sequencer, and keeps its payload. `expires` is on our clock.
     fn forward(&mut self, cx: &mut Cx, author: Author, entry: Entry, expires: Instant) {
         let expires =
-            cx.host.sessions.peer_clock(Peer::Node(self.upstream)) + expires.since(cx.now);
-        self.send(cx, self.upstream, ViewNote::Forward { entry: entry.clone(), expires });
+            cx.shared.connections.peer_clock(Peer::Node(self.upstream)) + expires.since(cx.now);
+        self.send(cx, self.upstream, ViewMessage::Forward { entry: entry.clone(), expires });
         self.forwarded.push_back((author, entry));
     }
 
@@ -167,38 +168,39 @@ impl OpenView {
         if let Entry::Write(write) = &entry {
             make_way_for(cx, write);
         }
-        let index = cx.copy.log.end().index.next();
+        let index = cx.durable.log.end().index.next();
         for node in &self.downstream {
-            let note = match author == Some(*node) {
-                true => ViewNote::Numbered(index),
-                false => ViewNote::Append(index, entry.clone()),
+            let message = match author == Some(*node) {
+                true => ViewMessage::Numbered(index),
+                false => ViewMessage::Append(index, entry.clone()),
             };
-            self.send(cx, *node, note);
+            self.send(cx, *node, message);
         }
         self.unsynced.push_back((cx.record_and_wait(Step::Append(entry)), index));
         index
     }
 
-    pub(super) fn handle_note(
+    pub(super) fn handle_message(
         &mut self,
         cx: &mut Cx,
         from: NodeId,
-        note: ViewNote,
+        message: ViewMessage,
     ) -> Result<(), OutOfStep> {
-        let next = cx.copy.log.end().index.next();
-        let sequencing = self.sequencer == cx.host.id;
-        match note {
-            ViewNote::Forward { entry: entry @ (Entry::Write(_) | Entry::Session(_)), expires }
-                if self.downstream.contains(&from) =>
-            {
+        let next = cx.durable.log.end().index.next();
+        let sequencing = self.sequencer == cx.shared.id;
+        match message {
+            ViewMessage::Forward {
+                entry: entry @ (Entry::Write(_) | Entry::Session(_)),
+                expires,
+            } if self.downstream.contains(&from) => {
                 match (sequencing, has_expired(cx, expires)) {
-                    (true, true) => self.send(cx, from, ViewNote::Expired),
+                    (true, true) => self.send(cx, from, ViewMessage::Expired),
                     (true, false) => _ = self.number(cx, entry, Some(from)),
                     // Answers must keep their order, so even one that has expired goes on.
                     (false, _) => self.forward(cx, Author::Member(from), entry, expires),
                 }
             }
-            ViewNote::Numbered(index) if index == next => {
+            ViewMessage::Numbered(index) if index == next => {
                 match self.forwarded.pop_front().ok_or(OutOfStep)? {
                     (Author::Gateway(admitted), entry) => {
                         self.append(cx, entry, None);
@@ -207,58 +209,59 @@ impl OpenView {
                     (Author::Member(node), entry) => _ = self.append(cx, entry, Some(node)),
                 }
             }
-            ViewNote::Expired => match self.forwarded.pop_front().ok_or(OutOfStep)?.0 {
+            ViewMessage::Expired => match self.forwarded.pop_front().ok_or(OutOfStep)?.0 {
                 Author::Gateway(admitted) => self.service.turn_back(cx, admitted),
-                Author::Member(node) => self.send(cx, node, ViewNote::Expired),
+                Author::Member(node) => self.send(cx, node, ViewMessage::Expired),
             },
-            ViewNote::Append(index, entry) if index == next && !sequencing => {
+            ViewMessage::Append(index, entry) if index == next && !sequencing => {
                 self.append(cx, entry, None);
             }
-            ViewNote::Fetch { volume, extents } => self.service.fetch(cx, from, volume, extents),
-            ViewNote::Deleted(volume) if sequencing => {
+            ViewMessage::Fetch { volume, extents } => self.service.fetch(cx, from, volume, extents),
+            ViewMessage::Deleted(volume) if sequencing => {
                 self.append(cx, Entry::Delete { volume }, None);
             }
-            ViewNote::Fence(volume, policy) if sequencing => {
+            ViewMessage::Fence(volume, policy) if sequencing => {
                 self.append(cx, Entry::Fence { volume, policy }, None);
             }
-            ViewNote::Rescrub if sequencing => self.rescrub(cx, from),
-            ViewNote::Digests(index, digests) => self.hear_digests(from, index, digests),
+            ViewMessage::Rescrub if sequencing => self.rescrub(cx, from),
+            ViewMessage::Digests(index, digests) => self.hear_digests(from, index, digests),
             _ => return Err(OutOfStep),
         }
         Ok(())
     }
 
-    /// Tells the others what has become durable here, and settles what is durable everywhere.
-    pub(super) fn commit(&mut self, cx: &mut Cx, mates: &Mates) {
-        let synced = |lsn| cx.is_synced(lsn) || sabotage::active(Bug::AckBeforeSync);
+    /// Tells the others what has become durable here, and applies what is durable everywhere.
+    pub(super) fn commit(&mut self, cx: &mut Cx, peers: &PeerReplicas) {
+        let synced = |lsn| cx.is_synced(lsn) || mutants::active(Mutant::AckBeforeSync);
         let durable = std::iter::from_fn(|| self.unsynced.pop_front_if(|(lsn, _)| synced(*lsn)));
         let newly_durable = durable.last().map(|(_, index)| index);
         self.durable = newly_durable.or(self.durable);
         let Some(ours) = self.durable else { return };
 
-        let theirs = || self.others.iter().map(|node| mates.get(*node)?.reached_in(self.id));
+        let theirs = || self.others.iter().map(|node| peers.get(*node)?.reached_in(self.id));
         let everywhere = theirs().try_fold(ours, |least, it| Some(least.min(it?.durable)));
         let hearsay = theirs().flatten().map(|it| it.committed.min(ours)).max();
         self.established |= everywhere.is_some();
         let mut limit = everywhere.max(hearsay).unwrap_or_default();
-        if sabotage::active(Bug::CommitAlone) {
+        if mutants::active(Mutant::CommitAlone) {
             limit = ours;
         }
-        while cx.copy.log.committed().index < limit {
-            self.settle(cx, limit);
+        while cx.durable.log.committed().index < limit {
+            self.apply(cx, limit);
         }
 
         if let Some(durable) = newly_durable {
-            let reached = Reached { durable, committed: cx.copy.log.committed().index };
-            self.others.iter().for_each(|node| self.send(cx, *node, ViewNote::Reached(reached)));
+            let reached = Reached { durable, committed: cx.durable.log.committed().index };
+            self.others.iter().for_each(|node| self.send(cx, *node, ViewMessage::Reached(reached)));
         }
     }
 
-    /// Settles up to `limit`, stopping after a comparison so that the store is read just there.
-    fn settle(&mut self, cx: &mut Cx, limit: Index) {
+    /// Applies up to `limit`, stopping after a comparison so that the store is read just there.
+    fn apply(&mut self, cx: &mut Cx, limit: Index) {
         let mut comparison = None;
-        for (position, entry) in cx.copy.log.unsettled().take_while(|(at, _)| at.index <= limit) {
-            self.mender.watch(entry);
+        for (position, entry) in cx.durable.log.unapplied().take_while(|(at, _)| at.index <= limit)
+        {
+            self.repairer.watch(entry);
             if let Entry::Compare { volume, from } = *entry
                 && position.view == self.id
             {
@@ -267,7 +270,7 @@ impl OpenView {
             }
         }
         cx.record(Step::Commit(comparison.map_or(limit, |(index, ..)| index)));
-        self.service.note_refusals(&cx.copy.refused);
+        self.service.note_refusals(&cx.durable.refused);
         if let Some((index, volume, from)) = comparison {
             let purpose = Purpose::View(self.id, ViewQuery::Compare(index, volume));
             cx.query(verify::digest_query(volume, from), purpose);
@@ -276,7 +279,7 @@ impl OpenView {
 
     /// As the sequencer, logs `quorum` unless the log already ends with it.
     pub(super) fn set_quorum(&mut self, cx: &mut Cx, quorum: Quorum) {
-        if self.sequencer == cx.host.id && cx.copy.log.quorums().last() != Some(quorum) {
+        if self.sequencer == cx.shared.id && cx.durable.log.quorums().last() != Some(quorum) {
             self.append(cx, Entry::Quorum(quorum), None);
         }
     }
@@ -292,32 +295,32 @@ impl OpenView {
         if std::mem::replace(&mut self.follows_layout, true) {
             return;
         }
-        for volume in cx.copy.log.deleted_early().clone() {
-            match self.sequencer == cx.host.id {
+        for volume in cx.durable.log.deleted_early().clone() {
+            match self.sequencer == cx.shared.id {
                 true => _ = self.append(cx, Entry::Delete { volume }, None),
-                false => self.send(cx, self.sequencer, ViewNote::Deleted(volume)),
+                false => self.send(cx, self.sequencer, ViewMessage::Deleted(volume)),
             }
         }
-        if cx.copy.rescrub == Rescrub::Wanted && !sabotage::active(Bug::SkipRescrub) {
-            match self.sequencer == cx.host.id {
-                true => self.rescrub(cx, cx.host.id),
-                false => self.send(cx, self.sequencer, ViewNote::Rescrub),
+        if cx.durable.rescrub == Rescrub::Wanted && !mutants::active(Mutant::SkipRescrub) {
+            match self.sequencer == cx.shared.id {
+                true => self.rescrub(cx, cx.shared.id),
+                false => self.send(cx, self.sequencer, ViewMessage::Rescrub),
             }
         }
-        if self.sequencer == cx.host.id {
+        if self.sequencer == cx.shared.id {
             self.schedule_scrub(cx);
         }
-        let (layout, log) = (&cx.copy.layout, &cx.copy.log);
-        let ours = layout.volumes.iter().filter(|spec| spec.shard == cx.copy.seat.shard);
-        let fences = cx.copy.wanted_fences.iter().filter(|(volume, wanted)| {
+        let (layout, log) = (&cx.durable.layout, &cx.durable.log);
+        let ours = layout.volumes.iter().filter(|spec| spec.shard == cx.durable.placement.shard);
+        let fences = cx.durable.wanted_fences.iter().filter(|(volume, wanted)| {
             let is_new = || !log.is_deleted(*volume) && ours.clone().any(|it| it.id == *volume);
             log.fences().get(volume).is_none_or(|it| !it.policy().includes(wanted))
                 && (log.volumes().contains_key(volume) || is_new())
         });
         let fences = fences.map(|(volume, policy)| (volume, Box::new(policy.clone())));
-        if self.sequencer != cx.host.id {
+        if self.sequencer != cx.shared.id {
             for (volume, policy) in Vec::from_iter(fences) {
-                self.send(cx, self.sequencer, ViewNote::Fence(volume, policy));
+                self.send(cx, self.sequencer, ViewMessage::Fence(volume, policy));
             }
             return;
         }
@@ -339,10 +342,10 @@ impl OpenView {
     pub(super) fn handle_answer(&mut self, cx: &mut Cx, query: ViewQuery, answer: Answer) {
         match (query, answer) {
             (ViewQuery::Fetch(node), Answer::Read(pieces)) => {
-                self.send(cx, node, ViewNote::Fetched(pieces));
+                self.send(cx, node, ViewMessage::Fetched(pieces));
             }
             (ViewQuery::Compare(index, volume), Answer::Digest(digests)) => {
-                self.mend_blocks(cx, volume, &digests);
+                self.repair_blocks(cx, volume, &digests);
                 self.unsent_digests = Some((index, digests));
             }
             _ => unreachable!("the store answered another question"),
@@ -353,14 +356,14 @@ impl OpenView {
 /// Tells those who fill the link or the disk that somebody is waiting.
 fn make_way_for(cx: &mut Cx, write: &Write) {
     if Class::of(write.piece.payload()) == Class::Small {
-        cx.host.sluice.make_way(cx.now);
+        cx.shared.sluice.make_way(cx.now);
     }
-    if !cx.copy.at_risk.is_exposed() {
-        cx.host.resync.make_way(cx.now);
+    if !cx.durable.at_risk.is_exposed() {
+        cx.shared.resync.make_way(cx.now);
     }
 }
 
 /// A write that its gateway may have given up on must not land on top of a later one.
 fn has_expired(cx: &Cx, expires: Instant) -> bool {
-    cx.now >= expires && !sabotage::active(Bug::IgnoreExpiry)
+    cx.now >= expires && !mutants::active(Mutant::IgnoreExpiry)
 }

@@ -10,9 +10,9 @@ use crate::gateway::{Failure, Outcome};
 use crate::ids::{NodeId, VolumeId};
 use crate::log::{Entry, Index};
 use crate::message::{PART_MAX, Reply, Request};
-use crate::node::host::{Caller, Cx};
+use crate::mutants::{self, Mutant};
 use crate::node::replica::Purpose;
-use crate::sabotage::{self, Bug};
+use crate::node::shared::{Caller, Cx};
 use crate::scrub::Rescrub;
 use crate::store::{Answer, Query};
 use crate::time::{Instant, TICK};
@@ -46,8 +46,8 @@ struct Proposal {
 impl Admitted {
     pub(super) fn give_up(self, cx: &mut Cx) {
         match self.class {
-            Class::Small => cx.host.write_window.cancel(self.cost),
-            Class::Bulk => cx.host.sluice.cancel(self.cost),
+            Class::Small => cx.shared.write_window.cancel(self.cost),
+            Class::Bulk => cx.shared.sluice.cancel(self.cost),
         }
         cx.reply(self.caller, Reply::Retry);
     }
@@ -77,7 +77,7 @@ impl Service {
     pub(super) fn note_refusals(&mut self, refused: &[(Index, Failure)]) {
         for (index, failure) in refused {
             if let Ok(at) = self.numbered.binary_search_by_key(index, |(index, _)| *index)
-                && !sabotage::active(Bug::AcknowledgeRefused)
+                && !mutants::active(Mutant::AcknowledgeRefused)
             {
                 self.numbered[at].1.refusal = Some(*failure);
             }
@@ -90,7 +90,7 @@ impl Service {
     }
 
     pub(super) fn fetch(&mut self, cx: &Cx, from: NodeId, volume: VolumeId, extents: Vec<Extent>) {
-        let barrier = cx.copy.log.barrier(volume, &extents);
+        let barrier = cx.durable.log.barrier(volume, &extents);
         self.parked.push((barrier, Read::Fetch(from, volume, extents)));
     }
 
@@ -119,22 +119,22 @@ impl Service {
     }
 
     fn acknowledge(&mut self, cx: &mut Cx) {
-        let committed = cx.copy.log.committed().index;
-        let is_local = cx.copy.at_risk.is_exposed();
+        let committed = cx.durable.log.committed().index;
+        let is_local = cx.durable.at_risk.is_exposed();
         while let Some((_, done)) = self.numbered.pop_front_if(|(index, _)| *index <= committed) {
             self.uncommitted[done.class] -= done.cost;
             match done.class {
                 Class::Small => {
-                    cx.host.write_window.complete(done.cost, cx.now.since(done.at));
+                    cx.shared.write_window.complete(done.cost, cx.now.since(done.at));
                     if !is_local {
-                        cx.host.sluice.observe(cx.now.since(done.at));
+                        cx.shared.sluice.observe(cx.now.since(done.at));
                     }
                 }
-                Class::Bulk if is_local => cx.host.sluice.complete_alone(cx.now, done.cost),
-                Class::Bulk => cx.host.sluice.complete(cx.now, done.cost, done.at),
+                Class::Bulk if is_local => cx.shared.sluice.complete_alone(cx.now, done.cost),
+                Class::Bulk => cx.shared.sluice.complete(cx.now, done.cost, done.at),
             }
             let reply = match done.refusal {
-                _ if cx.copy.log.is_deleted(done.volume) => Reply::Failed(Failure::OutOfRange),
+                _ if cx.durable.log.is_deleted(done.volume) => Reply::Failed(Failure::OutOfRange),
                 Some(failure) => Reply::Failed(failure),
                 None => Reply::Done(Outcome::Written),
             };
@@ -145,9 +145,9 @@ impl Service {
     fn fix_barriers(&mut self, cx: &Cx) {
         for read in self.new_reads.drain(..) {
             let barrier = match read {
-                _ if sabotage::active(Bug::ReadPastTail) => Index(0),
+                _ if mutants::active(Mutant::ReadPastTail) => Index(0),
                 Read::Data(_, volume, extent) | Read::Map(_, volume, extent) => {
-                    cx.copy.log.barrier(volume, &[extent])
+                    cx.durable.log.barrier(volume, &[extent])
                 }
                 Read::Fetch(..) => unreachable!("a fetch is parked when it arrives"),
             };
@@ -190,25 +190,25 @@ impl OpenView {
         if may_serve {
             service.fix_barriers(cx);
             for class in Class::BOTH.into_iter().filter(|it| !service.new_writes[*it].is_empty()) {
-                cx.host.writers[class].push(cx.group);
+                cx.shared.writers[class].push(cx.group);
             }
         }
         // Leases are renewed for all groups at once, so nobody wakes this one to say so.
         let wanted =
             !service.new_writes.iter().all(Lines::is_empty) || !service.new_reads.is_empty();
-        let has_changes_to_log = self.sequencer == cx.host.id
-            || !cx.copy.log.deleted_early().is_empty()
-            || cx.copy.rescrub == Rescrub::Wanted;
+        let has_changes_to_log = self.sequencer == cx.shared.id
+            || !cx.durable.log.deleted_early().is_empty()
+            || cx.durable.rescrub == Rescrub::Wanted;
         if !may_serve && self.established && (wanted || !self.follows_layout && has_changes_to_log)
         {
             cx.wake_at(cx.now + TICK);
         }
 
-        let committed = cx.copy.log.committed().index;
+        let committed = cx.durable.log.committed().index;
         for (_, read) in service.parked.extract_if(.., |(barrier, _)| *barrier <= committed) {
             match read {
                 Read::Data(caller, volume, extent) | Read::Map(caller, volume, extent)
-                    if !cx.copy.log.holds(volume, extent) =>
+                    if !cx.durable.log.holds(volume, extent) =>
                 {
                     cx.reply(caller, Reply::Failed(Failure::OutOfRange));
                 }
@@ -242,12 +242,12 @@ impl OpenView {
         {
             let room = match class {
                 Class::Small => {
-                    cx.host.write_window.has_room_for(self.has_no_small_write_in_flight())
+                    cx.shared.write_window.has_room_for(self.has_no_small_write_in_flight())
                 }
-                Class::Bulk => cx.host.has_room_for_bulk(cx.now),
+                Class::Bulk => cx.shared.has_room_for_bulk(cx.now),
             };
             if admitted_bytes >= BULK_PART || !room {
-                return cx.host.writers[class].push(cx.group);
+                return cx.shared.writers[class].push(cx.group);
             }
             let Some(Proposal { caller, volume, entry, expires }) =
                 self.service.next_live_write(cx, class)
@@ -255,7 +255,7 @@ impl OpenView {
                 continue;
             };
             if let Entry::Write(write) = &entry
-                && !cx.copy.log.will_hold(volume, write.piece.extent())
+                && !cx.durable.log.will_hold(volume, write.piece.extent())
             {
                 cx.reply(caller, Reply::Failed(Failure::OutOfRange));
             } else if refuse_data && entry.payload() > 0 {
@@ -265,8 +265,8 @@ impl OpenView {
                 admitted_bytes += cost;
                 self.service.uncommitted[class] += cost;
                 match class {
-                    Class::Small => cx.host.write_window.take(cost),
-                    Class::Bulk => cx.host.sluice.take(cx.now, cost),
+                    Class::Small => cx.shared.write_window.take(cost),
+                    Class::Bulk => cx.shared.sluice.take(cx.now, cost),
                 }
                 let admitted = Admitted { caller, volume, cost, class, at: cx.now, refusal: None };
                 self.propose(cx, admitted, entry, expires);
@@ -295,7 +295,7 @@ pub(in crate::node) fn answer_caller(
         Answer::Read(pieces) if pieces.iter().any(Piece::is_lost) => {
             let lost = pieces.iter().filter(|piece| piece.is_lost()).map(Piece::extent);
             match view {
-                Some(view) => view.mend_for(cx, caller, (volume, lost.collect())),
+                Some(view) => view.repair_for(cx, caller, (volume, lost.collect())),
                 None => cx.reply(caller, Reply::Retry),
             }
         }

@@ -1,7 +1,7 @@
 //! Comparing the members' images online, for `group verify` and for the background scrub.
 //!
 //! The sequencer puts each step into the log, and every member fingerprints the same blocks as that
-//! entry settles. So all look at the same moment, and live writes raise no false alarms.
+//! entry applies. So all look at the same moment, and live writes raise no false timers.
 //!
 //! A member that finds bad checksums answers only when it has tried to repair them, so a pass never
 //! runs ahead of its repairs. The sequencer then has those blocks compared a second time, and counts
@@ -14,8 +14,8 @@ use super::OpenView;
 use crate::extent::BLOCK;
 use crate::ids::{NodeId, VolumeId};
 use crate::log::{Entry, Index, Log};
-use crate::message::ViewNote;
-use crate::node::host::Cx;
+use crate::message::ViewMessage;
+use crate::node::shared::Cx;
 use crate::scrub::ScrubState;
 use crate::store::{Digests, Query};
 use crate::time::{Instant, LEASE};
@@ -63,7 +63,7 @@ impl Verifier {
     /// Starts from the committed state. A restart in the log's tail must not be overwritten.
     pub(super) fn resume(log: &Log) -> Verifier {
         let mut verifier = Verifier::new(log.scrub());
-        if log.unsettled().any(|(_, entry)| matches!(entry, Entry::Rescrub(_))) {
+        if log.unapplied().any(|(_, entry)| matches!(entry, Entry::Rescrub(_))) {
             verifier.state.restart_after_damage();
         }
         verifier
@@ -116,14 +116,14 @@ impl OpenView {
 
     /// Answers the last step once its repairs are over and, as the sequencer, takes the pass on.
     pub(in crate::node) fn verify(&mut self, cx: &mut Cx, may_serve: bool) {
-        let repairing = self.is_mending_unasked();
+        let repairing = self.is_repairing_unasked();
         if let Some((index, digests)) = self.unsent_digests.take_if(|_| !repairing) {
-            match self.sequencer == cx.host.id {
-                true => self.hear_digests(cx.host.id, index, digests),
-                false => self.send(cx, self.sequencer, ViewNote::Digests(index, digests)),
+            match self.sequencer == cx.shared.id {
+                true => self.hear_digests(cx.shared.id, index, digests),
+                false => self.send(cx, self.sequencer, ViewMessage::Digests(index, digests)),
             }
         }
-        if self.sequencer != cx.host.id {
+        if self.sequencer != cx.shared.id {
             return;
         }
         let copies = self.others.len() + 1;
@@ -131,7 +131,7 @@ impl OpenView {
             self.finish_step(cx, step);
         }
         let Verifier { state, comparison: None, damaged, .. } = &mut self.verifier else { return };
-        if state.accept_request(cx.copy.layout.verify) {
+        if state.accept_request(cx.durable.layout.verify) {
             damaged.clear();
         }
         if state.is_urgent() || !damaged.is_empty() {
@@ -153,10 +153,11 @@ impl OpenView {
 
     /// As the sequencer, plans the background pass anew if the period or the shard's size is new.
     pub(super) fn schedule_scrub(&mut self, cx: &mut Cx) {
-        let wanted = cx.copy.layout.volumes.iter().filter(|it| it.shard == cx.copy.seat.shard);
+        let wanted =
+            cx.durable.layout.volumes.iter().filter(|it| it.shard == cx.durable.placement.shard);
         let wanted_bytes = wanted.fold(0, |sum, volume| volume.size.saturating_add(sum));
-        let shard_bytes = wanted_bytes.max(cx.copy.log.size());
-        let period = cx.copy.layout.scrub_period;
+        let shard_bytes = wanted_bytes.max(cx.durable.log.size());
+        let period = cx.durable.layout.scrub_period;
         let is_current = |it: Schedule| (it.period, it.shard_bytes) == (period, shard_bytes);
         if self.verifier.schedule.is_some_and(is_current) {
             return;
@@ -164,7 +165,7 @@ impl OpenView {
         // The time of the last step is not kept. A random share of a pause gives the right rate on
         // average however often views end, and keeps the groups of a node from starting together.
         let mut schedule = Schedule { period, shard_bytes, due: cx.now };
-        let share = f64::from(cx.host.dice.narrow()) / f64::from(u32::MAX);
+        let share = f64::from(cx.shared.rng.narrow()) / f64::from(u32::MAX);
         schedule.due = cx.now + schedule.pause_for(u64::from(STEP_BLOCKS) * BLOCK).mul_f64(share);
         self.set_schedule(cx, schedule);
     }
@@ -172,7 +173,7 @@ impl OpenView {
     /// Takes the step of the background pass that has come due.
     pub(in crate::node) fn scrub(&mut self, cx: &mut Cx, may_serve: bool) {
         if !may_serve {
-            cx.host.scrubs.set(cx.group, cx.now + LEASE);
+            cx.shared.scrubs.set(cx.group, cx.now + LEASE);
         } else if self.verifier.comparison.is_none() {
             self.begin_step(cx);
         }
@@ -185,8 +186,8 @@ impl OpenView {
 
     fn set_schedule(&mut self, cx: &mut Cx, schedule: Schedule) {
         self.verifier.schedule = Some(schedule);
-        cx.host.scrubs.cancel(cx.group);
-        cx.host.scrubs.set(cx.group, schedule.due);
+        cx.shared.scrubs.cancel(cx.group);
+        cx.shared.scrubs.set(cx.group, schedule.due);
     }
 
     fn begin_step(&mut self, cx: &mut Cx) {
@@ -194,12 +195,12 @@ impl OpenView {
         let copies = self.others.len() as u32 + 1;
         let fewest = &mut state.findings.copies;
         *fewest = if *fewest == 0 { copies } else { copies.min(*fewest) };
-        let next = state.next_step(cx.copy.log.volumes());
+        let next = state.next_step(cx.durable.log.volumes());
         // Blocks of any other volume were in one that has been deleted since.
         damaged.retain(|(volume, _)| next.is_some_and(|next| next.0 == *volume));
         let Some((volume, from)) = next else {
             // The volumes that were left have been deleted, or there never were any.
-            let is_empty = cx.copy.log.volumes().is_empty();
+            let is_empty = cx.durable.log.volumes().is_empty();
             return self.save_progress(cx, if is_empty { u64::MAX } else { 0 });
         };
         let index = self.append(cx, Entry::Compare { volume, from }, None);
@@ -207,9 +208,9 @@ impl OpenView {
     }
 
     fn finish_step(&mut self, cx: &mut Cx, step: Comparison) {
-        let before = self.verifier.state.scrubbed_bytes(cx.copy.log.volumes());
+        let before = self.verifier.state.scrubbed_bytes(cx.durable.log.volumes());
         self.verifier.tally(step);
-        let after = self.verifier.state.scrubbed_bytes(cx.copy.log.volumes());
+        let after = self.verifier.state.scrubbed_bytes(cx.durable.log.volumes());
         self.save_progress(cx, after.saturating_sub(before));
     }
 
@@ -220,7 +221,7 @@ impl OpenView {
             let start = if state.is_urgent() { cx.now } else { schedule.due };
             Schedule { due: start + schedule.pause_for(bytes), ..schedule }
         });
-        if state.next_step(cx.copy.log.volumes()).is_none() {
+        if state.next_step(cx.durable.log.volumes()).is_none() {
             state.finish_pass();
         }
         let entry = Entry::Scrubbed(state.clone());

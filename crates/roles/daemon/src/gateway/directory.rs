@@ -83,7 +83,7 @@ pub(super) mod tests {
                 Listing {
                     address,
                     size,
-                    seats: Vec::new(),
+                    placements: Vec::new(),
                     revision: 1,
                     hosts: [].into(),
                     access: Default::default(),

@@ -1,7 +1,7 @@
 //! `twinsite node`.
 
-mod departure;
 mod given_up;
+mod shutdown;
 mod space;
 
 use std::collections::BTreeMap;
@@ -19,33 +19,33 @@ use twinsite_protocol::extent::BLOCK;
 use twinsite_protocol::ids::{Lsn, NodeId, Peer};
 use twinsite_protocol::message::Message;
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput, Record};
-use twinsite_protocol::status::CopyStatus;
+use twinsite_protocol::status::ReplicaStatus;
 use twinsite_protocol::store::StoreOp;
 use twinsite_protocol::time::Instant;
 use twinsite_settings::NodeSettings;
 use twinsite_storage::{DiskError, Engine, EngineOptions};
 use twinsite_vigil::Vigil;
 
-use self::departure::{Departure, departure};
 use self::given_up::Keeper;
+use self::shutdown::{Shutdown, shutdown};
 use self::space::{Space, WriteCounter};
 use crate::mailbox::{Courier, Mailbox, mailbox};
 use crate::monitor::Monitor;
 use crate::{Args, process, removals};
 
-/// An answer may carry a megabyte, and copying many of those would keep the beats waiting.
+/// An answer may carry a megabyte, and copying many of those would keep the heartbeats waiting.
 const COMPLETIONS_PER_TURN: usize = 64;
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let (farewell, departure) = departure();
+    let (farewell, shutdown) = shutdown();
     let settings = twinsite_settings::load(&args.config)?;
-    process::run_with_farewell(serve(settings, args.config.clone(), departure), farewell)
+    process::run_with_farewell(serve(settings, args.config.clone(), shutdown), farewell)
 }
 
 async fn serve(
     settings: NodeSettings,
     file: PathBuf,
-    departure: Departure,
+    shutdown: Shutdown,
 ) -> anyhow::Result<Infallible> {
     let site = settings.site().expect("settings are checked as they are loaded");
     let credential = Credential::load_as(&settings.credential, Role::Node(site, settings.id))?;
@@ -55,7 +55,7 @@ async fn serve(
     let (deliver, completions) = mpsc::unbounded_channel();
     let options = engine_options(&settings);
     let recover = move || Engine::open(options, move |completion| drop(deliver.send(completion)));
-    let (engine, ledger, last) = tokio::task::spawn_blocking(recover).await??;
+    let (engine, durable_state, last) = tokio::task::spawn_blocking(recover).await??;
     let (engine, monitor) = (ManuallyDrop::new(engine), monitor?);
     let (address, chart) = (settings.manager.clone(), monitor.chart());
     let (removals, revocations) = removals::load(&settings.dir);
@@ -73,7 +73,7 @@ async fn serve(
         start_network(&settings, credential, revocations).await?.with_address_book(address_book);
     tracing::info!(last_record = last.0, "the node is up");
     let _manager = follow_manager(&manager, settings.id, courier, keeper.clone(), space);
-    let node = Node::new(node_options(&settings), ledger, last, clock::now());
+    let node = Node::new(node_options(&settings), durable_state, last, clock::now());
     let (records, ops, synced) = (Vec::new(), Vec::new(), last);
     let vigil = process::vigil(settings.poll);
     let host = NodeHost {
@@ -86,7 +86,7 @@ async fn serve(
         completions,
         keeper,
         mailbox,
-        departure,
+        shutdown,
         vigil,
     };
     let failed = drive(node, network, host).await;
@@ -142,7 +142,7 @@ fn compression(settings: &NodeSettings) -> Compression {
 fn follow_manager(
     manager: &Contact,
     id: NodeId,
-    courier: Courier<NodeInput, Update<CopyStatus>>,
+    courier: Courier<NodeInput, Update<ReplicaStatus>>,
     keeper: Keeper,
     space: Space,
 ) -> SyncThread {
@@ -177,9 +177,9 @@ struct NodeHost {
     synced: Lsn,
     written: WriteCounter,
     keeper: Keeper,
-    departure: Departure,
+    shutdown: Shutdown,
     vigil: Vigil,
-    mailbox: Mailbox<NodeInput, Update<CopyStatus>>,
+    mailbox: Mailbox<NodeInput, Update<ReplicaStatus>>,
 }
 
 impl Host<Node> for NodeHost {
@@ -200,7 +200,7 @@ impl Host<Node> for NodeHost {
             }
             inputs.push(completion?);
         }
-        self.departure.poll(node, inputs);
+        self.shutdown.poll(node, inputs);
         self.mailbox.poll(cx, inputs, || Update::Since(node.take_changes(clock::now())));
         Ok(())
     }

@@ -43,7 +43,7 @@ impl Group {
         let deleted_volumes = self.deleted_volumes.iter().map(|(id, _)| *id).collect();
         Layout { volumes, deleted_volumes, ..self.layout() }.check()?;
 
-        let is_seated = |shard| self.seats.iter().any(|seat| seat.shard.0 == shard);
+        let is_seated = |shard| self.placements.iter().any(|placement| placement.shard.0 == shard);
         let last_shard = self.options.shards.checked_sub(1);
         if !(1..=2).contains(&self.options.copies_per_site) || !last_shard.is_some_and(is_seated) {
             return Err(InvalidGroup::Shape);

@@ -9,7 +9,7 @@ use twinsite_api::admin::{GroupOptions, ResumeMode};
 use twinsite_identity::group_id_of;
 use twinsite_protocol::fence::{Access, AttachmentEpoch, FencePolicy, Revocations};
 use twinsite_protocol::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
-use twinsite_protocol::layout::{Layout, Resume, ResyncPolicy, Seat, VolumeSpec};
+use twinsite_protocol::layout::{Layout, Placement, Resume, ResyncPolicy, VolumeSpec};
 
 use crate::clock;
 use twinsite_protocol::scrub;
@@ -27,12 +27,12 @@ pub(crate) struct Group {
     pub name: Name,
     pub revision: u64,
     pub prefer: Site,
-    /// Its `shards` are those in force. Any further ones in `seats` are still to be founded.
+    /// Its `shards` are those in force. Any further ones in `placements` are still to be founded.
     pub options: GroupOptions,
-    pub seats: Vec<Seat>,
-    /// Seats that have been replaced, but that the newest configuration still counts on.
+    pub placements: Vec<Placement>,
+    /// Placements that have been replaced, but that the newest configuration still counts on.
     #[serde(default)]
-    pub vacating: Vec<Seat>,
+    pub vacating: Vec<Placement>,
     pub founded: bool,
     pub volumes: Vec<Volume>,
     /// Tombstones, kept for the nodes and gateways that have been away.
@@ -78,12 +78,17 @@ pub(crate) struct Volume {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tombstone {
     pub id: GroupId,
-    pub seats: Vec<Seat>,
+    pub placements: Vec<Placement>,
     pub deleted_volumes: Vec<(VolumeId, Name)>,
 }
 
 impl Group {
-    pub(crate) fn new(name: Name, prefer: Site, options: GroupOptions, seats: Vec<Seat>) -> Group {
+    pub(crate) fn new(
+        name: Name,
+        prefer: Site,
+        options: GroupOptions,
+        placements: Vec<Placement>,
+    ) -> Group {
         let key = GroupKey(rand::random());
         Group {
             id: group_id_of(key),
@@ -92,7 +97,7 @@ impl Group {
             revision: 1,
             prefer,
             options,
-            seats,
+            placements,
             vacating: Vec::new(),
             founded: false,
             volumes: Vec::new(),
@@ -124,26 +129,29 @@ impl Group {
 
     /// With those that are still to be founded.
     pub(crate) fn shards_seated(&self) -> u16 {
-        self.seats.iter().map(|seat| seat.shard.0 + 1).fold(self.options.shards, u16::max)
+        self.placements
+            .iter()
+            .map(|placement| placement.shard.0 + 1)
+            .fold(self.options.shards, u16::max)
     }
 
-    /// The seats that are wanted, and those that are being vacated.
-    pub(crate) fn holders(&self) -> impl Iterator<Item = &Seat> {
-        self.seats.iter().chain(&self.vacating)
+    /// The placements that are wanted, and those that are being vacated.
+    pub(crate) fn holders(&self) -> impl Iterator<Item = &Placement> {
+        self.placements.iter().chain(&self.vacating)
     }
 
     pub(crate) fn wants(&self, node: NodeId) -> bool {
-        self.seats.iter().any(|seat| seat.node == node)
+        self.placements.iter().any(|placement| placement.node == node)
     }
 
     pub(crate) fn is_moving(&self) -> bool {
         !self.vacating.is_empty()
     }
 
-    pub(crate) fn reseat(&mut self, from: Seat, to: NodeId) {
-        self.seats.retain(|seat| *seat != from);
-        self.seats.push(Seat { node: to, ..from });
-        self.seats.sort();
+    pub(crate) fn replace_placement(&mut self, from: Placement, to: NodeId) {
+        self.placements.retain(|placement| *placement != from);
+        self.placements.push(Placement { node: to, ..from });
+        self.placements.sort();
     }
 
     pub(crate) fn add_volume(&mut self, name: Name, shard: ShardIndex, size: u64) -> &mut Volume {
@@ -189,7 +197,7 @@ impl Group {
             prefer: self.prefer,
             when_stale: self.options.when_stale,
             resume: self.resume(),
-            seats: self.seats.clone(),
+            placements: self.placements.clone(),
             founded: self.founded,
             volumes: kept.iter().map(|volume| volume.spec).collect(),
             deleted_volumes: deleted.chain(deleting.iter().map(|volume| volume.spec.id)).collect(),
@@ -202,8 +210,8 @@ impl Group {
     }
 
     pub(crate) fn tombstone(&self) -> Tombstone {
-        let seats = self.holders().copied().collect();
-        Tombstone { id: self.id, seats, deleted_volumes: self.deleted_volumes.clone() }
+        let placements = self.holders().copied().collect();
+        Tombstone { id: self.id, placements, deleted_volumes: self.deleted_volumes.clone() }
     }
 }
 

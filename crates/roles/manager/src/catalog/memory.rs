@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::config::{Config, Timeline};
 use twinsite_protocol::ids::NodeId;
-use twinsite_protocol::status::{CopyStatus, Exposure};
+use twinsite_protocol::status::{Exposure, ReplicaStatus};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Memory {
@@ -36,7 +36,7 @@ pub(crate) enum Finding {
 }
 
 impl Finding {
-    pub(crate) fn of(copy: &CopyStatus) -> impl Iterator<Item = Finding> + use<> {
+    pub(crate) fn of(copy: &ReplicaStatus) -> impl Iterator<Item = Finding> + use<> {
         let scrub = copy.scrub.and_then(|scrub| scrub.last_pass).unwrap_or_default();
         let findings = [
             copy.unvouched.then_some(Finding::Unvouched),

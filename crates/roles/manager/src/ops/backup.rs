@@ -1,7 +1,7 @@
 //! Copies the catalog out, and brings back what it has lost.
 //!
 //! A restore only adds. It leaves alone whatever the catalog has or knows to have been deleted, so
-//! backups can be restored in any order. It brings back names, and orders no change: seats, sizes
+//! backups can be restored in any order. It brings back names, and orders no change: placements, sizes
 //! and settings are taken from the nodes, as [`crate::rules::revisions`] explains.
 
 use std::collections::{HashMap, HashSet};
@@ -91,7 +91,8 @@ fn check(records: &[Record]) -> Result<(), String> {
                 }
             }
             Record::Memory(group, Memory { config, .. }) => {
-                if config.members.is_empty() || config.seats().any(|it| it.shard.0 == u16::MAX) {
+                if config.members.is_empty() || config.placements().any(|it| it.shard.0 == u16::MAX)
+                {
                     return Err(format!("the members of group {:016x} are invalid", group.0));
                 }
             }

@@ -92,9 +92,14 @@ fn plan(
     groups.sort_by(|one, other| weight(other.bulk).total_cmp(&weight(one.bulk)));
     let placed = groups.into_iter().map(|Newcomer { name, prefer, bulk }| {
         let options = GroupOptions { shards: shards(bulk), ..options };
-        let seats = placer.place((0..options.shards).map(ShardIndex), copies, weight(bulk), &[]);
-        assert_eq!(seats.len(), 2 * nodes_per_site(options), "enough nodes are open in each site");
-        let group = Group::new(name, prefer, options, seats);
+        let placements =
+            placer.place((0..options.shards).map(ShardIndex), copies, weight(bulk), &[]);
+        assert_eq!(
+            placements.len(),
+            2 * nodes_per_site(options),
+            "enough nodes are open in each site"
+        );
+        let group = Group::new(name, prefer, options, placements);
         let id = group.id;
         (Edit::from(group), id)
     });
@@ -132,9 +137,15 @@ fn laggards(state: &State, ids: &[GroupId]) -> Vec<String> {
     for group in unfounded(state, ids) {
         let configured = |node: &NodeId| {
             let mut copies = state.reports.copies(group).map(|copy| copy.status);
-            copies.any(|copy| copy.seat.node == *node && copy.config.is_some())
+            copies.any(|copy| copy.placement.node == *node && copy.config.is_some())
         };
-        nodes.extend(group.seats.iter().map(|seat| seat.node).filter(|node| !configured(node)));
+        nodes.extend(
+            group
+                .placements
+                .iter()
+                .map(|placement| placement.node)
+                .filter(|node| !configured(node)),
+        );
     }
     let silent = nodes.iter().filter(|node| !state.reports.hears(**node, state.now));
     let mut missing: Vec<_> = silent.map(|node| state.fleet.name(*node)).collect();

@@ -47,10 +47,11 @@ fn grow(state: &State, group: &Group, more: Bulk, placer: &mut Option<Placer>) -
     if wanted <= had || !is_twinned || !Evidence::of(state, group).serves() {
         return None;
     }
-    let group = revisions::next(state, group).ok().filter(|next| next.seats == group.seats)?;
-    let holders = group.holders().map(|seat| seat.node);
+    let group =
+        revisions::next(state, group).ok().filter(|next| next.placements == group.placements)?;
+    let holders = group.holders().map(|placement| placement.node);
     let taken: Vec<_> = holders.chain(state.reports.former(&group)).collect();
     let placer = placer.get_or_insert_with(|| seating::placer(state));
     let new = placer.place((had..wanted).map(ShardIndex), copies, bulk.weight_per(wanted), &taken);
-    (!new.is_empty()).then(|| Group { seats: [&group.seats[..], &new].concat(), ..group })
+    (!new.is_empty()).then(|| Group { placements: [&group.placements[..], &new].concat(), ..group })
 }

@@ -25,7 +25,7 @@ pub(super) async fn give_up(
 ) -> Result<Vec<NodeId>, Error> {
     let id = manager.state().wanted.founded_group(name)?.id;
     let (planned, lost) = (name.clone(), shards.to_vec());
-    manager.edit(move |state| seat_empty_copies(state, &planned, &lost, site)).await?;
+    manager.edit(move |state| placement_empty_copies(state, &planned, &lost, site)).await?;
     let no_copy = || Error::NoEmptyCopy(name.clone());
     await_copies(manager, id, shards, 0).await.ok_or_else(no_copy)?;
 
@@ -59,8 +59,8 @@ pub(super) async fn give_up(
     ready.ok_or_else(|| Error::EmptyCopyUnheard(name.clone()))
 }
 
-/// Moves a seat of each shard that has no copy on a running node.
-fn seat_empty_copies(
+/// Moves a placement of each shard that has no copy on a running node.
+fn placement_empty_copies(
     state: &State,
     name: &Name,
     shards: &[ShardIndex],
@@ -69,13 +69,13 @@ fn seat_empty_copies(
     let old = state.wanted.founded_group(name)?;
     let mut group = revisions::next_without(state, old, shards)?;
     for shard in shards {
-        let mut seats = old.seats.iter().filter(|seat| seat.shard == *shard);
-        if !seats.any(|seat| state.reports.hears(seat.node, state.now)) {
+        let mut placements = old.placements.iter().filter(|placement| placement.shard == *shard);
+        if !placements.any(|placement| state.reports.hears(placement.node, state.now)) {
             group = seating::reseat_lost_shard(state, group, *shard, site)
                 .ok_or_else(|| Error::NoEmptyCopy(name.clone()))?;
         }
     }
-    let edit = (group.seats != old.seats).then(|| group.into());
+    let edit = (group.placements != old.placements).then(|| group.into());
     Ok((edit.into_iter().collect(), ()))
 }
 

@@ -53,15 +53,16 @@ pub(crate) fn list(state: &State) -> Nodes {
 fn holdings(state: &State) -> HashMap<NodeId, Holding> {
     let mut holdings = HashMap::<_, Holding>::new();
     for group in state.wanted.groups() {
-        for seat in &group.seats {
-            let volumes = group.volumes.iter().filter(|volume| volume.spec.shard == seat.shard);
-            let holding = holdings.entry(seat.node).or_default();
+        for placement in &group.placements {
+            let volumes =
+                group.volumes.iter().filter(|volume| volume.spec.shard == placement.shard);
+            let holding = holdings.entry(placement.node).or_default();
             holding.copies += 1;
             holding.provisioned_bytes =
                 volumes.fold(holding.provisioned_bytes, |sum, it| sum.saturating_add(it.spec.size));
         }
         let former = state.reports.former(group).filter(|it| state.reports.hears(*it, state.now));
-        for node in group.vacating.iter().map(|seat| seat.node).chain(former) {
+        for node in group.vacating.iter().map(|placement| placement.node).chain(former) {
             holdings.entry(node).or_default().leaving += 1;
         }
     }
@@ -79,7 +80,7 @@ fn presence(state: &State, node: NodeId) -> Presence {
 }
 
 /// Adding a known node again changes its labels, and brings it back if it was removed. Its site can
-/// change only while it has no seat.
+/// change only while it has no placement.
 pub(crate) async fn add(manager: Manager, request: AddNode) -> Result<Nodes, Error> {
     let AddNode { name, id, site, rack, host } = request;
     let (duty, removal_revision) = (Duty::InService, 0);
@@ -112,7 +113,8 @@ pub(crate) async fn drain(manager: Manager, name: Name) -> Result<Nodes, Error> 
         let others = state.fleet.in_service(node.site).filter(|other| other.id != node.id);
         let others = others.filter(|other| !state.absences.is_lost(other.id)).count();
         for group in state.wanted.groups().filter(|group| group.wants(node.id)) {
-            let needed = group.seats.iter().filter(|seat| seat.site == node.site).count();
+            let needed =
+                group.placements.iter().filter(|placement| placement.site == node.site).count();
             if needed > others {
                 let (group, site) = (group.name.clone(), node.site);
                 return Err(Error::NowhereToGo { node: name, group, site, needed });

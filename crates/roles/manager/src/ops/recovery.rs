@@ -143,9 +143,12 @@ async fn await_fences(
             let mut images = plans.iter().filter(|it| it.site == site).flat_map(|it| it.images());
             images.any(|image| image.node == state.fleet.name(node))
         };
-        let seats = group.holders().filter(|seat| seat.site == site || is_borrowed(seat.node));
-        let seats = seats.filter(|_| has_fences);
-        let versions = seats.map(|seat| (seat.node, state.orders.version_for(seat.node)));
+        let placements = group
+            .holders()
+            .filter(|placement| placement.site == site || is_borrowed(placement.node));
+        let placements = placements.filter(|_| has_fences);
+        let versions =
+            placements.map(|placement| (placement.node, state.orders.version_for(placement.node)));
         // No layout is sent from a restored record until a node has reported its own.
         let is_unsent = has_fences && group.is_restored();
         (!is_unsent && !fences::is_unsaved(state, group)).then(|| Vec::from_iter(versions))

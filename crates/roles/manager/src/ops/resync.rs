@@ -66,7 +66,7 @@ pub(crate) async fn set_group(
         group.priority = request.priority.unwrap_or(group.priority);
         group.resync_paused = request.resync_paused.unwrap_or(group.resync_paused);
         group.scrub_period_seconds = request.scrub_period_seconds.or(group.scrub_period_seconds);
-        let nodes = group.holders().map(|seat| seat.node).collect();
+        let nodes = group.holders().map(|placement| placement.node).collect();
         Ok((vec![group.into()], nodes))
     };
     let nodes = manager.edit(change).await?;

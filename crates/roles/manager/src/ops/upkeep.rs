@@ -1,4 +1,4 @@
-//! What the manager does unasked: it moves seats off nodes that are lost, drained or overloaded.
+//! What the manager does unasked: it moves placements off nodes that are lost, drained or overloaded.
 
 use std::time::Duration;
 

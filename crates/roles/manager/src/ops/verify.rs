@@ -62,7 +62,8 @@ fn progress(state: &State, group: &Group, request: u64) -> Progress {
         Verification { copies_compared: copies_wanted, copies_wanted, ..Verification::default() };
     let mut done = true;
     for shard in group.shards() {
-        let copies = state.reports.copies(group).filter(|copy| copy.status.seat.shard == shard);
+        let copies =
+            state.reports.copies(group).filter(|copy| copy.status.placement.shard == shard);
         let answers = copies.filter_map(|copy| copy.status.verify);
         let furthest: VerifyStatus = answers
             .filter(|answer| answer.request >= request)

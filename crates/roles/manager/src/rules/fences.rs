@@ -9,7 +9,7 @@ use twinsite_api::Name;
 use twinsite_api::admin::CatalogState;
 use twinsite_protocol::fence::FenceStatus;
 use twinsite_protocol::ids::VolumeId;
-use twinsite_protocol::status::{CopyState, CopyStatus};
+use twinsite_protocol::status::{ReplicaState, ReplicaStatus};
 
 use super::revisions;
 use crate::catalog::{Group, Volume};
@@ -17,10 +17,10 @@ use crate::state::State;
 
 /// What members last said, however long ago. The takeovers of a history that a promotion has
 /// abandoned are left out, since they would fence the hosts of the new one.
-fn members<'a>(state: &'a State, group: &'a Group) -> impl Iterator<Item = &'a CopyStatus> {
+fn members<'a>(state: &'a State, group: &'a Group) -> impl Iterator<Item = &'a ReplicaStatus> {
     let timeline = state.config(group.id).map(|config| config.id.timeline);
     state.reports.copies(group).map(|copy| copy.status).filter(move |copy| {
-        copy.state != CopyState::Out
+        copy.state != ReplicaState::Out
             && copy.config.as_ref().map(|config| config.id.timeline) == timeline
     })
 }
@@ -37,7 +37,7 @@ pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
             let Some(&at) = places.get(id) else { continue };
             let volume = &changed.as_ref().unwrap_or(group).volumes[at];
             let confirms = volume.fence_pending
-                && copy.state == CopyState::Serving
+                && copy.state == ReplicaState::Serving
                 && policy.includes(&volume.fence);
             if !confirms && volume.fence.includes(policy) {
                 continue;
@@ -74,7 +74,7 @@ pub(crate) fn statuses<'a>(
     group: &'a Group,
 ) -> HashMap<VolumeId, &'a FenceStatus> {
     let reported = members(state, group).flat_map(|copy| {
-        let is_heard = state.reports.hears(copy.seat.node, state.now);
+        let is_heard = state.reports.hears(copy.placement.node, state.now);
         copy.fences.iter().map(move |(volume, status)| (is_heard, *volume, status))
     });
     let mut reported = Vec::from_iter(reported);
@@ -85,8 +85,8 @@ pub(crate) fn statuses<'a>(
 }
 
 /// The volumes that keep out a client which may be reconnecting, according to `copies`.
-pub(crate) fn barring(group: &Group, copies: &[&CopyStatus]) -> Vec<Name> {
-    let serving = copies.iter().filter(|copy| copy.state == CopyState::Serving);
+pub(crate) fn barring(group: &Group, copies: &[&ReplicaStatus]) -> Vec<Name> {
+    let serving = copies.iter().filter(|copy| copy.state == ReplicaState::Serving);
     let barring = serving.flat_map(|copy| &copy.fences).filter(|(_, status)| status.bars_a_client);
     let ids = Vec::from_iter(barring.map(|(volume, _)| *volume));
     let volumes = group.volumes.iter().filter(|volume| ids.contains(&volume.spec.id));

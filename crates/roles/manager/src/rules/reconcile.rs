@@ -21,7 +21,7 @@ pub(crate) fn edits(state: &State) -> Vec<Edit> {
 fn advance(state: &State, group: &Group) -> Option<Group> {
     if !group.founded {
         let configured = state.reports.copies(group).filter(|copy| copy.status.config.is_some());
-        let is_founded = configured.count() == group.seats.len();
+        let is_founded = configured.count() == group.placements.len();
         return is_founded.then(|| Group { founded: true, ..revisions::raised(group) });
     }
     if let Some(refreshed) = revisions::refreshed(state, group) {
@@ -38,7 +38,8 @@ fn advance(state: &State, group: &Group) -> Option<Group> {
 /// old and the group may hold data, perhaps on other nodes by now, so it is merely forgotten.
 fn clear_up(state: &State, group: &Group) -> Option<Edit> {
     let newest = state.reports.all_copies(group.id).map(|(_, copy)| copy.layout_revision).max();
-    let all_heard = group.seats.iter().all(|seat| state.reports.hears(seat.node, state.now));
+    let all_heard =
+        group.placements.iter().all(|placement| state.reports.hears(placement.node, state.now));
     if all_heard && newest == Some(group.revision) {
         return Some(group.tombstone().into());
     }

@@ -7,7 +7,7 @@
 use twinsite_api::admin::ResumeMode;
 use twinsite_protocol::ids::ShardIndex;
 use twinsite_protocol::layout::{LayoutSettings, Resume};
-use twinsite_protocol::status::{CopyState, CopyStatus};
+use twinsite_protocol::status::{ReplicaState, ReplicaStatus};
 
 use super::volumes;
 use crate::catalog::Group;
@@ -37,7 +37,8 @@ pub(crate) fn next_without(
     group: &Group,
     lost: &[ShardIndex],
 ) -> Result<Group, Error> {
-    let has_reported = |shard| state.reports.copies(group).any(|it| it.status.seat.shard == shard);
+    let has_reported =
+        |shard| state.reports.copies(group).any(|it| it.status.placement.shard == shard);
     let is_known = !group.is_restored()
         && group.volumes.iter().all(|volume| !volume.unconfirmed)
         && group.shards().all(|shard| lost.contains(&shard) || has_reported(shard))
@@ -51,7 +52,7 @@ pub(super) fn is_current(state: &State, group: &Group) -> bool {
     let Some(config) = state.config(group.id) else { return false };
     let has_reported = |shard| {
         state.reports.all_copies(group.id).any(|(node, copy)| {
-            copy.seat.shard == shard && config.has(node) && copy.state != CopyState::Out
+            copy.placement.shard == shard && config.has(node) && copy.state != ReplicaState::Out
         })
     };
     !group.is_restored()
@@ -73,7 +74,7 @@ pub(super) fn refreshed(state: &State, group: &Group) -> Option<Group> {
         prefer,
         when_stale,
         resume,
-        seats,
+        placements,
         vacating,
         verify,
         scrub_period,
@@ -82,7 +83,7 @@ pub(super) fn refreshed(state: &State, group: &Group) -> Option<Group> {
     let mut group = Group {
         revision: copy.layout_revision,
         prefer,
-        seats: seats.into_vec(),
+        placements: placements.into_vec(),
         vacating: vacating.into_vec(),
         verify,
         priority: resync.priority,
@@ -97,10 +98,11 @@ pub(super) fn refreshed(state: &State, group: &Group) -> Option<Group> {
         Resume::Auto => (ResumeMode::Auto, [0; 2]),
         Resume::Manual { acknowledged } => (ResumeMode::Manual, acknowledged),
     };
-    let first_shard = group.seats.iter().filter(|seat| seat.shard == ShardIndex(0));
+    let first_shard = group.placements.iter().filter(|placement| placement.shard == ShardIndex(0));
     group.options.copies_per_site = u8::try_from(first_shard.count() / 2).ok()?;
     let config = state.config(group.id)?;
-    let in_force = group.seats.iter().map(|seat| seat.shard).filter(|it| config.has_shard(*it));
+    let in_force =
+        group.placements.iter().map(|placement| placement.shard).filter(|it| config.has_shard(*it));
     let last_shard = in_force.max()?;
     group.options.shards = last_shard.0.checked_add(1)?;
     for volume in &mut group.volumes {
@@ -110,14 +112,15 @@ pub(super) fn refreshed(state: &State, group: &Group) -> Option<Group> {
     group.check().is_ok().then_some(group)
 }
 
-/// The report with the highest revision above the catalog's. Nodes that have lost their seat have
+/// The report with the highest revision above the catalog's. Nodes that have lost their placement have
 /// no say.
-fn newer_layout<'a>(state: &'a State, group: &Group) -> Option<&'a CopyStatus> {
-    let has_seat = |node| {
-        group.holders().any(|seat| seat.node == node)
+fn newer_layout<'a>(state: &'a State, group: &Group) -> Option<&'a ReplicaStatus> {
+    let has_placement = |node| {
+        group.holders().any(|placement| placement.node == node)
             || state.config(group.id).is_some_and(|it| it.has(node) || it.fallback.contains(&node))
     };
     let copies = state.reports.all_copies(group.id);
-    let newer = copies.filter(|(node, it)| it.layout_revision > group.revision && has_seat(*node));
+    let newer =
+        copies.filter(|(node, it)| it.layout_revision > group.revision && has_placement(*node));
     newer.map(|(_, copy)| copy).max_by_key(|copy| copy.layout_revision)
 }

@@ -1,4 +1,4 @@
-//! Keeps a group's seats in step with its members, and finds the seats that should move.
+//! Keeps a group's placements in step with its members, and finds the placements that should move.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use twinsite_api::admin::Duty;
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
-use twinsite_protocol::layout::Seat;
+use twinsite_protocol::layout::Placement;
 
 use super::health::Evidence;
 use super::placement::moves::{Motive, Move};
@@ -35,119 +35,129 @@ pub(crate) fn placer(state: &State) -> Placer {
     let mut placer = Placer::new(offers.collect());
     for group in state.wanted.groups() {
         let config = state.config(group.id);
-        let has_been_in = |seat| config.is_none_or(|config| config.seats().any(|it| it == seat));
-        placer.count(group, |seat| !has_been_in(seat));
+        let has_been_in =
+            |placement| config.is_none_or(|config| config.placements().any(|it| it == placement));
+        placer.count(group, |placement| !has_been_in(placement));
     }
     placer
 }
 
 /// The next revision, if the newest configuration calls for one.
 pub(crate) fn follow(group: &Group, config: &Config) -> Option<Group> {
-    let mut seats = group.seats.clone();
-    adopt_strangers(&mut seats, group, config);
-    let vacating = vacating(&seats, &group.vacating, config);
-    let in_force = config.members.iter().map(|seat| seat.shard.0 + 1).max();
+    let mut placements = group.placements.clone();
+    adopt_strangers(&mut placements, group, config);
+    let vacating = vacating(&placements, &group.vacating, config);
+    let in_force = config.members.iter().map(|placement| placement.shard.0 + 1).max();
     let mut options = group.options;
     options.shards = options.shards.max(in_force.unwrap_or_default());
-    ((&seats, &vacating, options) != (&group.seats, &group.vacating, group.options))
-        .then(|| Group { seats, vacating, options, ..revisions::raised(group) })
+    ((&placements, &vacating, options) != (&group.placements, &group.vacating, group.options))
+        .then(|| Group { placements, vacating, options, ..revisions::raised(group) })
 }
 
 /// A copy may be admitted just as its move is cancelled. If the copy that it replaced has then been
-/// retired, the new one keeps the seat.
-fn adopt_strangers(seats: &mut [Seat], group: &Group, config: &Config) {
+/// retired, the new one keeps the placement.
+fn adopt_strangers(placements: &mut [Placement], group: &Group, config: &Config) {
     for stranger in
-        vacating(seats, &[], config).into_iter().filter(|it| !group.vacating.contains(it))
+        vacating(placements, &[], config).into_iter().filter(|it| !group.vacating.contains(it))
     {
-        let is_outdated = |seat: &&mut Seat| is_beside(seat, &stranger) && !is_needed(config, seat);
-        if let Some(seat) = seats.iter_mut().find(is_outdated) {
-            *seat = stranger;
-            seats.sort();
+        let is_outdated = |placement: &&mut Placement| {
+            is_beside(placement, &stranger) && !is_needed(config, placement)
+        };
+        if let Some(placement) = placements.iter_mut().find(is_outdated) {
+            *placement = stranger;
+            placements.sort();
         }
     }
 }
 
-fn is_needed(config: &Config, seat: &Seat) -> bool {
-    config.has(seat.node) || config.fallback.contains(&seat.node)
+fn is_needed(config: &Config, placement: &Placement) -> bool {
+    config.has(placement.node) || config.fallback.contains(&placement.node)
 }
 
-/// The copies that the group still has a use for, though they are not among `seats`. One that was
+/// The copies that the group still has a use for, though they are not among `placements`. One that was
 /// vacating `before` also stays while it may be its site's last image of its shard.
-fn vacating(seats: &[Seat], before: &[Seat], config: &Config) -> Vec<Seat> {
-    let needed = |seat: &Seat| {
-        is_needed(config, seat) || before.contains(seat) && config.may_need_for_promotion(*seat)
+fn vacating(placements: &[Placement], before: &[Placement], config: &Config) -> Vec<Placement> {
+    let needed = |placement: &Placement| {
+        is_needed(config, placement)
+            || before.contains(placement) && config.may_need_for_promotion(*placement)
     };
-    let unwanted = |seat: &Seat| seats.iter().all(|wanted| wanted.node != seat.node);
-    let mut vacating: Vec<_> = config.seats().filter(needed).filter(unwanted).collect();
+    let unwanted =
+        |placement: &Placement| placements.iter().all(|wanted| wanted.node != placement.node);
+    let mut vacating: Vec<_> = config.placements().filter(needed).filter(unwanted).collect();
     vacating.sort();
     vacating
 }
 
-/// The groups whose seats should move now, revised, each with its moves.
+/// The groups whose placements should move now, revised, each with its moves.
 pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
     let mut wishes = wishes(state);
     if wishes.is_empty() {
         return Vec::new();
     }
-    wishes.sort_by_key(|(motive, group, seat)| (*motive, Reverse(group.priority), seat.node));
+    wishes.sort_by_key(|(motive, group, placement)| {
+        (*motive, Reverse(group.priority), placement.node)
+    });
     let mut placer = placer(state);
     let mut moved: HashMap<_, (Group, Vec<Move>)> = HashMap::new();
-    for (motive, original, seat) in wishes {
+    for (motive, original, placement) in wishes {
         let group = moved.get(&original.id).map_or(original, |(group, _)| group);
         let former: Vec<_> = state.reports.former(original).collect();
-        // A seat that has just been moved off a node leaves its copy there.
-        let former = [former, original.seats.iter().map(|seat| seat.node).collect()].concat();
-        let back = predecessor(state, group, seat).filter(|_| motive != Motive::Balance);
+        // A placement that has just been moved off a node leaves its copy there.
+        let former =
+            [former, original.placements.iter().map(|placement| placement.node).collect()].concat();
+        let back = predecessor(state, group, placement).filter(|_| motive != Motive::Balance);
         let step = match (back, motive) {
-            (Some(to), _) => Some(Move { from: seat, to, motive }),
+            (Some(to), _) => Some(Move { from: placement, to, motive }),
             (None, Motive::NoRoom) => None,
-            (None, _) => placer.relocate(group, seat, motive, &former),
+            (None, _) => placer.relocate(group, placement, motive, &former),
         };
         let Some(step) = step else { continue };
         let (group, steps) =
             moved.entry(original.id).or_insert((revisions::raised(original), Vec::new()));
-        group.reseat(step.from, step.to);
+        group.replace_placement(step.from, step.to);
         let config = state.config(group.id).expect("only a group with members has wishes");
-        group.vacating = vacating(&group.seats, &group.vacating, config);
+        group.vacating = vacating(&group.placements, &group.vacating, config);
         steps.push(step);
     }
     moved.into_values().collect()
 }
 
-/// The group's next revision, in which `node` has back the seat that it is vacating. None if it is
+/// The group's next revision, in which `node` has back the placement that it is vacating. None if it is
 /// vacating none, or if its replacement has been admitted already.
 pub(crate) fn cancel_move(state: &State, group: &Group, node: NodeId) -> Option<Group> {
-    let old = group.vacating.iter().find(|seat| seat.node == node)?;
+    let old = group.vacating.iter().find(|placement| placement.node == node)?;
     let config = state.config(group.id)?;
-    let unfilled = group.seats.iter().filter(|it| is_beside(it, old) && !is_needed(config, it));
-    // With two copies a site, the other seat may be a former member's that is only catching up.
-    let replacement = unfilled.min_by_key(|seat| config.seats().any(|known| known == **seat))?;
+    let unfilled =
+        group.placements.iter().filter(|it| is_beside(it, old) && !is_needed(config, it));
+    // With two copies a site, the other placement may be a former member's that is only catching up.
+    let replacement =
+        unfilled.min_by_key(|placement| config.placements().any(|known| known == **placement))?;
     let mut group = revisions::is_current(state, group).then(|| revisions::raised(group))?;
-    group.reseat(*replacement, node);
-    group.vacating = vacating(&group.seats, &group.vacating, config);
+    group.replace_placement(*replacement, node);
+    group.vacating = vacating(&group.placements, &group.vacating, config);
     Some(group)
 }
 
-/// The node that `seat` is meant to replace, if it could take the seat back. It still has a copy,
+/// The node that `placement` is meant to replace, if it could take the placement back. It still has a copy,
 /// so it is a better choice than any other node, and it may be the only choice.
-fn predecessor(state: &State, group: &Group, seat: Seat) -> Option<NodeId> {
-    let config = state.config(group.id).filter(|config| !config.has(seat.node))?;
+fn predecessor(state: &State, group: &Group, placement: Placement) -> Option<NodeId> {
+    let config = state.config(group.id).filter(|config| !config.has(placement.node))?;
     let may_return = |node: &NodeId| match state.fleet.duty(*node) {
         Duty::InService => true,
         // Getting its site back in sync comes before the drain, which then starts again.
-        Duty::Draining => is_site_out(config, seat),
+        Duty::Draining => is_site_out(config, placement),
         Duty::Removed => false,
     };
-    let nodes = group.vacating.iter().filter(|old| is_beside(old, &seat)).map(|old| old.node);
+    let nodes = group.vacating.iter().filter(|old| is_beside(old, &placement)).map(|old| old.node);
     nodes.filter(may_return).find(|node| Evidence::of(state, group).is_merely_behind(*node))
 }
 
-/// Whether the seat's site has no current copy of the seat's shard. It may have one of other shards.
-fn is_site_out(config: &Config, seat: Seat) -> bool {
-    config.lead(seat.shard, seat.site).is_none()
+/// Whether the placement's site has no current copy of the placement's shard. It may have one of other shards.
+fn is_site_out(config: &Config, placement: Placement) -> bool {
+    config.site_leader(placement.shard, placement.site).is_none()
 }
 
-/// The group with a seat of `shard` moved to a node that is heard, at `site` if possible. Repair
+/// The group with a placement of `shard` moved to a node that is heard, at `site` if possible. Repair
 /// never does this for a shard that does not serve, since a lost node may have its last image.
 pub(crate) fn reseat_lost_shard(
     state: &State,
@@ -155,21 +165,23 @@ pub(crate) fn reseat_lost_shard(
     shard: ShardIndex,
     site: Site,
 ) -> Option<Group> {
-    let mut seats: Vec<_> = group.seats.iter().copied().filter(|it| it.shard == shard).collect();
-    seats.sort_by_key(|seat| seat.site != site);
+    let mut placements: Vec<_> =
+        group.placements.iter().copied().filter(|it| it.shard == shard).collect();
+    placements.sort_by_key(|placement| placement.site != site);
     let (mut placer, former) = (placer(state), Vec::from_iter(state.reports.former(&group)));
-    let step = seats.iter().find_map(|it| placer.relocate(&group, *it, Motive::Repair, &former))?;
-    group.reseat(step.from, step.to);
-    group.vacating = vacating(&group.seats, &group.vacating, state.config(group.id)?);
+    let step =
+        placements.iter().find_map(|it| placer.relocate(&group, *it, Motive::Repair, &former))?;
+    group.replace_placement(step.from, step.to);
+    group.vacating = vacating(&group.placements, &group.vacating, state.config(group.id)?);
     Some(group)
 }
 
-/// Whether two seats are for the same shard in the same site.
-fn is_beside(one: &Seat, other: &Seat) -> bool {
+/// Whether two placements are for the same shard in the same site.
+fn is_beside(one: &Placement, other: &Placement) -> bool {
     (one.shard, one.site) == (other.shard, other.site)
 }
 
-fn wishes(state: &State) -> Vec<(Motive, &Group, Seat)> {
+fn wishes(state: &State) -> Vec<(Motive, &Group, Placement)> {
     let mut wishes = Vec::new();
     let is_leaving =
         |node| state.fleet.duty(node) != Duty::InService || state.absences.is_lost(node);
@@ -177,7 +189,7 @@ fn wishes(state: &State) -> Vec<(Motive, &Group, Seat)> {
     let may_move = |group: &&Group| {
         state.rebalancing
             || group.is_moving()
-            || any_is_leaving && group.seats.iter().any(|seat| is_leaving(seat.node))
+            || any_is_leaving && group.placements.iter().any(|placement| is_leaving(placement.node))
     };
     for group in state.wanted.groups().filter(|group| group.founded).filter(may_move) {
         let Some(config) = state.config(group.id) else { continue };
@@ -185,34 +197,45 @@ fn wishes(state: &State) -> Vec<(Motive, &Group, Seat)> {
         let evidence = Evidence::of(state, group);
         if evidence.serves() && revisions::is_current(state, group) {
             let balance = (state.rebalancing && evidence.is_whole()).then_some(Motive::Balance);
-            wishes.extend(group.seats.iter().filter_map(|seat| {
-                let must_go = compulsion(state, config, &evidence, *seat);
-                let is_stuck = blocks_its_site(config, &evidence, *seat)
-                    && predecessor(state, group, *seat).is_some();
-                Some((must_go.or(is_stuck.then_some(Motive::NoRoom)).or(balance)?, group, *seat))
+            wishes.extend(group.placements.iter().filter_map(|placement| {
+                let must_go = compulsion(state, config, &evidence, *placement);
+                let is_stuck = blocks_its_site(config, &evidence, *placement)
+                    && predecessor(state, group, *placement).is_some();
+                Some((
+                    must_go.or(is_stuck.then_some(Motive::NoRoom)).or(balance)?,
+                    group,
+                    *placement,
+                ))
             }));
         }
     }
     wishes
 }
 
-fn compulsion(state: &State, config: &Config, evidence: &Evidence, seat: Seat) -> Option<Motive> {
-    let node = seat.node;
+fn compulsion(
+    state: &State,
+    config: &Config,
+    evidence: &Evidence,
+    placement: Placement,
+) -> Option<Motive> {
+    let node = placement.node;
     // A node that its group still counts on is not lost, even if the manager cannot hear it.
     if state.absences.is_lost(node) && !config.has(node) {
         return Some(Motive::Repair);
     }
     // In a site that is out, a sound copy need only catch up, and can then be copied locally.
-    let awaits_its_site = is_site_out(config, seat)
+    let awaits_its_site = is_site_out(config, placement)
         && evidence.is_merely_behind(node)
-        && !blocks_its_site(config, evidence, seat);
+        && !blocks_its_site(config, evidence, placement);
     (state.fleet.duty(node) != Duty::InService && !awaits_its_site).then_some(Motive::Drain)
 }
 
-/// Whether `seat` is a new copy with no room for its data, in a site that is out of sync. A copy
-/// from before the site dropped out never counts, or two full nodes would swap the seat for ever.
-fn blocks_its_site(config: &Config, evidence: &Evidence, seat: Seat) -> bool {
-    is_site_out(config, seat) && !is_needed(config, &seat) && evidence.has_no_room(seat.node)
+/// Whether `placement` is a new copy with no room for its data, in a site that is out of sync. A copy
+/// from before the site dropped out never counts, or two full nodes would swap the placement for ever.
+fn blocks_its_site(config: &Config, evidence: &Evidence, placement: Placement) -> bool {
+    is_site_out(config, placement)
+        && !is_needed(config, &placement)
+        && evidence.has_no_room(placement.node)
 }
 
 #[cfg(test)]
@@ -223,9 +246,11 @@ mod tests {
 
     #[test]
     fn a_vacating_copy_stays_while_it_is_the_last_of_its_shard_at_its_site() {
-        let seat = |shard, site, node| Seat { shard: ShardIndex(shard), site, node: NodeId(node) };
-        let (a0, a1) = (seat(0, Site::A, 0), seat(1, Site::A, 1));
-        let (old, new, b1) = (seat(0, Site::B, 2), seat(0, Site::B, 3), seat(1, Site::B, 4));
+        let placement =
+            |shard, site, node| Placement { shard: ShardIndex(shard), site, node: NodeId(node) };
+        let (a0, a1) = (placement(0, Site::A, 0), placement(1, Site::A, 1));
+        let (old, new, b1) =
+            (placement(0, Site::B, 2), placement(0, Site::B, 3), placement(1, Site::B, 4));
         let options = GroupOptions { shards: 2, ..GroupOptions::default() };
         let mut group = Group::new("g".parse().unwrap(), Site::A, options, vec![a0, new, a1, b1]);
         group.vacating = vec![old];

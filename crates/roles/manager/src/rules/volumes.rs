@@ -3,8 +3,8 @@
 use std::collections::{HashMap, HashSet};
 
 use twinsite_protocol::ids::VolumeId;
-use twinsite_protocol::layout::Seat;
-use twinsite_protocol::status::CopyState;
+use twinsite_protocol::layout::Placement;
+use twinsite_protocol::status::ReplicaState;
 
 use crate::catalog::{Group, Volume};
 use crate::state::State;
@@ -17,8 +17,8 @@ pub(super) fn settle(state: &State, group: &Group) -> Option<Group> {
     }
     let (mut settled, mut shards_seen) = (group.clone(), HashSet::new());
     let copies = state.reports.copies(group).map(|copy| copy.status);
-    for copy in copies.filter(|copy| copy.state == CopyState::Serving) {
-        let shard = copy.seat.shard;
+    for copy in copies.filter(|copy| copy.state == ReplicaState::Serving) {
+        let shard = copy.placement.shard;
         let table: HashMap<VolumeId, u64> = copy.volumes.iter().copied().collect();
         shards_seen.insert(shard);
         let deleted = settled.volumes.extract_if(.., |volume| {
@@ -42,7 +42,7 @@ pub(super) fn settle(state: &State, group: &Group) -> Option<Group> {
     // since only an operator's command may delete anything.
     let members = &state.config(group.id)?.members;
     let is_accounted_for =
-        |it: &Seat| shards_seen.contains(&it.shard) && it.shard.0 < group.options.shards;
+        |it: &Placement| shards_seen.contains(&it.shard) && it.shard.0 < group.options.shards;
     if members.iter().all(is_accounted_for) {
         settled.volumes.retain(|volume| !volume.unconfirmed);
     }

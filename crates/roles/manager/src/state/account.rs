@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinsite_api::sync::wire::{Changes, Report, Run};
 use twinsite_protocol::ids::GroupId;
-use twinsite_protocol::status::CopyStatus;
+use twinsite_protocol::status::ReplicaStatus;
 use twinsite_protocol::tables::Map;
 
 /// The time since the manager started.
@@ -88,12 +88,12 @@ impl<Status> Account<Status> {
     }
 }
 
-impl Account<CopyStatus> {
+impl Account<ReplicaStatus> {
     /// Such news never stops, even when all is idle.
-    pub(super) fn differs_only_in_scrub(&self, new: &CopyStatus) -> bool {
+    pub(super) fn differs_only_in_scrub(&self, new: &ReplicaStatus) -> bool {
         let old = self.groups.get(&new.group);
         let is_rescrubbed =
-            |old: &CopyStatus| CopyStatus { scrub: new.scrub, ..old.clone() } == *new;
+            |old: &ReplicaStatus| ReplicaStatus { scrub: new.scrub, ..old.clone() } == *new;
         // The state is looked at first, to save a clone for most news.
         old.is_some_and(|old| old.state == new.state && is_rescrubbed(old))
     }

@@ -61,7 +61,7 @@ impl Role for Nodes {
             return Err(Error::Malformed(message));
         };
         state.check_not_removed(call.id)?;
-        // Only a node that is heard is given seats, so no copy is ever placed in the wrong site.
+        // Only a node that is heard is given placements, so no copy is ever placed in the wrong site.
         state.check_site(node)?;
         let account = state.reports.nodes.entry(call.id).or_default();
         let Some(report) = call.report else {
@@ -72,9 +72,9 @@ impl Role for Nodes {
             return Ok(Heard::nothing(true));
         }
         let NodeNews { mut copies, mut given_up, disk } = report.news;
-        // A node is believed only about groups in which it has been given a seat. The key shows
-        // that even where the catalog is older than the seat, or has lost the group.
-        copies.changed.retain(|it| group_id_of(it.key) == it.group && it.seat.node == call.id);
+        // A node is believed only about groups in which it has been given a placement. The key shows
+        // that even where the catalog is older than the placement, or has lost the group.
+        copies.changed.retain(|it| group_id_of(it.key) == it.group && it.placement.node == call.id);
         given_up.changed.retain(|it| group_id_of(it.key) == it.group);
         let routine =
             copies.changed.iter().filter(|copy| account.differs_only_in_scrub(copy)).count();
@@ -226,7 +226,7 @@ impl State {
     fn record_arbitration(&mut self, arbitration: &Arbitration) {
         let Arbitration { group, at, config, rule } = arbitration;
         let members: Vec<_> =
-            config.members.iter().map(|seat| self.fleet.name(seat.node)).collect();
+            config.members.iter().map(|placement| self.fleet.name(placement.node)).collect();
         let outcome = match config.sole_site() {
             Some(site) => format!("site {site} carries on alone"),
             None if !config.exposed.is_empty() => {

@@ -14,7 +14,7 @@ impl State {
         let (Some(group), Some(memory)) = (self.wanted.get(id), self.memories.get_mut(&id)) else {
             return;
         };
-        let copy = self.reports.copies(group).find(|copy| copy.status.seat.node == node);
+        let copy = self.reports.copies(group).find(|copy| copy.status.placement.node == node);
         let kept = self.reports.given_up(group).filter(|(keeper, _)| *keeper == node);
         let parcels = kept.flat_map(|(_, status)| &status.parcels);
         let found: BTreeSet<_> = (copy.iter().flat_map(|copy| Finding::of(copy.status)))

@@ -25,7 +25,7 @@ impl Fleet {
         Fleet(nodes.into_iter().map(listed).collect())
     }
 
-    /// Those that have been removed too, because groups may still have seats on them.
+    /// Those that have been removed too, because groups may still have placements on them.
     pub(crate) fn nodes(&self) -> &[Node] {
         &self.0
     }

@@ -10,9 +10,9 @@ mod history;
 mod interludes;
 mod meter;
 mod orders;
+mod placements;
 mod reports;
 mod resync;
-mod seats;
 mod traffic_history;
 mod vitals;
 mod wanted;
@@ -31,7 +31,7 @@ use twinsite_api::admin::{CatalogState, Event, EventKind, ResyncControl};
 use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::Run;
 use twinsite_protocol::ids::{GroupId, Peer, Site};
-use twinsite_protocol::status::{CopyState, Exposure};
+use twinsite_protocol::status::{Exposure, ReplicaState};
 use twinsite_protocol::tables::Map;
 use twinsite_settings::NodeEntry;
 pub(crate) use vitals::Measured;
@@ -217,7 +217,8 @@ impl State {
             }
         }
         let copies = self.reports.copies(group).filter(|copy| copy.is_fresh(self.now));
-        let serving: Vec<_> = copies.filter(|it| it.status.state == CopyState::Serving).collect();
+        let serving: Vec<_> =
+            copies.filter(|it| it.status.state == ReplicaState::Serving).collect();
         if !serving.is_empty() {
             let omitted = serving.iter().flat_map(|copy| &copy.status.omitted).copied().collect();
             let known = std::mem::replace(&mut memory.omitted, omitted);
@@ -241,10 +242,11 @@ fn counted_by_copies(reports: &Reports, group: &Group, memory: &Memory, site: Si
     let shares = group.shards().filter_map(|shard| {
         let copies = reports.copies(group).map(|copy| copy.status);
         copies
-            .filter(|copy| (copy.seat.shard, copy.seat.site) == (shard, site))
+            .filter(|copy| (copy.placement.shard, copy.placement.site) == (shard, site))
             .filter(|copy| {
                 // An ex-survivor knows the new configuration, but its counts are of what it gave up.
-                let as_member = copy.config.as_ref().filter(|config| config.has(copy.seat.node));
+                let as_member =
+                    copy.config.as_ref().filter(|config| config.has(copy.placement.node));
                 as_member.is_some_and(|config| memory.is_exposure_of(config))
             })
             .map(|copy| copy.at_risk)

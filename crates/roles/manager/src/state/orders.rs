@@ -35,7 +35,7 @@ pub(crate) struct Orders {
 }
 
 impl Orders {
-    /// `others` are nodes that may have no seat, but need to know so.
+    /// `others` are nodes that may have no placement, but need to know so.
     pub(super) fn publish(&mut self, group: &Group, others: impl Iterator<Item = NodeId>) {
         if self.deleted.remove(&group.id).is_some() {
             self.witnesses.remove(&group.id);
@@ -43,8 +43,10 @@ impl Orders {
         if group.is_restored() {
             return;
         }
-        let (layout, seats) = (group.layout(), Vec::from_iter(group.holders().copied()));
-        for node in BTreeSet::from_iter(seats.iter().map(|seat| seat.node).chain(others)) {
+        let (layout, placements) = (group.layout(), Vec::from_iter(group.holders().copied()));
+        for node in
+            BTreeSet::from_iter(placements.iter().map(|placement| placement.node).chain(others))
+        {
             self.tell(node, Subject::Group(group.id), NodeOrder::Layout(layout.clone()));
         }
         for volume in &group.volumes {
@@ -54,7 +56,7 @@ impl Orders {
             let listing = Listing {
                 address,
                 size,
-                seats: seats.clone(),
+                placements: placements.clone(),
                 revision: group.revision,
                 hosts: volume.hosts.clone(),
                 access: volume.fence.access,
@@ -73,7 +75,7 @@ impl Orders {
     pub(super) fn bury(&mut self, tombstone: &Tombstone, others: Vec<NodeId>) {
         let group = tombstone.id;
         let volumes = tombstone.volume_ids();
-        for node in tombstone.seats.iter().map(|seat| seat.node).chain(others) {
+        for node in tombstone.placements.iter().map(|placement| placement.node).chain(others) {
             self.tell(node, Subject::Group(group), NodeOrder::DeleteGroup(group, volumes.clone()));
         }
         self.deleted.insert(group, volumes);

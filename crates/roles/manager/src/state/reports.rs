@@ -7,19 +7,19 @@ use twinsite_api::sync::wire::{Changes, Run};
 use twinsite_api::sync::{DiskUse, GivenUpStatus, Removals};
 use twinsite_identity::Identity;
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, Site, VolumeId, WitnessId};
-use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus};
-use twinsite_protocol::tables::{Few, Map};
+use twinsite_protocol::status::{GroupStatus, ReplicaState, ReplicaStatus};
+use twinsite_protocol::tables::{Map, SmallVec};
 
 use super::account::{Account, Dated, Moment, is_recent};
 use crate::catalog::Group;
 
 #[derive(Default)]
 pub(crate) struct Reports {
-    pub(super) nodes: Map<NodeId, Account<CopyStatus>>,
+    pub(super) nodes: Map<NodeId, Account<ReplicaStatus>>,
     /// What each node keeps of each group from before a promotion.
     given_up: Map<NodeId, Map<GroupId, GivenUpStatus>>,
     /// The nodes that have said anything of each group, in order of id.
-    reporters: Map<GroupId, Few<NodeId, 4>>,
+    reporters: Map<GroupId, SmallVec<NodeId, 4>>,
     pub(super) disks: Map<NodeId, DiskUse>,
     /// The version of the orders that each node had obeyed before its latest report.
     pub(super) obeyed: Map<NodeId, u64>,
@@ -108,7 +108,7 @@ impl Reports {
         changed
     }
 
-    /// What nodes last said that they keep, however long ago, and whether or not they have a seat.
+    /// What nodes last said that they keep, however long ago, and whether or not they have a placement.
     pub(crate) fn given_up(&self, group: &Group) -> impl Iterator<Item = (NodeId, &GivenUpStatus)> {
         let nodes = self.reporters(group.id);
         nodes.filter_map(|node| Some((node, self.given_up.get(&node)?.get(&group.id)?)))
@@ -134,20 +134,23 @@ impl Reports {
     }
 
     /// What the group's nodes last said, however long ago.
-    pub(crate) fn copies(&self, group: &Group) -> impl Iterator<Item = Dated<'_, CopyStatus>> {
-        group.holders().filter_map(|seat| self.nodes.get(&seat.node)?.of(group.id))
+    pub(crate) fn copies(&self, group: &Group) -> impl Iterator<Item = Dated<'_, ReplicaStatus>> {
+        group.holders().filter_map(|placement| self.nodes.get(&placement.node)?.of(group.id))
     }
 
-    /// With those of nodes that have no seat.
-    pub(crate) fn all_copies(&self, group: GroupId) -> impl Iterator<Item = (NodeId, &CopyStatus)> {
+    /// With those of nodes that have no placement.
+    pub(crate) fn all_copies(
+        &self,
+        group: GroupId,
+    ) -> impl Iterator<Item = (NodeId, &ReplicaStatus)> {
         let copy = move |node| Some((node, self.nodes.get(&node)?.groups.get(&group)?));
         self.reporters(group).filter_map(copy)
     }
 
     /// The copies that were in service when they last reported.
-    pub(crate) fn serving_copies(&self, group: GroupId) -> impl Iterator<Item = &CopyStatus> {
+    pub(crate) fn serving_copies(&self, group: GroupId) -> impl Iterator<Item = &ReplicaStatus> {
         let copies = self.all_copies(group).map(|(_, copy)| copy);
-        copies.filter(|copy| copy.state == CopyState::Serving)
+        copies.filter(|copy| copy.state == ReplicaState::Serving)
     }
 
     /// Whether a copy in service holds a volume of the group other than those that are `deleted`.
@@ -162,10 +165,10 @@ impl Reports {
         groups.any(|status| status.config.has(node))
     }
 
-    /// The nodes that have no seat, but still held a copy when they last reported.
+    /// The nodes that have no placement, but still held a copy when they last reported.
     pub(crate) fn former(&self, group: &Group) -> impl Iterator<Item = NodeId> {
         let nodes = self.all_copies(group.id).map(|(node, _)| node);
-        nodes.filter(|node| group.holders().all(|seat| seat.node != *node))
+        nodes.filter(|node| group.holders().all(|placement| placement.node != *node))
     }
 
     /// What the witnesses last said, however long ago.

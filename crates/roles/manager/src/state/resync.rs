@@ -67,8 +67,8 @@ impl State {
         let site_of = |node| self.fleet.get(node).map(|entry| entry.site);
         let sending = copies.filter(|copy| {
             let mut moving = copy.resyncs.iter().filter(|resync| is_moving(resync));
-            moving.any(|resync| site_of(resync.joiner) != Some(copy.seat.site))
+            moving.any(|resync| site_of(resync.joiner) != Some(copy.placement.site))
         });
-        sending.map(|copy| copy.seat.node).collect()
+        sending.map(|copy| copy.placement.node).collect()
     }
 }

@@ -7,7 +7,7 @@ use twinsite_api::admin::{Access, Client, Error, GroupOptions};
 use twinsite_api::sync::{self, Directory, DiskUse, GivenUpStatus, NodeOrder, NodeStatus};
 use twinsite_identity::{Authority, Role};
 use twinsite_protocol::ids::{GatewayId, GroupKey, NodeId, Site, WitnessId};
-use twinsite_protocol::status::CopyStatus;
+use twinsite_protocol::status::ReplicaStatus;
 
 use crate::deployment::*;
 
@@ -49,18 +49,18 @@ fn nobody_reports_or_takes_orders_as_another() {
 
 /// The node is in service and has a good certificate. It knows all that a viewer can find out.
 #[test]
-fn a_node_is_not_believed_about_a_group_that_it_has_no_seat_in() {
+fn a_node_is_not_believed_about_a_group_that_it_has_no_placement_in() {
     let mut lab = Deployment::new(2);
     lab.create_group("g", GroupOptions::default()).unwrap();
     let in_force = lab.world().only_group().config.clone();
     let stranger = (0..4).map(NodeId).find(|node| !in_force.has(*node)).unwrap();
     let mut forged = lab.world().node_status(in_force.members[0].node).remove(0);
     let (group, key) = (forged.group, GroupKey::default());
-    forged.seat.node = stranger;
+    forged.placement.node = stranger;
     let mut config = in_force.clone();
     config.id.timeline.promotions = u32::MAX;
-    config.members = [forged.seat].into_iter().collect();
-    let forged = CopyStatus { key, config: Some(config), ..forged };
+    config.members = [forged.placement].into_iter().collect();
+    let forged = ReplicaStatus { key, config: Some(config), ..forged };
     let given_up = GivenUpStatus { group, key, parcels: Vec::new(), trouble: Some("lies".into()) };
     let disk = DiskUse { capacity_bytes: 77, ..DiskUse::default() };
 

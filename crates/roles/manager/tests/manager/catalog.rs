@@ -283,8 +283,8 @@ fn a_backup_is_checked_before_anything_is_restored() {
         (|group| group["volumes"][0]["spec"]["size"] = json!(1u64 << 62), "cannot have"),
         (|group| group["volumes"][0]["spec"]["shard"] = json!(1), "does not exist"),
         (|group| group["volumes"][0]["committed"] = json!(2 * MIB), "larger than"),
-        (|group| group["seats"][1]["site"] = json!("a"), "no copy in site b"),
-        (|group| group["seats"][1]["node"] = json!(0), "more than one copy"),
+        (|group| group["placements"][1]["site"] = json!("a"), "no copy in site b"),
+        (|group| group["placements"][1]["node"] = json!(0), "more than one copy"),
         (|group| group["options"]["shards"] = json!(0), "numbers of shards"),
         (|group| group["revision"] = json!(u64::MAX), "out of range"),
         (
@@ -309,7 +309,8 @@ fn a_backup_is_checked_before_anything_is_restored() {
     edited["records"] = json!([{ "node": node }]);
     assert_refused(import(&lab, &edited), "out of range");
     let mut edited = backup.clone();
-    let tombstone = json!({"id": group_in(&mut edited)["id"], "seats": [], "deleted_volumes": []});
+    let tombstone =
+        json!({"id": group_in(&mut edited)["id"], "placements": [], "deleted_volumes": []});
     edited["records"] = json!([{ "tombstone": tombstone }]);
     assert_refused(import(&lab, &edited), "which is in use");
     assert_eq!(lab.client.status().unwrap().groups, []);

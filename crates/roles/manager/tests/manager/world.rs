@@ -69,28 +69,28 @@ impl World {
         }
     }
 
-    pub(crate) fn node_status(&mut self, node: NodeId) -> Vec<CopyStatus> {
+    pub(crate) fn node_status(&mut self, node: NodeId) -> Vec<ReplicaStatus> {
         let status = |layout: &Layout| {
             let group = self.groups.get_mut(&layout.group).unwrap();
-            let seat = layout.seat_of(node).unwrap();
+            let placement = layout.placement_of(node).unwrap();
             let is_blank = self.blank.contains(&node);
             let serves = group.config.has(node) && !is_blank;
             if serves && !self.commits_stall {
                 group.commit(layout);
             }
-            CopyStatus {
+            ReplicaStatus {
                 group: layout.group,
                 key: layout.key,
-                seat,
+                placement,
                 layout_revision: layout.revision,
                 settings: layout.settings(),
                 config: (!is_blank).then(|| group.config.clone()),
-                state: if serves { CopyState::Serving } else { CopyState::Out },
+                state: if serves { ReplicaState::Serving } else { ReplicaState::Out },
                 volumes: group.volumes.iter().map(|(id, size)| (*id, *size)).collect(),
                 fences: group.fences.iter().map(|(id, it)| (*id, it.clone())).collect(),
                 at_risk: if serves { group.at_risk } else { Exposure::default() },
                 resyncs: if serves { group.resyncs.clone() } else { Vec::new() },
-                verify: (group.config.sequencer(seat.shard) == Some(node))
+                verify: (group.config.sequencer(placement.shard) == Some(node))
                     .then_some(VerifyStatus { request: layout.verify, ..self.findings }),
                 scrub: serves.then(|| ScrubStatus { last_pass: self.scrub, ..Default::default() }),
                 unvouched: self.unvouched && serves,
@@ -125,7 +125,8 @@ impl World {
         self.clock += 1000;
         let (at, group) = (WallTime(self.clock), *self.groups.keys().next().unwrap());
         let Group { config, at_risk, at_risk_by_witness, resyncs, .. } = self.only_group();
-        (config.members, config.absent) = config.seats().partition(|it| sites.contains(&it.site));
+        (config.members, config.absent) =
+            config.placements().partition(|it| sites.contains(&it.site));
         config.id.epoch += 1;
         config.note_exposure(at);
         if let Some(winner) = config.sole_site() {

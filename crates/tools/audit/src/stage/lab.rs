@@ -45,13 +45,13 @@ pub(crate) struct GroupStatus {
     pub(crate) name: String,
     pub(crate) state: State,
     pub(crate) serving_sites: Vec<Site>,
-    pub(crate) copies: Vec<CopyStatus>,
+    pub(crate) copies: Vec<ReplicaStatus>,
     pub(crate) at_risk: Option<AtRisk>,
     pub(crate) resync: Option<serde_json::Value>,
 }
 
 #[derive(Debug, Deserialize)]
-pub(crate) struct CopyStatus {
+pub(crate) struct ReplicaStatus {
     pub(crate) node: String,
     pub(crate) site: Site,
     pub(crate) shard: u16,

@@ -8,8 +8,8 @@ use twinsite_protocol::gateway::{Command, GatewayInput, Tag};
 use twinsite_protocol::ids::{GatewayId, Peer, VolumeId};
 
 use crate::agenda::{Agenda, Time, ms, us};
-use crate::dice::Dice;
 use crate::evidence::{Evidence, Request, Verb, sector};
+use crate::rng::Rng;
 use crate::scenario::Load;
 use crate::trace::trace;
 use crate::world::{Input, World};
@@ -57,7 +57,7 @@ impl Clients {
         match urge {
             Some(Urge::Idle) => {
                 let longest = if evidence.scenario.is_stormy() { ms(600) } else { ms(200) };
-                self.agenda.add(world.now + world.dice.within(ms(10)..=longest), Urge::Idle);
+                self.agenda.add(world.now + world.rng.within(ms(10)..=longest), Urge::Idle);
                 self.improvise(world, evidence);
             }
             Some(Urge::Anything) => self.improvise(world, evidence),
@@ -76,30 +76,30 @@ impl Clients {
     }
 
     /// A few requests close together, beginning at `start`.
-    pub(crate) fn burst(&mut self, dice: &mut Dice, start: Time) {
+    pub(crate) fn burst(&mut self, rng: &mut Rng, start: Time) {
         if start >= OPENING_TIME {
-            let length = dice.spread(ms(2)..=ms(150));
-            for _ in 0..dice.within(1..=7) {
-                self.agenda.add(start + dice.within(ms(0)..=length), Urge::Anything);
+            let length = rng.spread(ms(2)..=ms(150));
+            for _ in 0..rng.within(1..=7) {
+                self.agenda.add(start + rng.within(ms(0)..=length), Urge::Anything);
             }
         }
     }
 
     /// Follows an answer with the request that is likeliest to show it up.
     pub(crate) fn react(&mut self, world: &mut World, request: &Request, succeeded: bool) {
-        let urge = match (request.is_write(), succeeded, world.dice.within(0..=9)) {
+        let urge = match (request.is_write(), succeeded, world.rng.within(0..=9)) {
             (true, true, 0..3) | (false, true, 0) => Urge::Revisit(request.tag, Verb::Read),
             (true, true, 3) | (true, false, 0..5) => Urge::Revisit(request.tag, Verb::Write),
             (true, true, 4..6) => Urge::Anything,
             _ => return,
         };
-        self.agenda.add(world.now + world.dice.spread(us(1)..=ms(2)), urge);
+        self.agenda.add(world.now + world.rng.spread(us(1)..=ms(2)), urge);
     }
 
     fn improvise(&mut self, world: &mut World, evidence: &mut Evidence) {
-        let dice = &mut world.dice;
-        let Some(volume) = dice.pick(evidence.history.live_volumes()) else { return };
-        let verb = match dice.within(0..=99) {
+        let rng = &mut world.rng;
+        let Some(volume) = rng.pick(evidence.history.live_volumes()) else { return };
+        let verb = match rng.within(0..=99) {
             0..58 => Verb::Write,
             58..63 => Verb::Zero,
             63..98 => Verb::Read,
@@ -108,10 +108,10 @@ impl Clients {
         // Bulk is saved for when it makes work for a resync.
         let missed = !evidence.membership(volume.address.group).newest().absent.is_empty();
         let share = if missed && evidence.scenario.load == Load::Bulk { 0.8 } else { 0.1 };
-        let large = volume.size > LARGE && self.large_writes_left > 0 && dice.chance(share);
+        let large = volume.size > LARGE && self.large_writes_left > 0 && rng.chance(share);
         self.large_writes_left -= u32::from(large && verb == Verb::Write);
         let longest = if verb == Verb::Zero { volume.size } else { volume.size.min(DATA_MAX) };
-        let extent = draw_extent(dice, volume.size, large.then_some(longest));
+        let extent = draw_extent(rng, volume.size, large.then_some(longest));
         self.issue_anywhere(world, evidence, volume.address.volume, verb, extent);
     }
 
@@ -123,7 +123,7 @@ impl Clients {
         verb: Verb,
         extent: Extent,
     ) {
-        let gateway = GatewayId(world.dice.within(0..=world.topology.gateways - 1));
+        let gateway = GatewayId(world.rng.within(0..=world.topology.gateways - 1));
         if world.is_up(Peer::Gateway(gateway)) && evidence.history.open.len() < OPEN_REQUESTS_MAX {
             let verb = evidence.connections.permitted(volume, verb);
             let tag = Clients::issue(
@@ -134,8 +134,8 @@ impl Clients {
                 verb,
                 extent,
             );
-            if evidence.scenario.is_stormy() && world.dice.chance(0.03) {
-                let patience = world.dice.spread(us(100)..=ms(2000));
+            if evidence.scenario.is_stormy() && world.rng.chance(0.03) {
+                let patience = world.rng.spread(us(100)..=ms(2000));
                 self.agenda.add(world.now + patience, Urge::Abandon(tag));
             }
         }
@@ -153,12 +153,12 @@ impl Clients {
         let address = evidence.history.volume(volume).address;
         let zeros = Piece { offset: extent.offset, content: Content::Zero(extent.len) };
         let pattern = evidence.scenario.pattern;
-        let pattern = pattern.unwrap_or_else(|| world.dice.one_of(&sector::Pattern::ALL));
+        let pattern = pattern.unwrap_or_else(|| world.rng.one_of(&sector::Pattern::ALL));
         let command = match verb {
             Verb::Read => Command::Read(extent),
             Verb::Write => Command::Write(sector::fill(tag, extent, pattern), token),
             // A host may also write zeros as ordinary data.
-            Verb::Zero if extent.len < LARGE && world.dice.chance(0.3) => {
+            Verb::Zero if extent.len < LARGE && world.rng.chance(0.3) => {
                 let content = Content::Data(vec![0; extent.len as usize].into());
                 Command::Write(Piece { content, ..zeros }, token)
             }
@@ -180,16 +180,16 @@ impl Clients {
 
 /// Half the requests go to a few hot sectors, which straddle the end of the first block. A large
 /// one is given the greatest length that it may have.
-fn draw_extent(dice: &mut Dice, size: u64, large: Option<u64>) -> Extent {
+fn draw_extent(rng: &mut Rng, size: u64, large: Option<u64>) -> Extent {
     let (sectors, per_block) = (size / SECTOR, BLOCK / SECTOR);
-    let (first, count) = match (large, dice.within(0..=9)) {
+    let (first, count) = match (large, rng.within(0..=9)) {
         (Some(longest), _) => {
-            let count = dice.within(LARGE / SECTOR..=longest / SECTOR);
-            (dice.within(0..=sectors - count), count)
+            let count = rng.within(LARGE / SECTOR..=longest / SECTOR);
+            (rng.within(0..=sectors - count), count)
         }
-        (_, 0..5) => (dice.within(per_block - 2..=per_block), dice.within(1..=3)),
-        (_, 5..8) => (dice.within(0..=(sectors - 1) / per_block) * per_block, per_block),
-        _ => (dice.within(0..=sectors - 1), dice.within(1..=3 * per_block)),
+        (_, 0..5) => (rng.within(per_block - 2..=per_block), rng.within(1..=3)),
+        (_, 5..8) => (rng.within(0..=(sectors - 1) / per_block) * per_block, per_block),
+        _ => (rng.within(0..=sectors - 1), rng.within(1..=3 * per_block)),
     };
     Extent { offset: first * SECTOR, len: count.min(sectors - first) * SECTOR }
 }

@@ -13,7 +13,7 @@ use twinsite_protocol::fence::{
 };
 use twinsite_protocol::gateway::{Command, Failure, GatewayInput, Outcome, Tag, VolumeAddress};
 use twinsite_protocol::ids::{GatewayId, Peer};
-use twinsite_protocol::status::{CopyState, CopyStatus};
+use twinsite_protocol::status::{ReplicaState, ReplicaStatus};
 
 use super::{Clients, Manager};
 use crate::agenda::{Agenda, NEVER, Time, ms};
@@ -76,7 +76,7 @@ impl Hosts {
     ) {
         match self.agenda.pop().filter(|_| world.now < evidence.scenario.storm.end) {
             Some(Task::Act) => {
-                self.agenda.add(world.now + world.dice.spread(ms(2)..=ms(1000)), Task::Act);
+                self.agenda.add(world.now + world.rng.spread(ms(2)..=ms(1000)), Task::Act);
                 if let Some(address) = address(evidence) {
                     self.act(world, evidence, manager, address);
                 }
@@ -101,8 +101,8 @@ impl Hosts {
     ) {
         let all = &evidence.connections.all;
         let open = Vec::from_iter((0..all.len()).filter(|index| all[*index].is_open()));
-        let (any, newest) = (world.dice.pick(open.iter().copied()), open.last().copied());
-        match (world.dice.within(0..=99), any.zip(newest)) {
+        let (any, newest) = (world.rng.pick(open.iter().copied()), open.last().copied());
+        match (world.rng.within(0..=99), any.zip(newest)) {
             (0..8, _) => {
                 let before = policy(evidence, address).clone();
                 self.operate(world, evidence, address);
@@ -119,11 +119,11 @@ impl Hosts {
 
     /// One of the operator's commands.
     fn operate(&mut self, world: &mut World, evidence: &mut Evidence, address: VolumeAddress) {
-        let gateway = GatewayId(world.dice.within(0..=world.topology.gateways - 1));
+        let gateway = GatewayId(world.rng.within(0..=world.topology.gateways - 1));
         let may_roll_back = evidence.is_in_sync(address.group)
             && evidence.membership(address.group).timeline_began().is_zero();
         let policy = policy(evidence, address);
-        match world.dice.within(0..=19) {
+        match world.rng.within(0..=19) {
             0..9 => {
                 self.attachments.remove(&gateway);
                 let live = self.attachments.values().copied();
@@ -145,7 +145,7 @@ impl Hosts {
     }
 
     fn connect(&mut self, world: &mut World, evidence: &mut Evidence, address: VolumeAddress) {
-        let gateway = GatewayId(world.dice.within(0..=world.topology.gateways - 1));
+        let gateway = GatewayId(world.rng.within(0..=world.topology.gateways - 1));
         let index = evidence.connections.all.len();
         if index == CONNECTIONS_MAX
             || !world.is_up(Peer::Gateway(gateway))
@@ -159,7 +159,7 @@ impl Hosts {
         });
         // Now and then the gateway has not heard that the volume is exclusive.
         let connection = match policy(evidence, address).access.access() {
-            Access::Exclusive if world.dice.chance(0.95) => {
+            Access::Exclusive if world.rng.chance(0.95) => {
                 fence::Connection::Session(SessionNumber(index as u64))
             }
             _ => fence::Connection::default(),
@@ -180,7 +180,7 @@ impl Hosts {
     fn disconnect(&mut self, world: &mut World, evidence: &mut Evidence, index: usize) {
         let connection = &mut evidence.connections.all[index];
         if connection.has_session() && !self.changes.contains_key(&connection.gateway) {
-            (connection.ended, connection.by_client) = (world.now, world.dice.chance(0.85));
+            (connection.ended, connection.by_client) = (world.now, world.rng.chance(0.85));
             let ending = if connection.by_client { Ending::ByClient } else { Ending::Lost };
             self.send(world, evidence, index, SessionChange::Close(ending));
         }
@@ -247,10 +247,10 @@ impl Hosts {
         world: &mut World,
         evidence: &mut Evidence,
         manager: &mut Manager,
-        copy: &CopyStatus,
+        copy: &ReplicaStatus,
     ) {
         let timeline = evidence.membership(copy.group).newest().id.timeline;
-        let is_member = copy.state != CopyState::Out
+        let is_member = copy.state != ReplicaState::Out
             && copy.config.as_ref().is_some_and(|config| config.id.timeline == timeline);
         if let Some((_, status)) = copy.fences.first().filter(|_| is_member)
             && let Some(address) = address(evidence)
@@ -286,7 +286,7 @@ fn policy(evidence: &mut Evidence, address: VolumeAddress) -> &mut FencePolicy {
 fn write(world: &mut World, evidence: &mut Evidence, index: usize) {
     let Some(address) = address(evidence) else { return };
     let Connection { gateway, token, .. } = evidence.connections.all[index];
-    let extent = Extent { offset: world.dice.within(0..=1) * SECTOR, len: SECTOR };
+    let extent = Extent { offset: world.rng.within(0..=1) * SECTOR, len: SECTOR };
     let tag =
         Clients::issue(world, evidence, (gateway, token), address.volume, Verb::Write, extent);
     evidence.connections.writes.insert(tag, index);

@@ -6,9 +6,9 @@ use twinsite_protocol::extent::{BLOCK, SECTOR};
 use twinsite_protocol::fence::{Access, AccessEpoch, FencePolicy};
 use twinsite_protocol::gateway::{GatewayInput, VolumeAddress};
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, VolumeId, WitnessId};
-use twinsite_protocol::layout::{Layout, Resume, ResyncLimit, Seat, VolumeSpec};
+use twinsite_protocol::layout::{Layout, Placement, Resume, ResyncLimit, VolumeSpec};
 use twinsite_protocol::node::NodeInput;
-use twinsite_protocol::status::CopyStatus;
+use twinsite_protocol::status::ReplicaStatus;
 use twinsite_protocol::witness::WitnessInput;
 
 use super::mover;
@@ -91,7 +91,7 @@ impl Manager {
                 }
             }
             Some(Task::Chore) if world.now < evidence.scenario.storm.end => {
-                self.agenda.add(world.now + world.dice.within(ms(100)..=ms(7000)), Task::Chore);
+                self.agenda.add(world.now + world.rng.within(ms(100)..=ms(7000)), Task::Chore);
                 self.chore(world, evidence);
             }
             Some(Task::Move) => self.move_copies(world, evidence),
@@ -112,7 +112,7 @@ impl Manager {
         &mut self,
         world: &mut World,
         evidence: &mut Evidence,
-        copy: &CopyStatus,
+        copy: &ReplicaStatus,
     ) {
         for (volume, size) in &copy.volumes {
             evidence.history.grow(*volume, *size);
@@ -121,7 +121,7 @@ impl Manager {
         let has_config =
             |node| evidence.copy(group, node).is_some_and(|copy| copy.config.is_some());
         let layout = evidence.layout(group);
-        if !layout.founded && layout.seats.iter().all(|seat| has_config(seat.node)) {
+        if !layout.founded && layout.placements.iter().all(|placement| has_config(placement.node)) {
             self.found(world, evidence, group);
         }
     }
@@ -138,8 +138,8 @@ impl Manager {
         let is_scripted = matches!(evidence.scenario.weather, Weather::Scripted(_));
         for shard in shards {
             let layout = &mut evidence.layouts[group.0 as usize];
-            let is_lost = |seat: Seat| evidence.harmed.contains(&(seat.node, group));
-            if is_scripted && layout.seats_in(*shard).all(is_lost) {
+            let is_lost = |placement: Placement| evidence.harmed.contains(&(placement.node, group));
+            if is_scripted && layout.placements_in(*shard).all(is_lost) {
                 for volume in layout.volumes.extract_if(.., |volume| volume.shard == *shard) {
                     layout.deleted_volumes.push(volume.id);
                     evidence.history.volume_mut(volume.id).deleted = true;
@@ -152,13 +152,13 @@ impl Manager {
     pub(crate) fn on_config(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {
         for node in evidence.membership(group).newest().started_empty.clone() {
             world.coverage.count(Mark::new("promotion", "StartedEmpty"));
-            create_volume(evidence, group, evidence.seat(group, node).shard, 4 * BLOCK);
+            create_volume(evidence, group, evidence.placement(group, node).shard, 4 * BLOCK);
             self.publish(world, evidence, group);
         }
         if let Resume::Manual { acknowledged } = evidence.layout(group).resume
             && acknowledged != evidence.membership(group).newest().losses
         {
-            let delay = world.dice.within(ms(100)..=ms(6000));
+            let delay = world.rng.within(ms(100)..=ms(6000));
             self.agenda.add(world.now + delay, Task::Acknowledge(group));
         }
     }
@@ -166,7 +166,7 @@ impl Manager {
     /// A witness still knows a group that has been deleted.
     pub(crate) fn on_ghost(&mut self, world: &mut World, witness: WitnessId, group: GroupId) {
         if self.burials.insert((witness, group)) {
-            let delay = world.dice.spread(ms(5)..=ms(1000));
+            let delay = world.rng.spread(ms(5)..=ms(1000));
             self.agenda.add(world.now + delay, Task::Bury(witness, group));
         }
     }
@@ -179,9 +179,10 @@ impl Manager {
     fn found(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {
         let layout = &mut evidence.layouts[group.0 as usize];
         layout.founded = true;
-        let shards = layout.seats.iter().map(|seat| seat.shard.0 + 1).max().unwrap_or(0);
-        for shard in 0..shards + world.dice.within(0..=1) {
-            let blocks = world.dice.within(match evidence.scenario.load {
+        let shards =
+            layout.placements.iter().map(|placement| placement.shard.0 + 1).max().unwrap_or(0);
+        for shard in 0..shards + world.rng.within(0..=1) {
+            let blocks = world.rng.within(match evidence.scenario.load {
                 Load::Bulk if shard == 0 => 1500..=4000,
                 Load::Large if evidence.history.volumes.is_empty() => 80..=150,
                 _ => 3..=16,
@@ -190,7 +191,7 @@ impl Manager {
         }
         if evidence.scenario.fenced_volume && evidence.connections.volume.is_none() {
             let volume = create_volume(evidence, group, ShardIndex(0), 3 * BLOCK);
-            let access = if world.dice.chance(0.7) { Access::Exclusive } else { Access::Shared };
+            let access = if world.rng.chance(0.7) { Access::Exclusive } else { Access::Shared };
             let access = AccessEpoch::default().with(access);
             let policy = FencePolicy { access, ..FencePolicy::default() };
             evidence.layouts[group.0 as usize].fences.push((volume, policy));
@@ -204,41 +205,41 @@ impl Manager {
         for group in evidence.groups() {
             let index = group.0 as usize;
             let (layout, possible) =
-                (&mut evidence.layouts[index], &evidence.scenario.seats[index]);
+                (&mut evidence.layouts[index], &evidence.scenario.placements[index]);
             if !layout.founded {
                 continue;
             } else if calm {
                 mover::want(layout, possible.clone());
             } else if !mover::tidy(layout, evidence.memberships[index].newest()) {
-                mover::rearrange(&mut world.dice, layout, possible);
+                mover::rearrange(&mut world.rng, layout, possible);
             }
             self.publish(world, evidence, group);
         }
         for gateway in world.topology.gateways() {
-            self.agenda.add(world.now + world.dice.spread(ms(5)..=ms(1000)), Task::Direct(gateway));
+            self.agenda.add(world.now + world.rng.spread(ms(5)..=ms(1000)), Task::Direct(gateway));
         }
         if !calm || evidence.layouts.iter().any(|layout| !layout.founded) {
-            self.agenda.add(world.now + world.dice.spread(ms(100)..=ms(5000)), Task::Move);
+            self.agenda.add(world.now + world.rng.spread(ms(100)..=ms(5000)), Task::Move);
         }
     }
 
     fn chore(&mut self, world: &mut World, evidence: &mut Evidence) {
-        let dice = &mut world.dice;
-        if evidence.layouts.len() > 1 && dice.chance(0.04) {
+        let rng = &mut world.rng;
+        if evidence.layouts.len() > 1 && rng.chance(0.04) {
             trace!(world, "manager", "the last group is deleted");
             world.coverage.count(Mark::new("manager", "GroupDeleted"));
             evidence.delete_last_group();
             return world.topology.nodes().for_each(|node| self.brief_soon(world, evidence, node));
         }
         let founded = evidence.layouts.iter_mut().filter(|layout| layout.founded);
-        let Some(layout) = dice.pick(founded) else { return };
+        let Some(layout) = rng.pick(founded) else { return };
         let (group, count) = (layout.group, layout.volumes.len());
-        let (index, sectors) = (dice.within(0..=count - 1), dice.within(16..=64));
-        match dice.within(0..=4) {
+        let (index, sectors) = (rng.within(0..=count - 1), rng.within(16..=64));
+        match rng.within(0..=4) {
             4 if evidence.scenario.is_stormy() => return self.hinder_resync(world, evidence),
             0 if count < 4 => {
                 let shard =
-                    dice.one_of(&evidence.memberships[group.0 as usize].newest().members).shard;
+                    rng.one_of(&evidence.memberships[group.0 as usize].newest().members).shard;
                 create_volume(evidence, group, shard, sectors * SECTOR);
             }
             1 => layout.volumes[index].size += sectors * SECTOR,
@@ -255,19 +256,19 @@ impl Manager {
     /// Pauses or caps a node's resyncs, or leaves it short of space or full, until it is next briefed.
     fn hinder_resync(&mut self, world: &mut World, evidence: &mut Evidence) {
         let nodes = world.topology.nodes();
-        let Some(node) = world.dice.pick(nodes) else { return };
+        let Some(node) = world.rng.pick(nodes) else { return };
         let limit = |paused, bytes_per_second| ResyncLimit { paused, bytes_per_second };
-        let input = match world.dice.within(0..=3) {
+        let input = match world.rng.within(0..=3) {
             0 => NodeInput::ResyncLimit(limit(true, None)),
-            1 => NodeInput::ResyncLimit(limit(false, Some(world.dice.within(4096..=1 << 20)))),
-            2 => NodeInput::FreeSpace(world.dice.within(0..=8 * BLOCK)),
+            1 => NodeInput::ResyncLimit(limit(false, Some(world.rng.within(4096..=1 << 20)))),
+            2 => NodeInput::FreeSpace(world.rng.within(0..=8 * BLOCK)),
             _ => {
                 evidence.full.begin(node, world.now);
                 NodeInput::Full(true)
             }
         };
         world.tell(Peer::Node(node), Input::Node(input));
-        self.agenda.add(world.now + world.dice.within(ms(100)..=ms(6000)), Task::Brief(node));
+        self.agenda.add(world.now + world.rng.within(ms(100)..=ms(6000)), Task::Brief(node));
     }
 
     pub(super) fn publish(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {
@@ -281,9 +282,9 @@ impl Manager {
 
     /// In a storm the manager is sometimes out of reach for seconds.
     fn brief_soon(&mut self, world: &mut World, evidence: &Evidence, node: NodeId) {
-        let out_of_reach = evidence.scenario.is_stormy() && world.dice.chance(0.1);
+        let out_of_reach = evidence.scenario.is_stormy() && world.rng.chance(0.1);
         let delay =
-            world.dice.spread(if out_of_reach { ms(500)..=ms(4000) } else { ms(5)..=ms(100) });
+            world.rng.spread(if out_of_reach { ms(500)..=ms(4000) } else { ms(5)..=ms(100) });
         self.agenda.add(world.now + delay, Task::Brief(node));
     }
 }
@@ -303,9 +304,11 @@ fn send_bad_orders(world: &mut World, node: NodeId, layout: &Layout) {
 
 fn direct(world: &mut World, evidence: &Evidence, gateway: GatewayId) {
     for layout in &evidence.layouts {
-        let seats =
-            GatewayInput::Seats(layout.group, [&layout.seats[..], &layout.vacating].concat());
-        world.tell(Peer::Gateway(gateway), Input::Gateway(seats));
+        let placements = GatewayInput::Placements(
+            layout.group,
+            [&layout.placements[..], &layout.vacating].concat(),
+        );
+        world.tell(Peer::Gateway(gateway), Input::Gateway(placements));
     }
 }
 

@@ -8,4 +8,4 @@ mod mover;
 pub(crate) use self::clients::Clients;
 pub(crate) use self::hosts::Hosts;
 pub(crate) use self::manager::Manager;
-pub(crate) use self::mover::draw_first_seats;
+pub(crate) use self::mover::draw_first_placements;

@@ -6,7 +6,7 @@
 use twinsite_protocol::fence::{Access, Fenced};
 use twinsite_protocol::gateway::Outcome;
 use twinsite_protocol::ids::{GroupId, NodeId, ShardIndex};
-use twinsite_protocol::status::{CopyState, CopyStatus};
+use twinsite_protocol::status::{ReplicaState, ReplicaStatus};
 
 use super::{Verdict, require};
 use crate::agenda::{NEVER, Time};
@@ -17,9 +17,10 @@ use crate::trace::trace;
 use crate::world::World;
 
 /// What a serving copy reports is what the operator's commands wait for.
-pub(crate) fn on_copy(world: &mut World, evidence: &mut Evidence, copy: &CopyStatus) {
+pub(crate) fn on_copy(world: &mut World, evidence: &mut Evidence, copy: &ReplicaStatus) {
     let is_current = copy.config.as_ref() == Some(evidence.membership(copy.group).newest());
-    let reported = copy.fences.first().filter(|_| is_current && copy.state == CopyState::Serving);
+    let reported =
+        copy.fences.first().filter(|_| is_current && copy.state == ReplicaState::Serving);
     let Some(policy) = reported.map(|(_, status)| &status.policy) else { return };
     if policy.access.access() == Access::Exclusive {
         let since = &mut evidence.connections.exclusive_since;

@@ -19,8 +19,8 @@ pub(crate) fn on_acknowledgement(
 pub(crate) fn on_image(world: &mut World, evidence: &Evidence, image: &Image) -> Verdict {
     is_complete(evidence, image).or_else(|violation| {
         let config = evidence.membership(image.group).newest();
-        match evidence.is_omitted(image.group, config, image.seat) {
-            true => check_shard(world, evidence, image.group, image.seat.shard),
+        match evidence.is_omitted(image.group, config, image.placement) {
+            true => check_shard(world, evidence, image.group, image.placement.shard),
             false => Err(violation),
         }
     })
@@ -36,9 +36,9 @@ fn check_shard(
 ) -> Verdict {
     let config = evidence.membership(group).newest();
     let mut is_first_gap = true;
-    for seat in config.members_of(shard) {
-        if let Err(violation) = is_complete(evidence, &evidence.image(world, group, seat.node))
-            && !(std::mem::take(&mut is_first_gap) && evidence.is_omitted(group, config, seat))
+    for placement in config.members_of(shard) {
+        if let Err(violation) = is_complete(evidence, &evidence.image(world, group, placement.node))
+            && !(std::mem::take(&mut is_first_gap) && evidence.is_omitted(group, config, placement))
         {
             return Err(violation);
         }
@@ -51,14 +51,16 @@ fn check_shard(
 /// A new member has it in its staged layer, which joins its image when it hears of its admission.
 /// That must be before any later write is acknowledged.
 fn is_complete(evidence: &Evidence, image: &Image) -> Verdict {
-    let (group, seat) = (image.group, image.seat);
-    let Some(admitted) = evidence.membership(group).member_since(seat.node) else { return Ok(()) };
+    let (group, placement) = (image.group, image.placement);
+    let Some(admitted) = evidence.membership(group).member_since(placement.node) else {
+        return Ok(());
+    };
     let relied_on = evidence.history.writes(group).rev().any(|write| {
-        write.address.shard == seat.shard
+        write.address.shard == placement.shard
             && write.issued > admitted
             && write.acknowledged_before(NEVER)
     });
-    if !relied_on || evidence.harmed.contains(&(seat.node, group)) {
+    if !relied_on || evidence.harmed.contains(&(placement.node, group)) {
         return Ok(());
     }
     unless("P1 a member lacks an acknowledged write", image.gap(&evidence.history, NEVER))

@@ -70,7 +70,8 @@ impl Reports {
             );
         }
 
-        let hears_all = status.config.members.iter().all(|seat| status.heard.contains(&seat.node));
+        let hears_all =
+            status.config.members.iter().all(|placement| status.heard.contains(&placement.node));
         let informed = hears_all && status.waiting_for.is_empty() && evidence.harmed.is_empty();
         let informed_since =
             informed.then(|| last.and_then(|last| last.informed_since).unwrap_or(now));
@@ -90,7 +91,7 @@ impl Reports {
 pub(crate) fn on_config(config: &Config) -> Verdict {
     let is_dated = |shard| config.exposure_of(shard).map(|it| it.site) == lone_site(config, shard);
     require!(
-        config.members.iter().all(|seat| is_dated(seat.shard)),
+        config.members.iter().all(|placement| is_dated(placement.shard)),
         "P2 exposure is not dated",
         "{config:?}"
     );
@@ -100,7 +101,7 @@ pub(crate) fn on_config(config: &Config) -> Verdict {
 /// The site that holds all the members of `shard`, if one does.
 fn lone_site(config: &Config, shard: ShardIndex) -> Option<Site> {
     let site = config.members_of(shard).next()?.site;
-    config.members_of(shard).all(|seat| seat.site == site).then_some(site)
+    config.members_of(shard).all(|placement| placement.site == site).then_some(site)
 }
 
 /// Says whether a promotion takes a copy that left before the rest of those that it takes. That, and one that
@@ -111,13 +112,13 @@ pub(crate) fn on_candidates(
     promoted: &Config,
 ) -> Result<bool, Violation> {
     let membership = evidence.membership(group);
-    let candidates = || promoted.members.iter().map(|seat| (seat.node, group));
+    let candidates = || promoted.members.iter().map(|placement| (placement.node, group));
     let with_images =
         promoted.members.iter().filter(|it| !promoted.started_empty.contains(&it.node));
     let is_mixed = Site::BOTH.iter().all(|site| with_images.clone().any(|it| it.site == *site));
-    let left_early = with_images.clone().any(|seat| {
-        let left = membership.absent_since(seat.node);
-        let split = membership.out_since(seat.site).filter(|_| !is_mixed);
+    let left_early = with_images.clone().any(|placement| {
+        let left = membership.absent_since(placement.node);
+        let split = membership.out_since(placement.site).filter(|_| !is_mixed);
         left.is_some_and(|left| split.is_none_or(|split| left < split))
     });
     let rolled_back = candidates()
@@ -139,7 +140,8 @@ pub(crate) fn on_refusal(
     refusal: &PromotionRefused,
 ) -> Verdict {
     let PromotionRefused::OlderImages(images) = refusal else { return Ok(()) };
-    for node in images.iter().filter(|image| image.left.is_none()).map(|image| image.seat.node) {
+    for node in images.iter().filter(|image| image.left.is_none()).map(|image| image.placement.node)
+    {
         require!(
             evidence.harmed.contains(&(node, group))
                 || evidence.omitted.contains_key(&(node, group))
@@ -154,7 +156,7 @@ pub(crate) fn on_refusal(
 /// A promoted copy has everything from before it dropped out.
 pub(crate) fn on_promotion(inquest: &Inquest) -> Verdict {
     let Inquest { images, history, splits, .. } = inquest;
-    let gap = images.iter().find_map(|image| image.gap(history, splits[&image.seat.shard]));
+    let gap = images.iter().find_map(|image| image.gap(history, splits[&image.placement.shard]));
     unless("P2 promotion lost a write from before the split", gap)
 }
 
@@ -164,7 +166,7 @@ fn exposed_since(membership: &Membership) -> Option<Spell> {
         let since = membership.unbroken_since(|config| lone_site(config, shard) == Some(site))?;
         Some((shard, since.max(membership.timeline_began())))
     };
-    let shards = membership.newest().members.iter().map(|seat| seat.shard);
+    let shards = membership.newest().members.iter().map(|placement| placement.shard);
     Some(shards.filter_map(since).collect::<Spell>()).filter(|spell| !spell.is_empty())
 }
 

@@ -5,7 +5,7 @@ use crate::evidence::{Evidence, History, Image, Inquest};
 
 /// Any copy, member or not, and however its resync was cut short.
 pub(crate) fn on_image(evidence: &Evidence, image: &Image) -> Verdict {
-    if evidence.harmed.contains(&(image.seat.node, image.group)) {
+    if evidence.harmed.contains(&(image.placement.node, image.group)) {
         return Ok(());
     }
     unless("P4 a copy is out of order", gap(&evidence.history, std::slice::from_ref(image)))

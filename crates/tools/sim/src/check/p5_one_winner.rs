@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{GroupId, Peer, Site};
-use twinsite_protocol::layout::{Resume, Seat, WhenStale};
-use twinsite_protocol::status::{CopyState, CopyStatus};
+use twinsite_protocol::layout::{Placement, Resume, WhenStale};
+use twinsite_protocol::status::{ReplicaState, ReplicaStatus};
 
 use super::{Verdict, require};
 use crate::agenda::{Time, ms};
@@ -62,8 +62,12 @@ impl Split {
 pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) -> Verdict {
     let membership = evidence.membership(group);
     let earlier = || membership.reigns.iter().filter(|reign| reign.config.id < config.id);
-    let mut seats = earlier().flat_map(|reign| &reign.config.members);
-    require!(seats.all(|seat| config.has_shard(seat.shard)), "P5 a shard is gone", "{config:?}");
+    let mut placements = earlier().flat_map(|reign| &reign.config.members);
+    require!(
+        placements.all(|placement| config.has_shard(placement.shard)),
+        "P5 a shard is gone",
+        "{config:?}"
+    );
     // A site holds part of a group only if neither could hold all of it, or if it had no ordered
     // image to lose: it held only part before, or every image of one shard that it left with is harmed,
     // apart from one that was omitted.
@@ -72,22 +76,23 @@ pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) ->
     {
         let last_in = before().find(|old| old.has_site(site));
         let was_out = before().next().is_some_and(|old| !old.has_site(site));
-        let is_sound = |seat: &Seat| !evidence.harmed.contains(&(seat.node, group));
+        let is_sound = |placement: &Placement| !evidence.harmed.contains(&(placement.node, group));
         let has_no_image = |old: &Config, shard| {
-            let copies = old.members_of(shard).filter(|seat| seat.site == site);
+            let copies = old.members_of(shard).filter(|placement| placement.site == site);
             let mut sound = copies.filter(is_sound).peekable();
-            sound.next_if(|seat| evidence.omitted.contains_key(&(seat.node, group)));
+            sound.next_if(|placement| evidence.omitted.contains_key(&(placement.node, group)));
             sound.next().is_none()
         };
         let lost_a_shard = |old: &Config| old.members.iter().any(|it| has_no_image(old, it.shard));
         // With two members a site, the other site may need this one's word that it was not omitted.
         // It may stay for that only if it keeps such a shard, and a shard that it lacks is one that it lost.
         let may_help = |old: &Config| {
-            let here = || config.members.iter().filter(|seat| seat.site == site);
-            let is_lost =
-                |shard| here().all(|seat| seat.shard != shard) && has_no_image(old, shard);
-            here().any(|seat| old.has_two_a_site(seat.shard))
-                && old.members.iter().any(|seat| is_lost(seat.shard))
+            let here = || config.members.iter().filter(|placement| placement.site == site);
+            let is_lost = |shard| {
+                here().all(|placement| placement.shard != shard) && has_no_image(old, shard)
+            };
+            here().any(|placement| old.has_two_a_site(placement.shard))
+                && old.members.iter().any(|placement| is_lost(placement.shard))
         };
         require!(
             config.is_crossed()
@@ -113,7 +118,7 @@ pub(crate) fn on_succession(evidence: &Evidence, group: GroupId, new: &Config) -
         let defeated = new.last_unclean_exit[site.index()] == new.losses[site.index()];
         let leaves =
             |node| evidence.departures.has(node, group) || evidence.full.explains(node, group, new);
-        let departed = |seat: &Seat| seat.site == site && leaves(seat.node);
+        let departed = |placement: &Placement| placement.site == site && leaves(placement.node);
         let harmless = layout.when_stale == WhenStale::Forward
             || (layout.resume != Resume::Auto && old.last_unclean_exit[site.other().index()] > 0);
         let excused =
@@ -131,12 +136,12 @@ pub(crate) fn on_succession(evidence: &Evidence, group: GroupId, new: &Config) -
 }
 
 /// A copy has stopped serving by the time the group goes on without it.
-pub(crate) fn on_copy(evidence: &Evidence, copy: &CopyStatus) -> Verdict {
-    let (seat, newest) = (copy.seat, evidence.membership(copy.group).newest());
+pub(crate) fn on_copy(evidence: &Evidence, copy: &ReplicaStatus) -> Verdict {
+    let (placement, newest) = (copy.placement, evidence.membership(copy.group).newest());
     require!(
-        newest.has(seat.node) || copy.state != CopyState::Serving,
+        newest.has(placement.node) || copy.state != ReplicaState::Serving,
         "P5 a removed copy still serves",
-        "{:?} {seat:?} under {newest:?}",
+        "{:?} {placement:?} under {newest:?}",
         copy.group
     );
     Ok(())

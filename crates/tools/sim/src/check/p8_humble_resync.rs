@@ -2,7 +2,7 @@
 
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{GroupId, NodeId};
-use twinsite_protocol::status::CopyStatus;
+use twinsite_protocol::status::ReplicaStatus;
 
 use super::{Verdict, require};
 use crate::evidence::{Evidence, Request};
@@ -23,9 +23,10 @@ pub(crate) fn on_success(evidence: &Evidence, request: &Request, server: NodeId)
 
 /// Short of a promotion, each shard is carried on by a copy that was in sync.
 pub(crate) fn on_succession(group: GroupId, old: &Config, new: &Config) -> Verdict {
-    let carried = |shard| new.members_of(shard).any(|seat| old.has(seat.node));
+    let carried = |shard| new.members_of(shard).any(|placement| old.has(placement.node));
     require!(
-        new.id.timeline != old.id.timeline || old.members.iter().all(|seat| carried(seat.shard)),
+        new.id.timeline != old.id.timeline
+            || old.members.iter().all(|placement| carried(placement.shard)),
         "P8 a copy that was out won",
         "{group:?} {new:?} after {old:?}"
     );
@@ -33,7 +34,7 @@ pub(crate) fn on_succession(group: GroupId, old: &Config, new: &Config) -> Verdi
 }
 
 /// After one clean fault, no more is copied back than was written.
-pub(crate) fn on_copy(evidence: &Evidence, copy: &CopyStatus) -> Verdict {
+pub(crate) fn on_copy(evidence: &Evidence, copy: &ReplicaStatus) -> Verdict {
     let (Weather::Clean(_), Some(fault)) = (&evidence.scenario.weather, evidence.first_fault)
     else {
         return Ok(());
@@ -41,7 +42,7 @@ pub(crate) fn on_copy(evidence: &Evidence, copy: &CopyStatus) -> Verdict {
     for resync in copy.resyncs.iter().filter(|resync| resync.copied_bytes > 0) {
         let writes = || {
             let writes = evidence.history.writes(copy.group).rev();
-            writes.filter(|write| write.address.shard == copy.seat.shard)
+            writes.filter(|write| write.address.shard == copy.placement.shard)
         };
         let missed = writes().filter(|write| !write.acknowledged_before(fault));
         let unsettled = writes().filter(|write| write.acknowledged_before(fault));

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use twinsite_protocol::extent::{Content, Extent, SECTOR, VOLUME_SIZE_MAX};
 use twinsite_protocol::gateway::Failure;
 use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer};
-use twinsite_protocol::layout::{Resume, Seat};
-use twinsite_protocol::status::CopyStatus;
+use twinsite_protocol::layout::{Placement, Resume};
+use twinsite_protocol::status::ReplicaStatus;
 use twinsite_protocol::time::LEASE;
 
 use super::{Verdict, require, unless};
@@ -70,8 +70,8 @@ impl Admissions {
         let reigns = evidence.membership(group).reigns.iter().map(|reign| &reign.config);
         let before = reigns.take_while(|it| it.admission_of(node) != seal).last();
         let elders: Vec<_> = config
-            .members_of(copy.seat.shard)
-            .map(|seat| seat.node)
+            .members_of(copy.placement.shard)
+            .map(|placement| placement.node)
             .filter(|it| before.is_some_and(|before| before.has(*it)))
             .filter(|it| !evidence.harmed.contains(&(*it, group)))
             .filter(|it| evidence.copy(group, *it).is_some())
@@ -125,7 +125,7 @@ fn met_a_full_member(evidence: &Evidence, request: &Request) -> bool {
     let configs =
         evidence.membership(request.address.group).since(request.issued.saturating_sub(2 * LEASE));
     let mut members = configs.flat_map(|config| config.members_of(request.address.shard));
-    members.any(|seat| evidence.full.seemed_full_since(seat.node, request.issued))
+    members.any(|placement| evidence.full.seemed_full_since(placement.node, request.issued))
 }
 
 /// A member that is full is sent no more data, once the leases that it gave before have run out.
@@ -133,22 +133,27 @@ fn met_a_full_member(evidence: &Evidence, request: &Request) -> bool {
 pub(crate) fn on_data_written(evidence: &Evidence, request: &Request) -> Verdict {
     let group = request.address.group;
     let membership = evidence.membership(group);
-    let was_full = |seat: &Seat| {
-        let since = evidence.full.since(seat.node);
+    let was_full = |placement: &Placement| {
+        let since = evidence.full.since(placement.node);
         since.is_some_and(|since| since + 2 * LEASE < request.issued)
-            && membership.since(request.issued).all(|config| config.has(seat.node))
+            && membership.since(request.issued).all(|config| config.has(placement.node))
     };
-    let was_omitted = |seat: &Seat| {
-        membership.since(request.issued).any(|config| evidence.is_omitted(group, config, *seat))
+    let was_omitted = |placement: &Placement| {
+        membership
+            .since(request.issued)
+            .any(|config| evidence.is_omitted(group, config, *placement))
     };
     let mut full =
         membership.newest().members_of(request.address.shard).filter(was_full).peekable();
     full.next_if(was_omitted);
-    unless("P9 a full node took data", full.next().map(|seat| format!("{seat:?}: {request}")))
+    unless(
+        "P9 a full node took data",
+        full.next().map(|placement| format!("{placement:?}: {request}")),
+    )
 }
 
 /// A comparison raises no false alarms.
-pub(crate) fn on_copy(evidence: &Evidence, copy: &CopyStatus) -> Verdict {
+pub(crate) fn on_copy(evidence: &Evidence, copy: &ReplicaStatus) -> Verdict {
     let verify = copy.verify.unwrap_or_default();
     let damage = verify.blocks_repaired
         + verify.blocks_unrepaired
@@ -159,13 +164,13 @@ pub(crate) fn on_copy(evidence: &Evidence, copy: &CopyStatus) -> Verdict {
         "P9 verify raised an alarm",
         "{:?} {:?} {verify:?}, repaired {}",
         copy.group,
-        copy.seat,
+        copy.placement,
         copy.repaired_bytes
     );
     Ok(())
 }
 
-/// Whether every seat serves, has done all that the manager asked, and no site is held.
+/// Whether every placement serves, has done all that the manager asked, and no site is held.
 pub(crate) fn has_converged(evidence: &Evidence) -> bool {
     let copies = evidence.copies.iter().flatten().map(|copy| copy.group);
     let mut known = copies.chain(evidence.verdicts.iter().flatten().map(|status| status.group));
@@ -174,23 +179,24 @@ pub(crate) fn has_converged(evidence: &Evidence) -> bool {
             let losses = evidence.membership(layout.group).newest().last_unclean_exit;
             let is_held = matches!(layout.resume, Resume::Manual { acknowledged }
             if acknowledged[0] < losses[0] || acknowledged[1] < losses[1]);
-            let obeys = |copy: &CopyStatus| {
-                let wanted = layout.volumes.iter().filter(|volume| volume.shard == copy.seat.shard);
+            let obeys = |copy: &ReplicaStatus| {
+                let wanted =
+                    layout.volumes.iter().filter(|volume| volume.shard == copy.placement.shard);
                 copy.layout_revision == layout.revision
                     && wanted.clone().count() == copy.volumes.len()
                     && wanted.clone().all(|volume| copy.volumes.contains(&(volume.id, volume.size)))
             };
-            // The manager's last move gives every node its seat back.
-            let is_final = layout.seats.len() == evidence.scenario.topology.nodes().count();
+            // The manager's last move gives every node its placement back.
+            let is_final = layout.placements.len() == evidence.scenario.topology.nodes().count();
             layout.founded
                 && is_final
                 && !is_held
                 && evidence.membership(layout.group).newest().prefer == layout.prefer
                 && evidence.is_in_sync(layout.group)
                 && layout
-                    .seats
+                    .placements
                     .iter()
-                    .all(|seat| evidence.copy(layout.group, seat.node).is_some_and(obeys))
+                    .all(|placement| evidence.copy(layout.group, placement.node).is_some_and(obeys))
         })
 }
 
@@ -198,9 +204,10 @@ pub(crate) fn has_converged(evidence: &Evidence) -> bool {
 pub(crate) fn is_verified(evidence: &Evidence) -> bool {
     evidence.layouts.iter().all(|layout| {
         let config = evidence.membership(layout.group).newest();
-        layout.seats.iter().all(|seat| {
-            let copy =
-                config.sequencer(seat.shard).and_then(|node| evidence.copy(layout.group, node));
+        layout.placements.iter().all(|placement| {
+            let copy = config
+                .sequencer(placement.shard)
+                .and_then(|node| evidence.copy(layout.group, node));
             let verify = copy.and_then(|copy| copy.verify);
             verify.is_some_and(|verify| verify.request == layout.verify && verify.done)
         })
@@ -209,9 +216,12 @@ pub(crate) fn is_verified(evidence: &Evidence) -> bool {
 
 /// A comparison that began after the last fault has repaired every block that had a good copy.
 pub(crate) fn after_verify(evidence: &Evidence) -> Verdict {
-    let unrepaired = |copy: &&CopyStatus| copy.verify.is_some_and(|it| it.blocks_unrepaired > 0);
+    let unrepaired = |copy: &&ReplicaStatus| copy.verify.is_some_and(|it| it.blocks_unrepaired > 0);
     let copy = evidence.copies.iter().flatten().find(unrepaired);
-    unless("P9 verify left damage", copy.map(|copy| format!("{:?} {:?}", copy.seat, copy.verify)))
+    unless(
+        "P9 verify left damage",
+        copy.map(|copy| format!("{:?} {:?}", copy.placement, copy.verify)),
+    )
 }
 
 /// Where each copy stands, for when they have not converged.
@@ -220,13 +230,13 @@ pub(crate) fn describe(evidence: &Evidence) -> String {
     for layout in &evidence.layouts {
         let config = evidence.membership(layout.group).newest();
         words.push(format!("G{} revision {}:", layout.group.0, layout.revision));
-        for seat in &layout.seats {
-            let standing = if config.has(seat.node) { "member" } else { "absent" };
-            let copy = evidence.copy(layout.group, seat.node);
+        for placement in &layout.placements {
+            let standing = if config.has(placement.node) { "member" } else { "absent" };
+            let copy = evidence.copy(layout.group, placement.node);
             let state = copy.map_or("no status".into(), |copy| {
                 format!("{:?} r{}", copy.state, copy.layout_revision)
             });
-            words.push(format!("{} {standing} {state},", Name(Peer::Node(seat.node))));
+            words.push(format!("{} {standing} {state},", Name(Peer::Node(placement.node))));
         }
     }
     words.join(" ")
@@ -256,7 +266,7 @@ pub(crate) fn at_end(world: &mut World, evidence: &Evidence, group: GroupId) -> 
             "P9 rot was never repaired",
             "{image}"
         );
-        for twin in images.iter().filter(|twin| twin.seat.shard == image.seat.shard) {
+        for twin in images.iter().filter(|twin| twin.placement.shard == image.placement.shard) {
             // The recovery that takes an image may write again what its node has lost for good.
             let forgiven = evidence.calamity.is_some() && may_have_lost_data(evidence, group);
             let difference = image.sectors().zip(twin.sectors()).find(|(one, other)| {
@@ -303,8 +313,8 @@ pub(crate) fn after_deletions(world: &mut World, evidence: &Evidence) -> Verdict
 /// Whether a shard has since had no members but those with rot in them.
 fn may_have_lost_data(evidence: &Evidence, group: GroupId) -> bool {
     evidence.rot.iter().any(|(at, node)| {
-        let shard = evidence.seat(group, *node).shard;
-        let rotten = |seat: Seat| evidence.rot.contains(&(*at, seat.node));
+        let shard = evidence.placement(group, *node).shard;
+        let rotten = |placement: Placement| evidence.rot.contains(&(*at, placement.node));
         evidence.membership(group).since(*at).any(|config| config.members_of(shard).all(rotten))
     })
 }

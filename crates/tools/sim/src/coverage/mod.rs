@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
-use twinsite_protocol::status::{CopyStatus, ResyncState};
+use twinsite_protocol::status::{ReplicaStatus, ResyncState};
 
 /// Names a kind of event: a topic, and the nested enum variants of what happened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,13 +76,13 @@ impl fmt::Display for Reach {
 }
 
 /// What has become true of a copy between two of its reports.
-pub(crate) fn news(old: Option<&CopyStatus>, new: &CopyStatus) -> Vec<Mark> {
+pub(crate) fn news(old: Option<&ReplicaStatus>, new: &ReplicaStatus) -> Vec<Mark> {
     let (old, mut new) = (old.map(facts).unwrap_or_default(), facts(new));
     new.retain(|fact| !old.contains(fact));
     new
 }
 
-fn facts(copy: &CopyStatus) -> Vec<Mark> {
+fn facts(copy: &ReplicaStatus) -> Vec<Mark> {
     let verify = copy.verify.unwrap_or_default();
     let running = || copy.resyncs.iter().filter(|resync| resync.state != ResyncState::Away);
     let facts = [

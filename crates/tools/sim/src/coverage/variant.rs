@@ -1,4 +1,4 @@
-//! The names of a value's nested enum variants, such as `Note.Reply.Retry`.
+//! The names of a value's nested enum variants, such as `GroupMessage.Reply.Retry`.
 //!
 //! Asking serde means that a new message or record is counted without a change here.
 
@@ -117,11 +117,11 @@ impl SerializeTupleVariant for Namer<'_> {
 
 #[cfg(test)]
 mod tests {
-    use twinsite_protocol::status::{CopyState, Wait};
+    use twinsite_protocol::status::{ReplicaState, Wait};
 
     #[test]
     fn nested_variants_are_named() {
-        let state = CopyState::Waiting(Wait::Members(Vec::new()));
+        let state = ReplicaState::Waiting(Wait::Members(Vec::new()));
         assert_eq!(super::path(&state), ["Waiting", "Members", "", ""]);
     }
 }

@@ -44,9 +44,9 @@ impl Fullness {
     }
 
     pub(crate) fn on_grant(&mut self, group: GroupId, grant: &Config, now: Time) {
-        for seat in &grant.absent {
-            if self.seemed_full_since(seat.node, now) {
-                self.granted.insert((seat.node, departure(group, grant)));
+        for placement in &grant.absent {
+            if self.seemed_full_since(placement.node, now) {
+                self.granted.insert((placement.node, departure(group, grant)));
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use twinsite_protocol::ids::{GroupId, Peer, VolumeId};
-use twinsite_protocol::layout::Seat;
+use twinsite_protocol::layout::Placement;
 
 use super::history::{History, Volume};
 use super::sector::{Value, values};
@@ -13,7 +13,7 @@ use crate::world::Salvage;
 
 pub(crate) struct Image {
     pub(crate) group: GroupId,
-    pub(crate) seat: Seat,
+    pub(crate) placement: Placement,
     pub(crate) volumes: Vec<(VolumeId, Vec<Value>)>,
 }
 
@@ -21,7 +21,7 @@ impl Image {
     pub(crate) fn of(
         salvage: &mut Salvage,
         group: GroupId,
-        seat: Seat,
+        placement: Placement,
         history: &History,
     ) -> Image {
         salvage.settle(group);
@@ -31,7 +31,7 @@ impl Image {
         let is_kept =
             |it: &&Volume| it.size > 0 && (!it.deleted || listed.contains(&it.address.volume));
         for volume in history.volumes.iter().filter(is_kept) {
-            if (volume.address.group, volume.address.shard) != (group, seat.shard) {
+            if (volume.address.group, volume.address.shard) != (group, placement.shard) {
                 continue;
             }
             let mut sectors = vec![Value::Zero; volume.registers.len()];
@@ -40,7 +40,7 @@ impl Image {
             }
             volumes.push((volume.address.volume, sectors));
         }
-        Image { group, seat, volumes }
+        Image { group, placement, volumes }
     }
 
     pub(crate) fn sectors(&self) -> impl Iterator<Item = (VolumeId, usize, Value)> + '_ {
@@ -77,6 +77,6 @@ impl Image {
 
 impl fmt::Display for Image {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} G{}", Name(Peer::Node(self.seat.node)), self.group.0)
+        write!(f, "{} G{}", Name(Peer::Node(self.placement.node)), self.group.0)
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{GroupId, ShardIndex};
-use twinsite_protocol::status::CopyStatus;
+use twinsite_protocol::status::ReplicaStatus;
 
 use super::{History, Image};
 use crate::agenda::Time;
@@ -25,14 +25,14 @@ pub(crate) struct Inquest {
 impl Inquest {
     /// Takes a copy's image once it knows of the promotion, since only then does it know whether
     /// its staged layer counts. Says whether it took one.
-    pub(crate) fn hear(&mut self, world: &mut World, copy: &CopyStatus) -> bool {
+    pub(crate) fn hear(&mut self, world: &mut World, copy: &ReplicaStatus) -> bool {
         let wanted = copy.group == self.group
             && copy.config.as_ref() == Some(&self.config)
-            && self.config.has(copy.seat.node)
-            && self.images.iter().all(|image| image.seat != copy.seat);
+            && self.config.has(copy.placement.node)
+            && self.images.iter().all(|image| image.placement != copy.placement);
         if wanted {
-            let mut salvage = world.salvage(copy.seat.node);
-            self.images.push(Image::of(&mut salvage, self.group, copy.seat, &self.history));
+            let mut salvage = world.salvage(copy.placement.node);
+            self.images.push(Image::of(&mut salvage, self.group, copy.placement, &self.history));
         }
         wanted
     }

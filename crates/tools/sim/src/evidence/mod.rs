@@ -14,8 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use twinsite_protocol::config::{Config, Timeline};
 use twinsite_protocol::ids::{GroupId, NodeId, Site, WitnessId};
-use twinsite_protocol::layout::{Layout, Seat};
-use twinsite_protocol::status::{CopyState, CopyStatus, GroupStatus};
+use twinsite_protocol::layout::{Layout, Placement};
+use twinsite_protocol::status::{GroupStatus, ReplicaState, ReplicaStatus};
 
 pub(crate) use self::connections::{Cause, Connection, Connections, Fence};
 use self::departures::Departures;
@@ -37,7 +37,7 @@ pub(crate) struct Evidence {
     /// Indexed by group.
     pub(crate) memberships: Vec<Membership>,
     /// The latest report of each living node.
-    pub(crate) copies: Vec<Vec<CopyStatus>>,
+    pub(crate) copies: Vec<Vec<ReplicaStatus>>,
     /// The latest report of each living witness.
     pub(crate) verdicts: Vec<Vec<GroupStatus>>,
     /// Copies whose disk was harmed, and which have not claimed to be serving since.
@@ -114,11 +114,11 @@ impl Evidence {
         &self.memberships[group.0 as usize]
     }
 
-    pub(crate) fn seat(&self, group: GroupId, node: NodeId) -> Seat {
-        self.scenario.seats[group.0 as usize][node.0 as usize]
+    pub(crate) fn placement(&self, group: GroupId, node: NodeId) -> Placement {
+        self.scenario.placements[group.0 as usize][node.0 as usize]
     }
 
-    pub(crate) fn copy(&self, group: GroupId, node: NodeId) -> Option<&CopyStatus> {
+    pub(crate) fn copy(&self, group: GroupId, node: NodeId) -> Option<&ReplicaStatus> {
         self.copies[node.0 as usize].iter().find(|copy| copy.group == group)
     }
 
@@ -127,17 +127,17 @@ impl Evidence {
     }
 
     /// Whether the member is said to be omitted, from a configuration that has enough members for that.
-    pub(crate) fn is_omitted(&self, group: GroupId, config: &Config, seat: Seat) -> bool {
+    pub(crate) fn is_omitted(&self, group: GroupId, config: &Config, placement: Placement) -> bool {
         let has_two =
-            |site| config.members_of(seat.shard).filter(|it| it.site == site).count() >= 2;
-        self.omitted.contains_key(&(seat.node, group)) && Site::BOTH.into_iter().all(has_two)
+            |site| config.members_of(placement.shard).filter(|it| it.site == site).count() >= 2;
+        self.omitted.contains_key(&(placement.node, group)) && Site::BOTH.into_iter().all(has_two)
     }
 
-    /// Whether every seat is a member, knows it, and serves.
+    /// Whether every placement is a member, knows it, and serves.
     pub(crate) fn is_in_sync(&self, group: GroupId) -> bool {
         let newest = self.membership(group).newest();
-        let serves = |copy: &CopyStatus| {
-            copy.state == CopyState::Serving && copy.config.as_ref() == Some(newest)
+        let serves = |copy: &ReplicaStatus| {
+            copy.state == ReplicaState::Serving && copy.config.as_ref() == Some(newest)
         };
         let mut nodes = self.scenario.topology.nodes();
         nodes.all(|node| newest.has(node) && self.copy(group, node).is_some_and(serves))
@@ -149,6 +149,6 @@ impl Evidence {
 
     /// Recovers a twin of the node's disk after a power loss, and reads one copy from it.
     pub(crate) fn image(&self, world: &mut World, group: GroupId, node: NodeId) -> Image {
-        Image::of(&mut world.salvage(node), group, self.seat(group, node), &self.history)
+        Image::of(&mut world.salvage(node), group, self.placement(group, node), &self.history)
     }
 }

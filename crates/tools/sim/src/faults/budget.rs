@@ -19,7 +19,7 @@
 use std::time::Duration;
 
 use twinsite_protocol::ids::{GroupId, NodeId, Peer, Site, WitnessId};
-use twinsite_protocol::status::{CopyState, CopyStatus};
+use twinsite_protocol::status::{ReplicaState, ReplicaStatus};
 
 use super::harm::Snapshot;
 use super::watermarks::Watermarks;
@@ -84,7 +84,7 @@ pub(super) fn could_inform_standbys(world: &World, evidence: &Evidence, group: G
         let tells =
             |node| world.is_in_touch(route(node), since) && serving(world, group, node).is_some();
         membership.since(since).count() == 1
-            && membership.newest().members.iter().all(|seat| tells(seat.node))
+            && membership.newest().members.iter().all(|placement| tells(placement.node))
             && world.has_saved_all(witness)
     };
     world.topology.witnesses == 1 || world.topology.witnesses().all(informed)
@@ -105,15 +105,16 @@ pub(super) fn rollback_shows(
 ) -> bool {
     evidence.groups().all(|group| {
         let members = &evidence.membership(group).newest().members;
-        members.iter().filter(|seat| seat.site == site).all(|seat| {
+        members.iter().filter(|placement| placement.site == site).all(|placement| {
             let undone = || {
                 let writes = evidence.history.writes(group);
-                writes.filter(|it| it.address.shard == seat.shard && it.issued > snapshot.taken)
+                writes
+                    .filter(|it| it.address.shard == placement.shard && it.issued > snapshot.taken)
             };
             let reported = world.now.saturating_sub(REPORTING_TIME);
             undone().any(|write| watermarks.is_owed_for(evidence, write))
                 || undone().any(|write| write.acknowledged_before(reported))
-                    && knows_better(world, evidence, group, seat.node, snapshot)
+                    && knows_better(world, evidence, group, placement.node, snapshot)
         })
     })
 }
@@ -146,16 +147,17 @@ fn knows_better(
 /// Whether the group can do without this node's disk. A lead that serves holds a lease from it,
 /// so the node cannot have accepted a configuration in which it stands alone.
 fn is_spare(world: &World, evidence: &Evidence, group: GroupId, node: NodeId) -> bool {
-    let (config, shard) = (evidence.membership(group).newest(), evidence.seat(group, node).shard);
-    let mut leads = Site::BOTH.into_iter().filter_map(|site| config.lead(shard, site));
+    let (config, shard) =
+        (evidence.membership(group).newest(), evidence.placement(group, node).shard);
+    let mut leads = Site::BOTH.into_iter().filter_map(|site| config.site_leader(shard, site));
     let serves =
         |lead| serving(world, group, lead).is_some_and(|copy| copy.config.as_ref() == Some(config));
     !config.has(node) || leads.any(|lead| lead != node && serves(lead))
 }
 
-fn serving(world: &World, group: GroupId, node: NodeId) -> Option<CopyStatus> {
+fn serving(world: &World, group: GroupId, node: NodeId) -> Option<ReplicaStatus> {
     let mut copies = world.copies(node).into_iter();
-    copies.find(|copy| copy.group == group && copy.state == CopyState::Serving)
+    copies.find(|copy| copy.group == group && copy.state == ReplicaState::Serving)
 }
 
 /// Whether the witness can decide for every group, and would remember that after a crash.
@@ -186,8 +188,8 @@ fn is_repaired(harm: Harm, world: &mut World, evidence: &Evidence) -> bool {
                 && volumes
                     .all(|volume| world.is_readable(node, volume.address.volume, volume.whole()))
                 && evidence.groups().all(|group| {
-                    let seat = evidence.seat(group, node);
-                    !Image::of(&mut salvage, group, seat, &evidence.history).has_lost_sectors()
+                    let placement = evidence.placement(group, node);
+                    !Image::of(&mut salvage, group, placement, &evidence.history).has_lost_sectors()
                 })
         }
     }

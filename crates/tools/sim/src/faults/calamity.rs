@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use twinsite_protocol::ids::{GroupId, NodeId, Peer, Site};
-use twinsite_protocol::status::CopyState;
+use twinsite_protocol::status::ReplicaState;
 use twinsite_storage::{FileKind, SimDisk};
 
 use super::budget::{Harm, rollback_shows};
@@ -61,21 +61,21 @@ impl Nemesis {
                 .all(|site| rollback_shows(world, evidence, &self.watermarks, site, snapshot))
         };
         let backups: Vec<_> = (0..self.snapshots.len()).filter(shows).collect();
-        let common = world.dice.one_of(&Fate::RUINS);
+        let common = world.rng.one_of(&Fate::RUINS);
         for node in world.topology.nodes() {
-            let fate = match world.dice.within(0..=9) {
+            let fate = match world.rng.within(0..=9) {
                 0..5 => common,
-                5..8 => world.dice.one_of(&Fate::RUINS),
-                _ => world.dice.one_of(&[Fate::Spared, Fate::Restarted]),
+                5..8 => world.rng.one_of(&Fate::RUINS),
+                _ => world.rng.one_of(&[Fate::Spared, Fate::Restarted]),
             };
             // One site keeps its images, so that there is something to promote.
             let kept = fate == Fate::Wiped && site_of(Peer::Node(node)) != Some(blow.site);
             let fate = if kept { Fate::RottenJournal } else { fate };
             if !matches!(fate, Fate::Spared | Fate::RottenData) {
-                let until = self.within_storm(world.now + world.dice.spread(ms(10)..=ms(2000)));
+                let until = self.within_storm(world.now + world.rng.spread(ms(10)..=ms(2000)));
                 self.fell(world, [Peer::Node(node)], Death::PowerLoss, until);
             }
-            let backup = world.dice.pick(&backups).map(|index| &self.snapshots[*index]);
+            let backup = world.rng.pick(&backups).map(|index| &self.snapshots[*index]);
             let backup = backup.map(|it| &it.nodes[node.0 as usize]);
             let damage = self.draw_damage(world, node);
             if befall(world, evidence, node, fate, backup, damage) {
@@ -83,7 +83,7 @@ impl Nemesis {
                 world.coverage.count(Mark::of("fate", &fate));
             }
         }
-        let first = world.dice.one_of(&Site::BOTH);
+        let first = world.rng.one_of(&Site::BOTH);
         self.agenda.add(self.scenario.storm.end + PATIENCE, Step::Rescue(first));
         true
     }
@@ -127,7 +127,7 @@ fn befall(
         Fate::RottenJournal => evidence.rot.push((world.now, node)),
         Fate::BadFile => {
             evidence.rot.push((world.now, node));
-            let kind = world.dice.one_of(&files::KINDS);
+            let kind = world.rng.one_of(&files::KINDS);
             files::inflict(world, node, kind, damage);
         }
     }
@@ -158,12 +158,12 @@ fn is_ruined(world: &mut World, evidence: &Evidence, group: GroupId) -> bool {
     // An omitted member that has begun a resync has no log that could count.
     let is_resyncing = |node| {
         evidence.omitted.contains_key(&(node, group))
-            && evidence.copy(group, node).is_some_and(|copy| copy.state == CopyState::Out)
+            && evidence.copy(group, node).is_some_and(|copy| copy.state == ReplicaState::Out)
     };
     let is_sound =
         |node: &NodeId| !evidence.harmed.contains(&(*node, group)) && !is_resyncing(*node);
     config.members.iter().any(|member| {
-        let members = config.members_of(member.shard).map(|seat| seat.node);
+        let members = config.members_of(member.shard).map(|placement| placement.node);
         match members.filter(is_sound).collect::<Vec<_>>()[..] {
             [] => true,
             [only] => world.salvage(only).may_be_omitted(group),

@@ -28,7 +28,7 @@ impl Nemesis {
         if !self.budget.spend(Harm::Rot(node), world, evidence) {
             return false;
         }
-        let (kind, damage) = (world.dice.one_of(&KINDS), self.draw_damage(world, node));
+        let (kind, damage) = (world.rng.one_of(&KINDS), self.draw_damage(world, node));
         let in_store = matches!(kind, FileKind::Data | FileKind::Index);
         // A running node reads only its store, and has its files open. The rest matters at a start.
         if !(in_store && damage.fault.is_in_one_write()) {
@@ -53,7 +53,7 @@ impl Nemesis {
     ) -> Option<NodeId> {
         let Weather::Stormy { faults, .. } = &self.scenario.weather else { return None };
         let nodes = world.topology.nodes().filter(|_| faults.contains(&Fault::BadFile));
-        let node = world.dice.pick(nodes)?;
+        let node = world.rng.pick(nodes)?;
         world.stop(Peer::Node(node), Death::Kill);
         let damage = FileDamage { fault: FileFault::Lost, old: SimDisk::new(), taken: world.now };
         world.damage_file(node, FileId::Data(0), &damage);
@@ -65,7 +65,7 @@ impl Nemesis {
     /// This takes nothing from the budget and excuses nothing, so it strikes lone survivors too.
     pub(super) fn damage_redundant_file(&mut self, world: &mut World, blow: Blow) -> bool {
         let node = blow.node(world);
-        let death = world.dice.one_of(&[Death::Kill, Death::PowerLoss]);
+        let death = world.rng.one_of(&[Death::Kill, Death::PowerLoss]);
         self.fell(world, [Peer::Node(node)], death, blow.until);
         let damage = self.draw_damage(world, node);
         world.damage_redundant_file_at_start(node, damage);
@@ -73,13 +73,13 @@ impl Nemesis {
     }
 
     pub(super) fn draw_damage(&self, world: &mut World, node: NodeId) -> FileDamage {
-        let snapshot = world.dice.pick(&self.snapshots);
+        let snapshot = world.rng.pick(&self.snapshots);
         let (taken, old) = snapshot.map_or((Time::ZERO, SimDisk::new()), |snapshot| {
             (snapshot.taken, snapshot.nodes[node.0 as usize].clone())
         });
-        let fault = match world.dice.chance(0.3) {
+        let fault = match world.rng.chance(0.3) {
             true => FileFault::RolledBack,
-            false => world.dice.one_of(&FileFault::ALL),
+            false => world.rng.one_of(&FileFault::ALL),
         };
         FileDamage { fault, old, taken }
     }
@@ -88,7 +88,7 @@ impl Nemesis {
 /// Damages one file of that kind. With the checkpoint, it also rolls back the other copy.
 pub(super) fn inflict(world: &mut World, node: NodeId, kind: FileKind, damage: FileDamage) {
     if kind == FileKind::Checkpoint {
-        let first = world.dice.within(0..=1);
+        let first = world.rng.within(0..=1);
         world.damage_file(node, FileId::Checkpoint(first), &damage);
         let fault = FileFault::RolledBack;
         world.damage_file(node, FileId::Checkpoint(1 - first), &FileDamage { fault, ..damage });

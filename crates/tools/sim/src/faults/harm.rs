@@ -37,7 +37,7 @@ impl Nemesis {
         if !uses.iter().any(|fault| faults.contains(fault)) {
             return;
         }
-        let next = self.within_storm(world.now + world.dice.within(ms(500)..=ms(6000)));
+        let next = self.within_storm(world.now + world.rng.within(ms(500)..=ms(6000)));
         self.agenda.add(next, Step::Snapshot);
         // Going back to a disk that was harmed at the time would be two harms.
         if self.budget.is_free(world, evidence) {
@@ -49,7 +49,7 @@ impl Nemesis {
     pub(crate) fn decay_once_more(&self, world: &mut World, evidence: &mut Evidence) -> bool {
         let Weather::Stormy { faults, .. } = &self.scenario.weather else { return false };
         let nodes = world.topology.nodes().filter(|_| faults.contains(&Fault::Decay));
-        let Some(node) = world.dice.pick(nodes) else { return false };
+        let Some(node) = world.rng.pick(nodes) else { return false };
         evidence.rot.push((world.now, node));
         (0..DECAY_FLIPS).for_each(|_| world.rot(node, FileKind::Data));
         true
@@ -81,7 +81,7 @@ impl Nemesis {
     /// Says whether the budget allowed it.
     pub(super) fn harm(&mut self, world: &mut World, evidence: &mut Evidence, blow: Blow) -> bool {
         let node = blow.node(world);
-        let witness = WitnessId(world.dice.within(0..=world.topology.witnesses - 1));
+        let witness = WitnessId(world.rng.within(0..=world.topology.witnesses - 1));
         let harm = match blow.fault {
             Fault::BitRot | Fault::Decay => Harm::Rot(node),
             Fault::OldNodeDisk | Fault::EmptyNodeDisk => Harm::NodeDisk(node),
@@ -91,7 +91,7 @@ impl Nemesis {
             return false;
         }
         let old = matches!(blow.fault, Fault::OldNodeDisk | Fault::OldWitnessDisk);
-        let snapshot = world.dice.pick(0..self.snapshots.len()).filter(|_| old);
+        let snapshot = world.rng.pick(0..self.snapshots.len()).filter(|_| old);
         match harm {
             Harm::Rot(_) if blow.fault == Fault::Decay => {
                 evidence.rot.push((world.now, node));
@@ -115,7 +115,7 @@ impl Nemesis {
     /// unnoticed until the node had become the only current copy.
     fn rot(&mut self, world: &mut World, evidence: &mut Evidence, node: NodeId, until: Time) {
         evidence.rot.push((world.now, node));
-        let kind = world.dice.one_of(&[
+        let kind = world.rng.one_of(&[
             FileKind::Data,
             FileKind::Data,
             FileKind::Index,
@@ -123,7 +123,7 @@ impl Nemesis {
             FileKind::Checkpoint,
         ]);
         if matches!(kind, FileKind::Data | FileKind::Index) {
-            (0..world.dice.within(1..=4)).for_each(|_| world.rot(node, kind));
+            (0..world.rng.within(1..=4)).for_each(|_| world.rot(node, kind));
         } else {
             self.fell(world, [Peer::Node(node)], Death::PowerLoss, until);
             world.rot(node, kind);

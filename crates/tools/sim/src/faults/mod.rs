@@ -79,11 +79,11 @@ impl Nemesis {
         let mut agenda = Agenda::default();
         if let Weather::Scripted(script) = &scenario.weather {
             script.actions.iter().for_each(|(at, it)| agenda.add(*at, Step::Scripted(*it)));
-            let site = world.dice.one_of(&Site::BOTH);
+            let site = world.rng.one_of(&Site::BOTH);
             agenda.add(scenario.storm.end + calamity::PATIENCE, Step::Rescue(site));
         }
-        agenda.add(scenario.storm.start + world.dice.within(ms(0)..=ms(500)), Step::Plot);
-        agenda.add(world.dice.within(ms(0)..=ms(4000)), Step::Snapshot);
+        agenda.add(scenario.storm.start + world.rng.within(ms(0)..=ms(500)), Step::Plot);
+        agenda.add(world.rng.within(ms(0)..=ms(4000)), Step::Snapshot);
         Nemesis {
             agenda,
             scenario: scenario.clone(),
@@ -117,14 +117,14 @@ impl Nemesis {
             Some(Step::Obstruct(routes, obstacle)) => network::obstruct(world, &routes, obstacle),
             Some(Step::Clear(routes, obstacle)) => {
                 network::clear(world, &routes, obstacle);
-                return world.dice.chance(0.3);
+                return world.rng.chance(0.3);
             }
             Some(Step::Desert(site)) => network::desert(world, evidence, site),
             Some(Step::Start(peer)) if !self.holds_off(peer) && !self.is_kept_down(peer) => {
                 world.start(peer)
             }
             Some(Step::SeeOff(node, latest, until)) => {
-                if world.has_departed(node) || world.now >= latest {
+                if world.has_handed_over(node) || world.now >= latest {
                     self.fell(world, [Peer::Node(node)], Death::Kill, until.max(world.now));
                 } else {
                     self.agenda.add(world.now + ms(25), Step::SeeOff(node, latest, until));
@@ -141,7 +141,7 @@ impl Nemesis {
             Some(Step::Snapshot) if stormy => self.snapshot(world, evidence),
             Some(Step::Scripted(action)) => {
                 self.act(world, evidence, action);
-                return world.dice.chance(0.5);
+                return world.rng.chance(0.5);
             }
             Some(Step::Besiege) => self.besiege(world, evidence),
             Some(Step::Rescue(site)) => self.rescue(world, evidence, site),
@@ -162,13 +162,13 @@ impl Nemesis {
         if !self.scenario.storm.contains(&world.now) || self.ambushes == AMBUSHES_MAX {
             return false;
         }
-        if !world.dice.chance(ambush * rarity) {
+        if !world.rng.chance(ambush * rarity) {
             return false;
         }
         self.ambushes += 1;
-        let aim = world.dice.chance(0.6).then_some(peer);
-        let at = world.now + world.dice.spread(us(10)..=ms(30));
-        self.agenda.add(at, Step::Strike(world.dice.one_of(faults), aim));
+        let aim = world.rng.chance(0.6).then_some(peer);
+        let at = world.now + world.rng.spread(us(10)..=ms(30));
+        self.agenda.add(at, Step::Strike(world.rng.one_of(faults), aim));
         trace!(world, "fault", "ambush on {mark} at {}", Name(peer));
         true
     }
@@ -180,23 +180,23 @@ impl Nemesis {
 
     /// Whoever runs the nodes starts one again that has stopped itself.
     pub(crate) fn on_abort(&mut self, world: &mut World, peer: Peer) {
-        self.agenda.add(world.now + world.dice.spread(ms(50)..=ms(3000)), Step::Start(peer));
+        self.agenda.add(world.now + world.rng.spread(ms(50)..=ms(3000)), Step::Start(peer));
     }
 
     fn plot(&mut self, world: &mut World) {
-        let dice = &mut world.dice;
+        let rng = &mut world.rng;
         let (fault, next) = match &self.scenario.weather {
             Weather::Scripted(_) => return,
             Weather::Clean(fault) => (*fault, None),
             Weather::Benign(Fault::Blip) => (Fault::Blip, None),
-            Weather::Benign(fault) => (*fault, Some(dice.within(ms(1000)..=ms(5000)))),
+            Weather::Benign(fault) => (*fault, Some(rng.within(ms(1000)..=ms(5000)))),
             Weather::Stormy { faults, gap, .. } => {
                 // Faults come in clusters, so that a second strikes while the first is dealt with.
-                let longest = if dice.chance(0.3) { ms(1500) } else { *gap * 3 };
-                (dice.one_of(faults), Some(dice.within(ms(0)..=longest)))
+                let longest = if rng.chance(0.3) { ms(1500) } else { *gap * 3 };
+                (rng.one_of(faults), Some(rng.within(ms(0)..=longest)))
             }
         };
-        self.agenda.add(world.now + dice.spread(us(500)..=ms(20)), Step::Strike(fault, None));
+        self.agenda.add(world.now + rng.spread(us(500)..=ms(20)), Step::Strike(fault, None));
         if let Some(next) = next {
             self.agenda.add(self.within_storm(world.now + next), Step::Plot);
         }
@@ -210,7 +210,7 @@ impl Nemesis {
         aim: Option<Peer>,
     ) {
         let until = self.within_storm(world.now + self.draw_length(world, fault));
-        let site = aim.and_then(site_of).unwrap_or_else(|| world.dice.one_of(&Site::BOTH));
+        let site = aim.and_then(site_of).unwrap_or_else(|| world.rng.one_of(&Site::BOTH));
         let blow = Blow { fault, aim, site, until };
         trace!(world, "fault", "{fault:?} until {:.3}", until.as_secs_f64());
         evidence.first_fault.get_or_insert(world.now);
@@ -229,7 +229,7 @@ impl Nemesis {
                 let node = blow.node(world);
                 trace!(world, "fault", "{} departs", Name::from(node));
                 evidence.departures.begin(node, evidence.groups());
-                world.tell(Peer::Node(node), Input::Node(NodeInput::Depart));
+                world.tell(Peer::Node(node), Input::Node(NodeInput::Shutdown));
                 self.agenda.add(world.now, Step::SeeOff(node, world.now + ms(2000), until));
                 true
             }
@@ -254,27 +254,27 @@ impl Nemesis {
             Fault::NodeKill => self.fell_one(world, blow, Death::Kill, is_node),
             Fault::PowerLoss => self.fell_one(world, blow, Death::PowerLoss, has_disk),
             Fault::GatewayKill => {
-                let death = world.dice.one_of(&[Death::Kill, Death::PowerLoss]);
+                let death = world.rng.one_of(&[Death::Kill, Death::PowerLoss]);
                 self.fell_one(world, blow, death, |peer| matches!(peer, Peer::Gateway(_)));
             }
             Fault::WitnessKill => {
-                let death = world.dice.one_of(&[Death::Kill, Death::PowerLoss]);
+                let death = world.rng.one_of(&[Death::Kill, Death::PowerLoss]);
                 self.fell_one(world, blow, death, |peer| matches!(peer, Peer::Witness(_)));
             }
             Fault::SiteLoss => {
-                let death = world.dice.one_of(&[Death::Kill, Death::PowerLoss]);
+                let death = world.rng.one_of(&[Death::Kill, Death::PowerLoss]);
                 self.fell(world, topology.peers_at(Some(blow.site)), death, until);
             }
             Fault::Blackout => self.fell(world, topology.peers(), Death::PowerLoss, until),
             Fault::Pause => {
-                let (victim, before_poll) = (blow.victim(world, |_| true), world.dice.chance(0.5));
+                let (victim, before_poll) = (blow.victim(world, |_| true), world.rng.chance(0.5));
                 trace!(world, "fault", "{} pauses, before a poll: {before_poll}", Name(victim));
                 world.pause(victim, before_poll);
                 self.agenda.add(until, Step::Resume(victim));
             }
             Fault::SlowDisk => {
                 let longest = if self.scenario.is_stormy() { ms(2000) } else { ms(300) };
-                let health = DiskHealth::Slow(world.dice.spread(ms(20)..=longest));
+                let health = DiskHealth::Slow(world.rng.spread(ms(20)..=longest));
                 self.sicken(world, blow, health);
             }
             Fault::HungDisk => self.sicken(world, blow, DiskHealth::Hung),
@@ -285,7 +285,7 @@ impl Nemesis {
                 world.fail_next_sync(node, until);
             }
             Fault::WallClockJump => {
-                world.wall_origin.0 = world.dice.within(0..=1 << 41);
+                world.wall_origin.0 = world.rng.within(0..=1 << 41);
             }
             _ => self.disturb_network(world, blow),
         }
@@ -306,7 +306,7 @@ impl Nemesis {
     ) {
         for peer in peers {
             world.stop(peer, death);
-            self.agenda.add(until + world.dice.spread(ms(1)..=ms(1000)), Step::Start(peer));
+            self.agenda.add(until + world.rng.spread(ms(1)..=ms(1000)), Step::Start(peer));
         }
     }
 
@@ -319,14 +319,14 @@ impl Nemesis {
 
     /// Too short to notice, about as long as a lease or an arbitration, or long.
     fn draw_length(&self, world: &mut World, fault: Fault) -> Duration {
-        let dice = &mut world.dice;
-        match dice.within(0..=9) {
-            _ if fault == Fault::Blip => dice.within(ms(600)..=ms(1000)),
-            _ if !self.scenario.is_stormy() => dice.within(ms(3000)..=ms(9000)),
-            0..2 => dice.spread(ms(5)..=ms(700)),
-            2..6 => dice.within(ms(700)..=ms(2200)),
-            6..9 => dice.within(ms(2200)..=ms(6000)),
-            _ => dice.within(ms(6000)..=ms(13_000)),
+        let rng = &mut world.rng;
+        match rng.within(0..=9) {
+            _ if fault == Fault::Blip => rng.within(ms(600)..=ms(1000)),
+            _ if !self.scenario.is_stormy() => rng.within(ms(3000)..=ms(9000)),
+            0..2 => rng.spread(ms(5)..=ms(700)),
+            2..6 => rng.within(ms(700)..=ms(2200)),
+            6..9 => rng.within(ms(2200)..=ms(6000)),
+            _ => rng.within(ms(6000)..=ms(13_000)),
         }
     }
 
@@ -338,7 +338,7 @@ impl Nemesis {
 impl Blow {
     /// The process aimed at if it fits, and otherwise any that does.
     fn victim(self, world: &mut World, fits: fn(Peer) -> bool) -> Peer {
-        let any = world.dice.pick(world.topology.peers().filter(|peer| fits(*peer)));
+        let any = world.rng.pick(world.topology.peers().filter(|peer| fits(*peer)));
         self.aim.filter(|peer| fits(*peer)).or(any).expect("every role has a process")
     }
 

@@ -23,7 +23,7 @@ impl Nemesis {
             Fault::Blip => {
                 let from = Peer::Node(blow.node(world));
                 let others = topology.peers().filter(|to| *to != from && is_node(*to));
-                let route = world.dice.pick(others).map(|to| Route { from, to });
+                let route = world.rng.pick(others).map(|to| Route { from, to });
                 (some_ways(route.into_iter().collect(), world), Obstacle::Cut)
             }
             Fault::WitnessCut => (some_ways(to_witness, world), Obstacle::Cut),
@@ -31,9 +31,9 @@ impl Nemesis {
             Fault::StuckDataLane => (some_ways(pair(world, blow), world), Obstacle::StuckDataLane),
             Fault::Lag => {
                 let longest = if self.scenario.is_stormy() { ms(1000) } else { ms(100) };
-                let lag = Obstacle::Lag(world.dice.spread(ms(10)..=longest));
+                let lag = Obstacle::Lag(world.rng.spread(ms(10)..=longest));
                 let choices = [link, to_witness, pair(world, blow)];
-                (both_ways(world.dice.pick(choices).unwrap_or_default()), lag)
+                (both_ways(world.rng.pick(choices).unwrap_or_default()), lag)
             }
             Fault::Flapping => {
                 let routes = some_ways(link, world);
@@ -41,7 +41,7 @@ impl Nemesis {
             }
             Fault::Stragglers => return self.hold_up_writes(world, link, blow.site),
             Fault::Reset => {
-                let routes = if world.dice.chance(0.7) { pair(world, blow) } else { link };
+                let routes = if world.rng.chance(0.7) { pair(world, blow) } else { link };
                 return routes.into_iter().for_each(|route| world.reset(route));
             }
             other => unreachable!("{other:?} is not a fault of the network"),
@@ -55,7 +55,7 @@ impl Nemesis {
         routes.retain(|route| is_node(route.from) && is_node(route.to));
         obstruct(world, &routes, Obstacle::StuckDataLane);
         let [desertion, end] = [ms(100)..=ms(600), ms(1800)..=ms(2900)]
-            .map(|span| self.within_storm(world.now + world.dice.within(span)));
+            .map(|span| self.within_storm(world.now + world.rng.within(span)));
         self.agenda.add(desertion, Step::Desert(site));
         self.agenda.add(end, Step::Clear(routes, Obstacle::StuckDataLane));
     }
@@ -63,10 +63,10 @@ impl Nemesis {
     fn flap(&mut self, world: &mut World, routes: &[Route], until: Time) {
         let mut cut = world.now;
         while cut < until {
-            let heal = until.min(cut + world.dice.spread(ms(100)..=ms(1600)));
+            let heal = until.min(cut + world.rng.spread(ms(100)..=ms(1600)));
             self.agenda.add(cut, Step::Obstruct(routes.to_vec(), Obstacle::Cut));
             self.agenda.add(heal, Step::Clear(routes.to_vec(), Obstacle::Cut));
-            cut = heal + world.dice.spread(ms(10)..=ms(800));
+            cut = heal + world.rng.spread(ms(10)..=ms(800));
         }
     }
 }
@@ -109,7 +109,7 @@ fn pair(world: &mut World, blow: Blow) -> Vec<Route> {
     let from = blow.victim(world, |_| true);
     let partners =
         world.topology.peers().filter(|to| *to != from && (is_node(from) || is_node(*to)));
-    world.dice.pick(partners).map(|to| Route { from, to }).into_iter().collect()
+    world.rng.pick(partners).map(|to| Route { from, to }).into_iter().collect()
 }
 
 fn is_node(peer: Peer) -> bool {
@@ -121,7 +121,7 @@ pub(super) fn both_ways(routes: Vec<Route>) -> Vec<Route> {
 }
 
 fn some_ways(routes: Vec<Route>, world: &mut World) -> Vec<Route> {
-    match world.dice.within(0..=4) {
+    match world.rng.within(0..=4) {
         0 => routes,
         1 => routes.into_iter().map(Route::back).collect(),
         _ => both_ways(routes),

@@ -32,7 +32,11 @@ impl Promotions {
         let known = evidence.membership(group).newest().id.timeline;
         let layout = evidence.layout(group);
         let is_empty = |shard| layout.volumes.iter().all(|volume| volume.shard != shard);
-        let emptied = layout.seats.iter().filter(|seat| is_empty(seat.shard)).map(|seat| seat.node);
+        let emptied = layout
+            .placements
+            .iter()
+            .filter(|placement| is_empty(placement.shard))
+            .map(|placement| placement.node);
         let promotion = Promotion { site, known, accept_older: false, emptied: emptied.collect() };
         self.begin(world, evidence, group, promotion);
     }
@@ -73,7 +77,7 @@ impl Promotions {
         let nothing_to_wait_for = evidence.harmed.iter().any(|(_, harmed)| *harmed == group);
         if !round.ask_next(world, group)
             && round.offered_older
-            && (nothing_to_wait_for || world.dice.chance(0.5))
+            && (nothing_to_wait_for || world.rng.chance(0.5))
         {
             // A witness may have an earlier promotion in force that it has yet to save and announce.
             let group_records =

@@ -2,7 +2,7 @@
 
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{GroupId, NodeId, Peer, Site, WitnessId};
-use twinsite_protocol::layout::{ResyncLimit, Seat};
+use twinsite_protocol::layout::{Placement, ResyncLimit};
 use twinsite_protocol::node::NodeInput;
 
 use super::harm::swap_disk;
@@ -63,11 +63,11 @@ impl Nemesis {
             Outage::Stopped(peer, death) => world.stop(peer, death),
             Outage::Departed(node) => {
                 evidence.departures.begin(node, evidence.groups());
-                world.tell(Peer::Node(node), Input::Node(NodeInput::Depart));
+                world.tell(Peer::Node(node), Input::Node(NodeInput::Shutdown));
                 self.agenda.add(world.now, Step::SeeOff(node, world.now + ms(2000), world.now));
             }
             Outage::Paused(peer) => {
-                let before_poll = world.dice.chance(0.5);
+                let before_poll = world.rng.chance(0.5);
                 world.pause(peer, before_poll);
             }
             _ => network::obstruct(world, &routes_cut_by(world.topology, outage), Obstacle::Cut),
@@ -110,9 +110,11 @@ fn routes_cut_by(topology: Topology, outage: Outage) -> Vec<Route> {
 
 /// Whether the node's shard has another member with a sound disk, as far as anybody has decided.
 fn is_spare(world: &World, evidence: &Evidence, group: GroupId, node: NodeId) -> bool {
-    let is_sound = |seat: Seat| seat.node != node && !evidence.harmed.contains(&(seat.node, group));
+    let is_sound = |placement: Placement| {
+        placement.node != node && !evidence.harmed.contains(&(placement.node, group))
+    };
     let has_other =
-        |config: &Config| config.members_of(evidence.seat(group, node).shard).any(is_sound);
+        |config: &Config| config.members_of(evidence.placement(group, node).shard).any(is_sound);
     has_other(evidence.membership(group).newest())
         && world
             .latest_group_record(WitnessId(0), group)
@@ -122,8 +124,9 @@ fn is_spare(world: &World, evidence: &Evidence, group: GroupId, node: NodeId) ->
 /// Whether some shard has no member that is running on a sound disk.
 fn lacks_a_shard(world: &World, evidence: &Evidence, group: GroupId) -> bool {
     let config = evidence.membership(group).newest();
-    let is_sound = |seat: Seat| {
-        world.is_up(Peer::Node(seat.node)) && !evidence.harmed.contains(&(seat.node, group))
+    let is_sound = |placement: Placement| {
+        world.is_up(Peer::Node(placement.node))
+            && !evidence.harmed.contains(&(placement.node, group))
     };
     config.members.iter().any(|member| !config.members_of(member.shard).any(is_sound))
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use twinsite_protocol::ids::{Peer, Site, WitnessId};
-use twinsite_protocol::layout::Seat;
+use twinsite_protocol::layout::Placement;
 
 use super::budget::{
     Harm, REPORTING_TIME, could_inform_standbys, may_destroy_site, rollback_shows,
@@ -37,11 +37,11 @@ impl Nemesis {
     ) -> bool {
         let survivors =
             evidence.groups().filter_map(|group| evidence.membership(group).newest().sole_site());
-        let Some(site) = world.dice.pick(survivors) else {
-            if blow.aim.is_none() && world.topology.nodes > 2 && world.dice.chance(0.5) {
+        let Some(site) = world.rng.pick(survivors) else {
+            if blow.aim.is_none() && world.topology.nodes > 2 && world.rng.chance(0.5) {
                 // Let one copy leave before the rest of its site.
                 let until = self.within_storm(world.now + ms(3000));
-                let aim = world.dice.pick(likely_early_removed_replicas(evidence));
+                let aim = world.rng.pick(likely_early_removed_replicas(evidence));
                 self.disturb(world, Blow { fault: Fault::NodeKill, until, aim, ..blow });
                 self.agenda.add(world.now + ms(1500), Step::Strike(blow.fault, None));
                 return false;
@@ -49,7 +49,7 @@ impl Nemesis {
             // Make a survivor, and try again.
             self.disturb(world, Blow { fault: Fault::LinkCut, ..blow });
             if blow.aim.is_none() {
-                let later = world.now + world.dice.within(ms(1500)..=ms(5000));
+                let later = world.now + world.rng.within(ms(1500)..=ms(5000));
                 let aim = Some(Peer::Witness(WitnessId(0)));
                 self.agenda.add(self.within_storm(later), Step::Strike(blow.fault, aim));
             }
@@ -63,9 +63,9 @@ impl Nemesis {
         };
         let snapshot = (0..self.snapshots.len()).rfind(shows);
         self.switch_off(world, site);
-        let mut next = world.dice.spread(ms(50)..=ms(3000));
+        let mut next = world.rng.spread(ms(50)..=ms(3000));
         if may_destroy_site(evidence)
-            && world.dice.chance(if snapshot.is_some() { 0.8 } else { 0.3 })
+            && world.rng.chance(if snapshot.is_some() { 0.8 } else { 0.3 })
         {
             let ruin = if snapshot.is_some() { "SurvivorRolledBack" } else { "SurvivorWiped" };
             world.coverage.count(Mark::new("fault", ruin));
@@ -79,7 +79,7 @@ impl Nemesis {
             self.switch_on(world, site);
             self.hide_best_candidates(world, evidence, site.other());
             next += ms(2000);
-        } else if world.dice.chance(0.4) {
+        } else if world.rng.chance(0.4) {
             self.roll_candidates_back(world, evidence, site.other());
         } else {
             self.hide_best_candidates(world, evidence, site.other());
@@ -91,10 +91,10 @@ impl Nemesis {
     /// Switches off for a while the copies that left a site last, if it has one that left earlier.
     fn hide_best_candidates(&mut self, world: &mut World, evidence: &Evidence, site: Site) {
         for config in evidence.groups().map(|group| evidence.membership(group).newest()) {
-            let absent = || config.absent.iter().filter(|seat| seat.site == site);
-            let is_best = |seat: &&Seat| config.fallback.contains(&seat.node);
+            let absent = || config.absent.iter().filter(|placement| placement.site == site);
+            let is_best = |placement: &&Placement| config.fallback.contains(&placement.node);
             let has_sibling =
-                |best: &&Seat| absent().any(|it| it.shard == best.shard && !is_best(&it));
+                |best: &&Placement| absent().any(|it| it.shard == best.shard && !is_best(&it));
             let hidden = absent().filter(is_best).filter(has_sibling).map(|it| Peer::Node(it.node));
             self.fell(world, hidden, Death::PowerLoss, self.within_storm(world.now + ms(8000)));
         }
@@ -104,18 +104,18 @@ impl Nemesis {
     fn roll_candidates_back(&mut self, world: &mut World, evidence: &mut Evidence, site: Site) {
         let splits = evidence.groups().map(|group| evidence.membership(group).out_since(site));
         let Some(splits) = splits.collect::<Option<Vec<_>>>() else { return };
-        let Some(index) = world.dice.pick(0..self.snapshots.len()) else { return };
+        let Some(index) = world.rng.pick(0..self.snapshots.len()) else { return };
         for node in world.topology.nodes_at(site) {
             self.fell(world, [Peer::Node(node)], Death::PowerLoss, world.now);
             let snapshot = &self.snapshots[index];
             let held = world.groups_on(&snapshot.nodes[node.0 as usize], node);
-            if !evidence.groups().all(|group| held.contains(&group)) || world.dice.chance(0.2) {
+            if !evidence.groups().all(|group| held.contains(&group)) || world.rng.chance(0.2) {
                 continue;
             }
             swap_disk(world, evidence, node, Some(snapshot));
             world.coverage.count(Mark::new("fault", "CandidateRolledBack"));
             for (group, split) in evidence.groups().zip(&splits) {
-                let shard = evidence.seat(group, node).shard;
+                let shard = evidence.placement(group, node).shard;
                 let shows = evidence.history.writes(group).any(|write| {
                     write.address.shard == shard
                         && write.issued > snapshot.taken
@@ -156,7 +156,7 @@ impl Nemesis {
                 }
             }
         }
-        self.agenda.add(world.now + world.dice.within(ms(200)..=ms(1500)), Step::Besiege);
+        self.agenda.add(world.now + world.rng.within(ms(200)..=ms(1500)), Step::Besiege);
     }
 
     pub(super) fn holds_off(&self, peer: Peer) -> bool {
@@ -167,7 +167,7 @@ impl Nemesis {
     /// Often restarts a witness that has had a good disk, so that only what it saved counts.
     fn jog_witness(&mut self, world: &mut World) {
         let (witness, since) = (WitnessId(0), world.now.saturating_sub(REPORTING_TIME));
-        if world.has_saved_promptly(witness, since) && world.dice.chance(0.5) {
+        if world.has_saved_promptly(witness, since) && world.rng.chance(0.5) {
             self.fell(world, [Peer::Witness(witness)], Death::PowerLoss, world.now);
         }
     }
@@ -179,7 +179,7 @@ impl Nemesis {
 
     fn switch_on(&mut self, world: &mut World, site: Site) {
         for peer in world.topology.peers_at(Some(site)) {
-            self.agenda.add(world.now + world.dice.spread(ms(10)..=ms(1500)), Step::Start(peer));
+            self.agenda.add(world.now + world.rng.spread(ms(10)..=ms(1500)), Step::Start(peer));
         }
     }
 }
@@ -201,9 +201,11 @@ fn may_return(world: &World, evidence: &Evidence, site: Site, since: Time) -> bo
 /// The members that have a sibling, at the site that a cut would put out.
 fn likely_early_removed_replicas(evidence: &Evidence) -> impl Iterator<Item = Peer> {
     evidence.groups().map(|group| evidence.membership(group).newest()).flat_map(|config| {
-        let outsiders = || config.members.iter().filter(|seat| seat.site != config.prefer);
-        let has_sibling =
-            move |seat: &&Seat| outsiders().any(|it| it.shard == seat.shard && it != *seat);
-        outsiders().filter(has_sibling).map(|seat| Peer::Node(seat.node))
+        let outsiders =
+            || config.members.iter().filter(|placement| placement.site != config.prefer);
+        let has_sibling = move |placement: &&Placement| {
+            outsiders().any(|it| it.shard == placement.shard && it != *placement)
+        };
+        outsiders().filter(has_sibling).map(|placement| Peer::Node(placement.node))
     })
 }

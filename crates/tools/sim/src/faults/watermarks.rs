@@ -52,7 +52,7 @@ impl Watermarks {
             let tells =
                 |node| world.is_in_touch(route(node), times.start.saturating_sub(AFTERMATH));
             if membership.since(times.start).count() == 1
-                && config.members.iter().all(|seat| tells(seat.node))
+                && config.members.iter().all(|placement| tells(placement.node))
                 && world.has_saved_promptly(WITNESS, times.start)
             {
                 self.add(Spell { group, config: config.id, times });

@@ -11,13 +11,13 @@ use std::time::Duration;
 use twinsite_protocol::extent::{BLOCK, Content, Extent, Piece};
 use twinsite_protocol::gateway::{Command, GatewayInput, Tag, VolumeAddress};
 use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId};
-use twinsite_protocol::layout::{Layout, Seat, VolumeSpec};
+use twinsite_protocol::layout::{Layout, Placement, VolumeSpec};
 use twinsite_protocol::node::NodeInput;
-use twinsite_protocol::status::{CopyStatus, ResyncStatus};
+use twinsite_protocol::status::{ReplicaStatus, ResyncStatus};
 
 use crate::agenda::ms;
-use crate::dice::Dice;
 use crate::evidence::sector;
+use crate::rng::Rng;
 use crate::scenario::plain_layout;
 use crate::topology::Topology;
 use crate::trace::Trace;
@@ -39,8 +39,8 @@ struct Shard {
 }
 
 impl Shard {
-    fn seat(self, index: ShardIndex, site: Site) -> Seat {
-        Seat { shard: index, site, node: NodeId(2 * self.pair + site.index() as u32) }
+    fn placement(self, index: ShardIndex, site: Site) -> Placement {
+        Placement { shard: index, site, node: NodeId(2 * self.pair + site.index() as u32) }
     }
 }
 
@@ -71,7 +71,7 @@ impl Race {
         during_cut: impl FnOnce(&mut Race, &[(VolumeAddress, u64)]),
     ) -> Race {
         let world =
-            World::new(TOPOLOGY, Medium::Narrow(LINK), true, Dice::new(seed), Trace::new(false));
+            World::new(TOPOLOGY, Medium::Narrow(LINK), true, Rng::new(seed), Trace::new(false));
         let (layouts, open, resyncs) = Default::default();
         let mut race = Race { world, layouts, open, writes: 0, resyncs };
         let volumes: Vec<_> =
@@ -105,8 +105,8 @@ impl Race {
     fn add(&mut self, volume: VolumeId, shard: Shard) -> (VolumeAddress, u64) {
         let group = GroupId(shard.group);
         let layout = self.layouts.entry(group).or_insert_with(|| plain_layout(group));
-        let index = ShardIndex(layout.seats.len() as u16 / 2);
-        layout.seats.extend(Site::BOTH.map(|site| shard.seat(index, site)));
+        let index = ShardIndex(layout.placements.len() as u16 / 2);
+        layout.placements.extend(Site::BOTH.map(|site| shard.placement(index, site)));
         (VolumeAddress { group, shard: index, volume }, shard.mib * MIB)
     }
 
@@ -118,12 +118,12 @@ impl Race {
     fn publish(&mut self) {
         for layout in self.layouts.values_mut() {
             layout.revision += 1;
-            for seat in &layout.seats {
+            for placement in &layout.placements {
                 let input = Input::Node(NodeInput::Layout(layout.clone()));
-                self.world.tell(Peer::Node(seat.node), input);
+                self.world.tell(Peer::Node(placement.node), input);
             }
-            let seats = GatewayInput::Seats(layout.group, layout.seats.clone());
-            self.world.tell(GATEWAY, Input::Gateway(seats));
+            let placements = GatewayInput::Placements(layout.group, layout.placements.clone());
+            self.world.tell(GATEWAY, Input::Gateway(placements));
         }
     }
 
@@ -133,7 +133,7 @@ impl Race {
 
     /// Starts a host that writes to the first `size` bytes of a volume for ever.
     fn write(&mut self, address: VolumeAddress, size: u64) {
-        let offset = self.world.dice.below(size / WRITE) * WRITE;
+        let offset = self.world.rng.below(size / WRITE) * WRITE;
         let data = |tag| sector::fill(tag, Extent { offset, len: WRITE }, sector::Pattern::Plain);
         let tag = self.request(address, data);
         self.open.insert(tag, (address, size));
@@ -176,7 +176,7 @@ impl Race {
                 }
             }
             Notice::Copies(node, copies) => {
-                for CopyStatus { group, resyncs, .. } in copies {
+                for ReplicaStatus { group, resyncs, .. } in copies {
                     self.resyncs.extend(resyncs.into_iter().map(|it| ((group, node), it)));
                 }
             }
@@ -194,7 +194,7 @@ impl Race {
 
     fn is_in_sync(&self, group: u64) -> bool {
         let layout = &self.layouts[&GroupId(group)];
-        let copies = self.world.copies(layout.seats[0].node);
+        let copies = self.world.copies(layout.placements[0].node);
         let config = copies.into_iter().find(|copy| copy.group == layout.group).unwrap().config;
         config.is_some_and(|config| config.sole_site().is_none())
     }

@@ -7,14 +7,14 @@ use twinsite_protocol::ids::{NodeId, Peer};
 
 use super::{Action, Disk, Outage, WITNESS, Writer};
 use crate::agenda::ms;
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::scenario::Scenario;
 
 /// The target for one lost node, which also holds for these faults.
 const STALL: Duration = ms(2000);
 
-pub(crate) fn draw(dice: &mut Dice) -> Scenario {
-    let scripts: [fn(&mut Dice) -> Scenario; 14] = [
+pub(crate) fn draw(rng: &mut Rng) -> Scenario {
+    let scripts: [fn(&mut Rng) -> Scenario; 14] = [
         witness_then_nodes,
         witness_then_node_loses_the_link,
         node_then_witness,
@@ -30,23 +30,23 @@ pub(crate) fn draw(dice: &mut Dice) -> Scenario {
         shards_cross_at_once,
         shards_cross_during_rebuild,
     ];
-    dice.one_of(&scripts)(dice)
+    rng.one_of(&scripts)(rng)
 }
 
 /// The witness stays away while nodes are lost or restart, one at a time.
-fn witness_then_nodes(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::with_two_copies(dice);
+fn witness_then_nodes(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::with_two_copies(rng);
     let since = script.now;
     script.act(Action::Snapshot);
     script.lose_witness_until_noticed();
-    for _ in 0..script.dice.within(1..=2) {
+    for _ in 0..script.rng.within(1..=2) {
         // The first node opens a view when the logs are level.
-        let node = if script.dice.chance(0.4) { NodeId(0) } else { script.any_node() };
+        let node = if script.rng.chance(0.4) { NodeId(0) } else { script.any_node() };
         let outage = script.lose(Peer::Node(node));
-        let length = script.dice.one_of(&[1..=300, 300..=2000, 3000..=4000].each_ref()).clone();
+        let length = script.rng.one_of(&[1..=300, 300..=2000, 3000..=4000].each_ref()).clone();
         script.wait(length);
-        if matches!(outage, Outage::Stopped(..)) && script.dice.chance(0.3) {
-            let disk = script.dice.one_of(&[Disk::Old, Disk::Empty]);
+        if matches!(outage, Outage::Stopped(..)) && script.rng.chance(0.3) {
+            let disk = script.rng.one_of(&[Disk::Old, Disk::Empty]);
             script.act(Action::ReplaceSpareDisk(node, disk));
         }
         script.end(outage);
@@ -58,12 +58,12 @@ fn witness_then_nodes(dice: &mut Dice) -> Scenario {
 }
 
 /// The witness stays away, and one node then reaches only its own site.
-fn witness_then_node_loses_the_link(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::new(dice, 1, 2);
+fn witness_then_node_loses_the_link(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 1, 2);
     let (since, site) = (script.now, script.any_site());
     script.lose_witness_until_noticed();
     let nodes = script.nodes_of(0, site);
-    let node = Peer::Node(script.dice.one_of(&nodes));
+    let node = Peer::Node(script.rng.one_of(&nodes));
     for other in script.nodes_of(0, site.other()) {
         script.begin(Outage::PairCut(node, Peer::Node(other)));
     }
@@ -73,8 +73,8 @@ fn witness_then_node_loses_the_link(dice: &mut Dice) -> Scenario {
 }
 
 /// The node stays out until the witness is back. The witness then goes again, and so does another node.
-fn node_then_witness(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::with_two_copies(dice);
+fn node_then_witness(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::with_two_copies(rng);
     let (since, [first, second]) = (script.now, [script.any_node(), script.any_node()]);
     let outage = script.lose(Peer::Node(first));
     script.wait(1800..=3000);
@@ -93,12 +93,12 @@ fn node_then_witness(dice: &mut Dice) -> Scenario {
 }
 
 /// The witness loses one node or one site, and any node is then lost.
-fn witness_partly_cut_then_node(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::with_two_copies(dice);
+fn witness_partly_cut_then_node(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::with_two_copies(rng);
     let (since, [first, second]) = (script.now, [script.any_node(), script.any_node()]);
     let site = script.any_site();
     let cuts = [Outage::PairCut(Peer::Node(first), WITNESS), Outage::WitnessCut(site)];
-    let cut = script.dice.one_of(&cuts);
+    let cut = script.rng.one_of(&cuts);
     script.begin(cut);
     script.wait(1300..=3000);
     script.stop(Peer::Node(second));
@@ -108,18 +108,18 @@ fn witness_partly_cut_then_node(dice: &mut Dice) -> Scenario {
 }
 
 /// The node dies before, during or after the restart.
-fn node_dies_as_witness_restarts(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::with_two_copies(dice);
+fn node_dies_as_witness_restarts(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::with_two_copies(rng);
     let (since, node) = (script.now, script.any_node());
     script.wait(1500..=1500);
     let stopped = script.now;
     let outage = script.stop(WITNESS);
-    let downtime = script.dice.spread(ms(2)..=ms(3000));
+    let downtime = script.rng.spread(ms(2)..=ms(3000));
     script.now += downtime;
     script.end(outage);
-    let (restarted, jitter) = (script.now, script.dice.spread(ms(1)..=ms(1500)));
-    let moment = script.dice.one_of(&[stopped, restarted]);
-    script.now = script.dice.one_of(&[moment - jitter, moment + jitter]);
+    let (restarted, jitter) = (script.now, script.rng.spread(ms(1)..=ms(1500)));
+    let moment = script.rng.one_of(&[stopped, restarted]);
+    script.now = script.rng.one_of(&[moment - jitter, moment + jitter]);
     script.stop(Peer::Node(node));
     script.now = restarted;
     script.wait(4000..=4000);
@@ -130,8 +130,8 @@ fn node_dies_as_witness_restarts(dice: &mut Dice) -> Scenario {
 }
 
 /// The witness and a node fail too close together for the others to go on. The node's return is enough.
-fn both_fail_and_node_returns(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::with_two_copies(dice);
+fn both_fail_and_node_returns(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::with_two_copies(rng);
     let node = script.any_node();
     let outage = script.stop(Peer::Node(node));
     script.wait(0..=300);
@@ -143,8 +143,8 @@ fn both_fail_and_node_returns(dice: &mut Dice) -> Scenario {
 }
 
 /// The witness and a node pause at about the same time, and the link is cut before they resume.
-fn both_pause_and_return_to_a_split(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::with_two_copies(dice);
+fn both_pause_and_return_to_a_split(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::with_two_copies(rng);
     let node = script.any_node();
     let witness = script.begin(Outage::Paused(WITNESS));
     script.wait(0..=1200);
@@ -160,8 +160,8 @@ fn both_pause_and_return_to_a_split(dice: &mut Dice) -> Scenario {
 }
 
 /// The link is cut while the witness is away, for so long that every member suspects every other.
-fn witness_returns_to_a_long_split(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::with_two_copies(dice);
+fn witness_returns_to_a_long_split(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::with_two_copies(rng);
     let witness = script.lose(WITNESS);
     script.wait(0..=3000);
     script.begin(Outage::LinkCut);
@@ -173,14 +173,14 @@ fn witness_returns_to_a_long_split(dice: &mut Dice) -> Scenario {
 }
 
 /// Both sites lose power, and one stays off.
-fn one_site_returns(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::with_two_copies(dice);
+fn one_site_returns(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::with_two_copies(rng);
     let first = script.any_site();
     let mut sites = vec![script.cut_power(first)];
     script.wait(0..=300);
     sites.push(script.cut_power(first.other()));
     script.wait(10..=4000);
-    for outage in script.dice.pick(sites).unwrap_or_default() {
+    for outage in script.rng.pick(sites).unwrap_or_default() {
         script.wait(0..=400);
         script.end(outage);
     }
@@ -189,12 +189,12 @@ fn one_site_returns(dice: &mut Dice) -> Scenario {
 }
 
 /// The witness is cut off or paused, a site is lost, and the witness returns.
-fn witness_returns_to_one_site(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::with_two_copies(dice);
-    let outage = script.dice.one_of(&[Outage::Isolated(WITNESS), Outage::Paused(WITNESS)]);
+fn witness_returns_to_one_site(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::with_two_copies(rng);
+    let outage = script.rng.one_of(&[Outage::Isolated(WITNESS), Outage::Paused(WITNESS)]);
     script.begin(outage);
     // The members log the smaller quorum within the shorter span.
-    let delay = script.dice.one_of(&[0..=3000, 650..=800].each_ref()).clone();
+    let delay = script.rng.one_of(&[0..=3000, 650..=800].each_ref()).clone();
     script.wait(delay);
     let site = script.any_site();
     script.cut_power(site);
@@ -205,14 +205,14 @@ fn witness_returns_to_one_site(dice: &mut Dice) -> Scenario {
 }
 
 /// The witness is cut off, and some nodes reach it again for a while. A site is then lost.
-fn witness_flaps_then_site(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::with_two_copies(dice);
+fn witness_flaps_then_site(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::with_two_copies(rng);
     let cuts: Vec<_> =
         script.topology.nodes().map(|node| Outage::PairCut(Peer::Node(node), WITNESS)).collect();
     cuts.iter().for_each(|cut| _ = script.begin(*cut));
-    for _ in 0..script.dice.within(1..=3) {
+    for _ in 0..script.rng.within(1..=3) {
         script.wait(1300..=2000);
-        let healed: Vec<_> = cuts.iter().copied().filter(|_| script.dice.chance(0.4)).collect();
+        let healed: Vec<_> = cuts.iter().copied().filter(|_| script.rng.chance(0.4)).collect();
         script.end_each(healed.clone());
         script.wait(100..=2000);
         healed.into_iter().for_each(|cut| _ = script.begin(cut));
@@ -226,11 +226,11 @@ fn witness_flaps_then_site(dice: &mut Dice) -> Scenario {
     script.finish()
 }
 
-fn three_of_four_in_turn(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::new(dice, 1, 2);
+fn three_of_four_in_turn(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 1, 2);
     let (since, mut nodes) = (script.now, script.topology.nodes().collect::<Vec<_>>());
     while nodes.len() > 1 {
-        let node = nodes.swap_remove(script.dice.within(0..=nodes.len() - 1));
+        let node = nodes.swap_remove(script.rng.within(0..=nodes.len() - 1));
         script.lose(Peer::Node(node));
         script.wait(2000..=3000);
     }
@@ -239,9 +239,9 @@ fn three_of_four_in_turn(dice: &mut Dice) -> Scenario {
 }
 
 /// Each site loses a different shard in the same moment. The nodes may return with other disks.
-fn shards_cross_at_once(dice: &mut Dice) -> Scenario {
-    let copies = dice.one_of(&[1, 1, 2]);
-    let mut script = Writer::new(dice, 2, copies);
+fn shards_cross_at_once(rng: &mut Rng) -> Scenario {
+    let copies = rng.one_of(&[1, 1, 2]);
+    let mut script = Writer::new(rng, 2, copies);
     script.act(Action::Snapshot);
     script.wait(0..=2000);
     let (since, site) = (script.now, script.any_site());
@@ -250,10 +250,10 @@ fn shards_cross_at_once(dice: &mut Dice) -> Scenario {
         outages.push((node, script.stop(Peer::Node(node))));
         script.wait(0..=50);
     }
-    let length = script.dice.one_of(&[1..=1500, 3000..=5000].each_ref()).clone();
+    let length = script.rng.one_of(&[1..=1500, 3000..=5000].each_ref()).clone();
     script.wait(length);
     for (node, outage) in outages {
-        if let Some(disk) = script.dice.one_of(&[None, Some(Disk::Old), Some(Disk::Empty)]) {
+        if let Some(disk) = script.rng.one_of(&[None, Some(Disk::Old), Some(Disk::Empty)]) {
             script.act(Action::ReplaceSpareDisk(node, disk));
         }
         script.end(outage);
@@ -266,8 +266,8 @@ fn shards_cross_at_once(dice: &mut Dice) -> Scenario {
 }
 
 /// One shard's empty disk is still being rebuilt when the other shard fails at the other site.
-fn shards_cross_during_rebuild(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::new(dice, 2, 1);
+fn shards_cross_during_rebuild(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 2, 1);
     let (since, site) = (script.now, script.any_site());
     let [first, source, second] = [(0, site), (0, site.other()), (1, site.other())]
         .map(|(shard, site)| script.nodes_of(shard, site)[0]);

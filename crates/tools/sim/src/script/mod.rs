@@ -14,7 +14,7 @@ use twinsite_protocol::ids::{NodeId, Peer, ShardIndex, Site, WitnessId};
 use twinsite_protocol::layout::{Layout, Resume, WhenStale};
 
 use crate::agenda::{Time, ms};
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::scenario::{Scenario, Weather, draw_layout};
 use crate::topology::{Topology, site_of};
 use crate::world::Death;
@@ -88,7 +88,7 @@ pub(crate) enum Demand {
 
 /// Writes a script from start to end.
 struct Writer<'a> {
-    dice: &'a mut Dice,
+    rng: &'a mut Rng,
     topology: Topology,
     layout: Layout,
     now: Time,
@@ -99,21 +99,21 @@ struct Writer<'a> {
 
 impl<'a> Writer<'a> {
     /// One group with so many shards, and so many copies of each in a site.
-    fn new(dice: &'a mut Dice, shards: u32, copies: u32) -> Writer<'a> {
+    fn new(rng: &'a mut Rng, shards: u32, copies: u32) -> Writer<'a> {
         let topology = Topology { nodes: 2 * shards * copies, gateways: 2, witnesses: 1 };
-        let layout = draw_layout(dice, 0, topology, shards);
-        let now = START + dice.within(ms(0)..=ms(1000));
-        Writer { dice, topology, layout, now, script: Script::default(), open: Vec::new() }
+        let layout = draw_layout(rng, 0, topology, shards);
+        let now = START + rng.within(ms(0)..=ms(1000));
+        Writer { rng, topology, layout, now, script: Script::default(), open: Vec::new() }
     }
 
     /// Two copies a site, of one shard or of two.
-    fn with_two_copies(dice: &'a mut Dice) -> Writer<'a> {
-        let shards = dice.one_of(&[1, 1, 2]);
-        Writer::new(dice, shards, 2)
+    fn with_two_copies(rng: &'a mut Rng) -> Writer<'a> {
+        let shards = rng.one_of(&[1, 1, 2]);
+        Writer::new(rng, shards, 2)
     }
 
     fn wait(&mut self, millis: RangeInclusive<u64>) {
-        self.now += self.dice.within(ms(*millis.start())..=ms(*millis.end()));
+        self.now += self.rng.within(ms(*millis.start())..=ms(*millis.end()));
     }
 
     fn act(&mut self, action: Action) {
@@ -138,20 +138,23 @@ impl<'a> Writer<'a> {
     }
 
     fn any_site(&mut self) -> Site {
-        self.dice.one_of(&Site::BOTH)
+        self.rng.one_of(&Site::BOTH)
     }
 
     fn any_node(&mut self) -> NodeId {
-        NodeId(self.dice.within(0..=self.topology.nodes - 1))
+        NodeId(self.rng.within(0..=self.topology.nodes - 1))
     }
 
     fn nodes_of(&self, shard: u16, site: Site) -> Vec<NodeId> {
-        let seats = self.layout.seats_in(ShardIndex(shard));
-        seats.filter(|seat| seat.site == site).map(|seat| seat.node).collect()
+        let placements = self.layout.placements_in(ShardIndex(shard));
+        placements
+            .filter(|placement| placement.site == site)
+            .map(|placement| placement.node)
+            .collect()
     }
 
     fn any_death(&mut self) -> Death {
-        self.dice.one_of(&[Death::Kill, Death::PowerLoss])
+        self.rng.one_of(&[Death::Kill, Death::PowerLoss])
     }
 
     fn stop(&mut self, peer: Peer) -> Outage {
@@ -161,7 +164,7 @@ impl<'a> Writer<'a> {
 
     /// Takes a process away in any of the ways in which one can be lost.
     fn lose(&mut self, peer: Peer) -> Outage {
-        match (self.dice.within(0..=5), peer) {
+        match (self.rng.within(0..=5), peer) {
             (0, _) => self.begin(Outage::Paused(peer)),
             (1, _) => self.begin(Outage::Isolated(peer)),
             (2, Peer::Node(node)) => self.begin(Outage::Departed(node)),

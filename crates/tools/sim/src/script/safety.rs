@@ -4,12 +4,12 @@ use twinsite_protocol::ids::{NodeId, Peer, Site, WitnessId};
 
 use super::{Action, Disk, Outage, WITNESS, Writer};
 use crate::agenda::ms;
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::scenario::Scenario;
 
 /// The second histories of the counterexamples in `journal/two-faults.md`, and their neighbours.
-pub(crate) fn counterexample(dice: &mut Dice) -> Scenario {
-    let scripts: [fn(&mut Dice) -> Scenario; 11] = [
+pub(crate) fn counterexample(rng: &mut Rng) -> Scenario {
+    let scripts: [fn(&mut Rng) -> Scenario; 11] = [
         witness_forgets_a_survivor,
         witness_forgets_a_split,
         site_returns_with_an_old_disk,
@@ -22,15 +22,15 @@ pub(crate) fn counterexample(dice: &mut Dice) -> Scenario {
         member_is_suspected_while_it_serves,
         omitted_copy_is_promoted,
     ];
-    dice.one_of(&scripts)(dice)
+    rng.one_of(&scripts)(rng)
 }
 
 /// Counterexample A. Few members are left, then the witness is rolled back and the others return.
-fn witness_forgets_a_survivor(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::new(dice, 1, 2);
+fn witness_forgets_a_survivor(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 1, 2);
     script.act(Action::Snapshot);
     let (survivor, mut outages) = (script.any_node(), Vec::new());
-    let gap = script.dice.one_of(&[0, 0, 2000]);
+    let gap = script.rng.one_of(&[0, 0, 2000]);
     for node in script.topology.nodes().filter(|node| *node != survivor) {
         outages.push(script.lose(Peer::Node(node)));
         script.wait(0..=gap);
@@ -44,8 +44,8 @@ fn witness_forgets_a_survivor(dice: &mut Dice) -> Scenario {
 }
 
 /// One site is cut off and loses. The witness is then rolled back, and reaches only that site.
-fn witness_forgets_a_split(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::with_two_copies(dice);
+fn witness_forgets_a_split(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::with_two_copies(rng);
     let loser = script.any_site();
     script.act(Action::Snapshot);
     script.begin(Outage::LinkCut);
@@ -60,18 +60,18 @@ fn witness_forgets_a_split(dice: &mut Dice) -> Scenario {
 
 /// Counterexamples B and C. The group goes on without the witness, and perhaps without a node. Then
 /// the witness returns to that node's site alone, where one disk has been rolled back.
-fn site_returns_with_an_old_disk(dice: &mut Dice) -> Scenario {
-    let (shards, copies) = dice.one_of(&[(1, 1), (1, 2), (1, 2), (2, 2)]);
-    let mut script = Writer::new(dice, shards, copies);
+fn site_returns_with_an_old_disk(rng: &mut Rng) -> Scenario {
+    let (shards, copies) = rng.one_of(&[(1, 1), (1, 2), (1, 2), (2, 2)]);
+    let mut script = Writer::new(rng, shards, copies);
     let site = script.any_site();
     let mut nodes = script.nodes_of(0, site);
-    let old = nodes.swap_remove(script.dice.within(0..=nodes.len() - 1));
+    let old = nodes.swap_remove(script.rng.within(0..=nodes.len() - 1));
     let mut outages = vec![script.lose(WITNESS)];
     script.wait_any_time();
     script.act(Action::Snapshot);
     outages.extend(nodes.pop().map(|node| script.lose(Peer::Node(node))));
     script.wait(2000..=4000);
-    if script.dice.chance(0.5) {
+    if script.rng.chance(0.5) {
         script.cut_power(site.other());
         outages.extend(script.cut_power(site));
     } else {
@@ -88,12 +88,12 @@ fn site_returns_with_an_old_disk(dice: &mut Dice) -> Scenario {
 
 /// Counterexample C with a standby. A node falls silent just before the others turn to the standby,
 /// which still has a connection to it. The first witness then returns to that node's site alone.
-fn witness_returns_after_a_standby(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::new(dice, 1, 2);
+fn witness_returns_after_a_standby(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 1, 2);
     script.topology.witnesses = 2;
     let site = script.any_site();
     let mut nodes = script.nodes_of(0, site);
-    let old = nodes.swap_remove(script.dice.within(0..=1));
+    let old = nodes.swap_remove(script.rng.within(0..=1));
     let mut outages = vec![script.begin(Outage::Isolated(WITNESS))];
     script.wait(300..=850);
     script.act(Action::Snapshot);
@@ -110,13 +110,13 @@ fn witness_returns_after_a_standby(dice: &mut Dice) -> Scenario {
 }
 
 /// The link is cut while the members have no witness, and the witness returns to one site.
-fn witness_returns_to_a_split(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::with_two_copies(dice);
+fn witness_returns_to_a_split(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::with_two_copies(rng);
     let cuts = Site::BOTH.map(|site| script.begin(Outage::WitnessCut(site)));
     script.wait(500..=3000);
     script.begin(Outage::LinkCut);
     script.wait(0..=4000);
-    let cut = script.dice.one_of(&cuts);
+    let cut = script.rng.one_of(&cuts);
     script.end(cut);
     script.wait(3000..=5000);
     script.finish()
@@ -124,11 +124,11 @@ fn witness_returns_to_a_split(dice: &mut Dice) -> Scenario {
 
 /// A member is cut off with the witness, or after it, and keeps running. It and the witness then return
 /// to nobody but its sibling, whose disk has been rolled back to before the cut.
-fn omitted_member_meets_an_old_disk(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::new(dice, 1, 2);
+fn omitted_member_meets_an_old_disk(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 1, 2);
     let site = script.any_site();
     let [omitted, old] = script.shuffled(script.nodes_of(0, site));
-    let witness = match script.dice.chance(0.5) {
+    let witness = match script.rng.chance(0.5) {
         true => script.lose_witness_until_noticed(),
         false => script.begin(Outage::Isolated(WITNESS)),
     };
@@ -146,8 +146,8 @@ fn omitted_member_meets_an_old_disk(dice: &mut Dice) -> Scenario {
 
 /// An omitted member and the witness return, and the other members of its shard are lost. A second
 /// shard gives the witness enough members to go on with.
-fn omitted_member_is_left_alone(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::new(dice, 2, 2);
+fn omitted_member_is_left_alone(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 2, 2);
     let [omitted, others @ ..] = script.four_members();
     let witness = script.lose_witness_until_noticed();
     let cut = script.begin(Outage::Isolated(Peer::Node(omitted)));
@@ -161,8 +161,8 @@ fn omitted_member_is_left_alone(dice: &mut Dice) -> Scenario {
 
 /// A site is removed while its logs let three members commit. With the witness away, it then meets one
 /// of the survivors, whose disk has been rolled back to before the removal.
-fn removed_site_meets_an_old_disk(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::new(dice, 1, 2);
+fn removed_site_meets_an_old_disk(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 1, 2);
     let loser = script.any_site();
     let [old, other] = script.shuffled(script.nodes_of(0, loser.other()));
     script.begin(Outage::WitnessCut(loser));
@@ -182,8 +182,8 @@ fn removed_site_meets_an_old_disk(dice: &mut Dice) -> Scenario {
 
 /// A member that hears the others, but is not heard, opens a view that only it enters. The others then
 /// open one that omits it, and it returns.
-fn view_is_opened_unheard(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::new(dice, 1, 2);
+fn view_is_opened_unheard(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 1, 2);
     let [opener, others @ ..] = script.four_members();
     script.lose_witness_until_noticed();
     let cuts = others.map(|to| script.begin(Outage::OneWayCut(Peer::Node(opener), Peer::Node(to))));
@@ -196,8 +196,8 @@ fn view_is_opened_unheard(dice: &mut Dice) -> Scenario {
 
 /// A member restarts and waits to be confirmed. One peer never hears that it was, so it suspects the
 /// member just after giving it a lease. The member is cut off before it hears that the view has ended.
-fn member_is_suspected_while_it_serves(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::new(dice, 1, 2);
+fn member_is_suspected_while_it_serves(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 1, 2);
     let [member, others @ ..] = script.four_members().map(Peer::Node);
     let [suspecting, late, _] = others;
     script.lose_witness_until_noticed();
@@ -219,8 +219,8 @@ fn member_is_suspected_while_it_serves(dice: &mut Dice) -> Scenario {
 
 /// A node is omitted just before the witness removes its site. The other site is then lost, and
 /// the operator promotes that node.
-fn omitted_copy_is_promoted(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::new(dice, 1, 2);
+fn omitted_copy_is_promoted(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 1, 2);
     let site = script.any_site();
     let [omitted, sibling] = script.shuffled(script.nodes_of(0, site)).map(Peer::Node);
     script.begin(Outage::PairCut(sibling, WITNESS));
@@ -237,11 +237,11 @@ fn omitted_copy_is_promoted(dice: &mut Dice) -> Scenario {
 }
 
 /// With two copies a site, the witness comes and goes among other faults, and one disk is replaced.
-pub(crate) fn witness_outages(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::with_two_copies(dice);
-    let steps = script.dice.within(5..=16);
-    let harm_at = script.dice.within(1..=steps);
-    let snapshot_at = script.dice.within(0..=harm_at - 1);
+pub(crate) fn witness_outages(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::with_two_copies(rng);
+    let steps = script.rng.within(5..=16);
+    let harm_at = script.rng.within(1..=steps);
+    let snapshot_at = script.rng.within(0..=harm_at - 1);
     let mut witness = None;
     for step in 0..steps {
         if step == snapshot_at {
@@ -250,7 +250,7 @@ pub(crate) fn witness_outages(dice: &mut Dice) -> Scenario {
         if step == harm_at {
             script.replace_any_disk();
         }
-        if step == 0 || script.dice.chance(0.25) {
+        if step == 0 || script.rng.chance(0.25) {
             match witness.take() {
                 Some(outage) => script.end(outage),
                 None => witness = Some(script.lose(WITNESS)),
@@ -265,19 +265,19 @@ pub(crate) fn witness_outages(dice: &mut Dice) -> Scenario {
 
 /// Each site loses a different shard, at once or apart. More is lost after that, and the operator
 /// promotes what is left.
-pub(crate) fn crossed_shards(dice: &mut Dice) -> Scenario {
-    if dice.chance(0.1) {
-        return promotion_over_a_running_shard(dice);
+pub(crate) fn crossed_shards(rng: &mut Rng) -> Scenario {
+    if rng.chance(0.1) {
+        return promotion_over_a_running_shard(rng);
     }
-    let copies = dice.one_of(&[1, 1, 1, 2]);
-    let mut script = Writer::new(dice, 2, copies);
+    let copies = rng.one_of(&[1, 1, 1, 2]);
+    let mut script = Writer::new(rng, 2, copies);
     let site = script.any_site();
     script.lose_shard(0, site);
     script.wait_any_time();
     script.lose_shard(1, site.other());
     script.wait(0..=3000);
-    for _ in 0..script.dice.within(1..=6) {
-        match script.dice.within(0..=9) {
+    for _ in 0..script.rng.within(1..=6) {
+        match script.rng.within(0..=9) {
             0..2 => {
                 script.begin(Outage::LinkCut);
                 script.wait(1000..=4000);
@@ -298,8 +298,8 @@ pub(crate) fn crossed_shards(dice: &mut Dice) -> Scenario {
 
 /// The only current copy of a shard reaches nothing but the other shard and its gateway. The
 /// operator promotes the other site, which must stop that copy.
-fn promotion_over_a_running_shard(dice: &mut Dice) -> Scenario {
-    let mut script = Writer::new(dice, 2, 1);
+fn promotion_over_a_running_shard(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 2, 1);
     let site = script.any_site();
     let [running, stale, lost] = [(0, site), (0, site.other()), (1, site)]
         .map(|(shard, site)| Peer::Node(script.nodes_of(shard, site)[0]));
@@ -322,13 +322,13 @@ impl Writer<'_> {
     }
 
     fn shuffled<const N: usize>(&mut self, mut nodes: Vec<NodeId>) -> [NodeId; N] {
-        std::array::from_fn(|_| nodes.swap_remove(self.dice.within(0..=nodes.len() - 1)))
+        std::array::from_fn(|_| nodes.swap_remove(self.rng.within(0..=nodes.len() - 1)))
     }
 
     /// Waits for a few messages, for about a lease, or until everything has settled.
     fn wait_any_time(&mut self) {
-        match self.dice.within(0..=2) {
-            0 => self.now += self.dice.spread(ms(1) / 10..=ms(100)),
+        match self.rng.within(0..=2) {
+            0 => self.now += self.rng.spread(ms(1) / 10..=ms(100)),
             1 => self.wait(600..=1600),
             _ => self.wait(1600..=4000),
         }
@@ -336,13 +336,13 @@ impl Writer<'_> {
 
     /// The more outages there are, the likelier it is that one ends.
     fn begin_or_end_any_outage(&mut self) {
-        if self.dice.within(0..=2) < self.open.len().min(2) {
-            let outage = self.dice.one_of(&self.open);
+        if self.rng.within(0..=2) < self.open.len().min(2) {
+            let outage = self.rng.one_of(&self.open);
             return self.end(outage);
         }
         let (node, other, site) =
             (Peer::Node(self.any_node()), Peer::Node(self.any_node()), self.any_site());
-        match self.dice.within(0..=11) {
+        match self.rng.within(0..=11) {
             0 => _ = self.begin(Outage::LinkCut),
             1 => _ = self.begin(Outage::WitnessCut(site)),
             2 => _ = self.begin(Outage::PairCut(node, WITNESS)),
@@ -350,7 +350,7 @@ impl Writer<'_> {
             5 => {
                 // One site loses power and returns. The other may lose it too, and stay off.
                 let outages = self.cut_power(site);
-                if self.dice.chance(0.6) {
+                if self.rng.chance(0.6) {
                     self.cut_power(site.other());
                 }
                 self.wait_any_time();
@@ -366,8 +366,8 @@ impl Writer<'_> {
     }
 
     fn replace_any_disk(&mut self) {
-        let disk = self.dice.one_of(&[Disk::Old, Disk::Old, Disk::Old, Disk::Empty]);
-        if self.dice.chance(0.3) {
+        let disk = self.rng.one_of(&[Disk::Old, Disk::Old, Disk::Old, Disk::Empty]);
+        if self.rng.chance(0.3) {
             return self.replace_witness_disk(disk);
         }
         let node = self.any_node();
@@ -386,7 +386,7 @@ impl Writer<'_> {
 
     /// The site's nodes of the shard stop. They may lose their disks, and may then start again.
     fn lose_shard(&mut self, shard: u16, site: Site) {
-        let (wiped, restarted) = self.dice.one_of(&[(false, false), (true, false), (true, true)]);
+        let (wiped, restarted) = self.rng.one_of(&[(false, false), (true, false), (true, true)]);
         for node in self.nodes_of(shard, site) {
             let outage = self.stop(Peer::Node(node));
             if wiped {

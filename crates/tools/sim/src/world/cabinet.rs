@@ -102,7 +102,7 @@ impl World {
             return self.schedule_save(witness);
         }
         let cabinet = &mut self.cabinets[usize::from(witness.0)];
-        let last = cabinet.save(self.dice.within(1..=cabinet.unsaved.len()));
+        let last = cabinet.save(self.rng.within(1..=cabinet.unsaved.len()));
         if !self.has_saved_all(witness) {
             self.schedule_save(witness);
         }
@@ -114,7 +114,7 @@ impl World {
 
     pub(super) fn crash_cabinet(&mut self, witness: WitnessId) {
         let cabinet = &mut self.cabinets[usize::from(witness.0)];
-        cabinet.save(self.dice.within(0..=cabinet.unsaved.len()));
+        cabinet.save(self.rng.within(0..=cabinet.unsaved.len()));
         cabinet.unsaved.clear();
     }
 

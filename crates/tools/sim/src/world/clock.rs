@@ -3,7 +3,7 @@
 use twinsite_protocol::time::Instant;
 
 use crate::agenda::Time;
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Clock {
@@ -14,10 +14,10 @@ pub(super) struct Clock {
 
 impl Clock {
     /// Leases fail at the edges of the allowed drift, so most clocks run there.
-    pub(super) fn incarnation(dice: &mut Dice, now: Time) -> Clock {
-        let between = dice.within(990_000..=1_010_000);
-        let rate = dice.one_of(&[990_000, 1_010_000, between]);
-        let reading = if dice.chance(0.3) { 0 } else { dice.within(0..=1u64 << 40) };
+    pub(super) fn incarnation(rng: &mut Rng, now: Time) -> Clock {
+        let between = rng.within(990_000..=1_010_000);
+        let rate = rng.one_of(&[990_000, 1_010_000, between]);
+        let reading = if rng.chance(0.3) { 0 } else { rng.within(0..=1u64 << 40) };
         let from_zero = Clock { offset_us: 0, rate }.read(now).0;
         Clock { offset_us: reading.wrapping_sub(from_zero), rate }
     }

@@ -5,7 +5,7 @@ use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer, VolumeId};
 use twinsite_protocol::log::Index;
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
 use twinsite_protocol::store::{Change, StoreOp};
-use twinsite_protocol::time::{DISK_PATIENCE, Instant};
+use twinsite_protocol::time::{DISK_TIMEOUT, Instant};
 use twinsite_storage::{
     DiskError, FileFault, FileId, FileKind, Geometry, OpenError, Recovered, SimDisk, recover,
 };
@@ -15,7 +15,7 @@ use super::salvage::{Salvage, read};
 use super::{Death, DiskHealth, Happening, Input, JournalWatch, Notice, World};
 use crate::agenda::{Time, ms};
 use crate::coverage::Mark;
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::topology::Name;
 use crate::trace::trace;
 
@@ -43,8 +43,8 @@ pub(crate) struct FileDamage {
 impl Drive {
     /// A tiny journal takes only one part of a long write in each sync. A `roomy` one has batches
     /// of the real size.
-    pub(super) fn new(dice: &mut Dice, roomy: bool) -> Drive {
-        let ring = dice.one_of(&[16, 32, 64, 128]) << 10;
+    pub(super) fn new(rng: &mut Rng, roomy: bool) -> Drive {
+        let ring = rng.one_of(&[16, 32, 64, 128]) << 10;
         let batch_bytes = Geometry::PRODUCTION.batch_bytes;
         let geometry = match roomy {
             true => Geometry { batch_bytes, ..Geometry::TINY }.with_journal_bytes(128 * ring),
@@ -68,19 +68,19 @@ impl World {
         if let Some(damage) = drive.damage_at_start.take().filter(|_| !drive.watch.harmed) {
             self.damage_redundant_file(id, &damage);
         }
-        let (drive, dice) = (&mut self.drives[id.0 as usize], &mut self.dice);
+        let (drive, rng) = (&mut self.drives[id.0 as usize], &mut self.rng);
         drive.disk.set_full(false);
         // An attempt that is cut short may record the damage, and then the next one finds none.
         let mut first_verdict = None;
-        if dice.chance(0.15) {
-            let whole = recover_or_format(&mut drive.disk.clone(), drive.geometry, id, dice.seed());
+        if rng.chance(0.15) {
+            let whole = recover_or_format(&mut drive.disk.clone(), drive.geometry, id, rng.seed());
             first_verdict = Some((whole.last, whole.damaged));
-            drive.disk.fail_after(dice.within(0..=80));
-            drop(recover(&mut drive.disk, drive.geometry, id, dice.seed()));
-            crash(&mut drive.disk, dice.one_of(&[Death::Kill, Death::PowerLoss]), dice);
+            drive.disk.fail_after(rng.within(0..=80));
+            drop(recover(&mut drive.disk, drive.geometry, id, rng.seed()));
+            crash(&mut drive.disk, rng.one_of(&[Death::Kill, Death::PowerLoss]), rng);
         }
-        let Recovered { ledger, last, damaged, journal, store } =
-            recover_or_format(&mut drive.disk, drive.geometry, id, dice.seed());
+        let Recovered { durable_state, last, damaged, journal, store } =
+            recover_or_format(&mut drive.disk, drive.geometry, id, rng.seed());
         let damaged = damaged || first_verdict == Some((last, true));
         let mut before = std::mem::replace(&mut drive.watch, JournalWatch::new(last, self.now));
         // A node that starts empty hides nothing.
@@ -94,7 +94,7 @@ impl World {
             self.coverage.count(Mark::new("disk", "JournalDamaged"));
         }
         let witnesses = self.topology.witnesses().collect();
-        Node::new(NodeOptions { id, witnesses, seed }, ledger, last, now)
+        Node::new(NodeOptions { id, witnesses, seed }, durable_state, last, now)
     }
 
     pub(super) fn submit(&mut self, node: NodeId, output: NodeOutput) {
@@ -145,7 +145,7 @@ impl World {
             drive.disk.fail_next_sync();
         }
         let was_checkpointing = engine.is_checkpointing();
-        let result = engine.step(worker, &mut drive.disk, &mut self.dice);
+        let result = engine.step(worker, &mut drive.disk, &mut self.rng);
         if was_checkpointing && !engine.is_checkpointing() {
             drive.watch.on_checkpoint_finished();
         }
@@ -170,11 +170,10 @@ impl World {
         if self.now > engine.last_record + IDLE {
             engine.journal.seal();
         }
-        if (engine.store.has_chores() || engine.store.unsaved() > 0) && self.dice.chance(0.02) {
+        if (engine.store.has_chores() || engine.store.unsaved() > 0) && self.rng.chance(0.02) {
             engine.journal.want_checkpoint();
         }
-        let hung =
-            engine.busy_since.iter().flatten().any(|since| self.now > *since + DISK_PATIENCE);
+        let hung = engine.busy_since.iter().flatten().any(|since| self.now > *since + DISK_TIMEOUT);
         let stalled = hung || engine.out_of_space.contains(&true);
         if std::mem::replace(&mut engine.stalled, stalled) != stalled {
             engine.replies.push(NodeInput::DiskStalled(stalled));
@@ -185,16 +184,16 @@ impl World {
 
     /// Often the end comes in the middle of a step.
     pub(super) fn crash_drive(&mut self, node: NodeId, death: Death) {
-        let (drive, dice) = (&mut self.drives[node.0 as usize], &mut self.dice);
+        let (drive, rng) = (&mut self.drives[node.0 as usize], &mut self.rng);
         if let Some(mut engine) = drive.engine.take()
-            && let Some(worker) = dice.pick(WORKERS.into_iter().filter(|w| engine.has_work(*w)))
+            && let Some(worker) = rng.pick(WORKERS.into_iter().filter(|w| engine.has_work(*w)))
         {
-            drive.disk.fail_after(dice.within(0..=12));
-            if engine.step(worker, &mut drive.disk, dice).is_err() {
+            drive.disk.fail_after(rng.within(0..=12));
+            if engine.step(worker, &mut drive.disk, rng).is_err() {
                 self.coverage.count(Mark::new("disk", "CrashInsideStep"));
             }
         }
-        crash(&mut drive.disk, death, dice);
+        crash(&mut drive.disk, death, rng);
     }
 
     fn reply(&mut self, node: NodeId) {
@@ -240,7 +239,7 @@ impl World {
     pub(crate) fn copy_disk(&mut self, node: NodeId) -> SimDisk {
         let mut disk = self.drives[node.0 as usize].disk.clone();
         disk.set_full(false);
-        crash(&mut disk, Death::PowerLoss, &mut self.dice);
+        crash(&mut disk, Death::PowerLoss, &mut self.rng);
         disk
     }
 
@@ -263,7 +262,7 @@ impl World {
     }
 
     pub(crate) fn pick_file(&mut self, node: NodeId, kind: FileKind) -> Option<FileId> {
-        self.dice.pick(self.drives[node.0 as usize].disk.names_of(kind))
+        self.rng.pick(self.drives[node.0 as usize].disk.names_of(kind))
     }
 
     pub(crate) fn damage_file(&mut self, node: NodeId, file: FileId, damage: &FileDamage) {
@@ -277,7 +276,7 @@ impl World {
 
     fn damage_redundant_file(&mut self, node: NodeId, damage: &FileDamage) {
         // A marker that is garbled, rather than lost, stops the node until an operator has looked.
-        let marker = !damage.fault.is_in_one_write() && self.dice.chance(0.2);
+        let marker = !damage.fault.is_in_one_write() && self.rng.chance(0.2);
         let kind = if marker { FileKind::Marker } else { FileKind::Checkpoint };
         if let Some(file) = self.pick_file(node, kind) {
             self.inject(node, file, damage);
@@ -292,14 +291,14 @@ impl World {
     ) {
         trace!(self, "fault", "{} {file} is {fault:?}, as of {taken:?}", Name::from(node));
         self.coverage.count(Mark::of("file", fault));
-        self.drives[node.0 as usize].disk.inject(file, *fault, old, |bound| self.dice.below(bound));
+        self.drives[node.0 as usize].disk.inject(file, *fault, old, |bound| self.rng.below(bound));
     }
 
     pub(crate) fn rot(&mut self, node: NodeId, kind: FileKind) {
         self.drives[node.0 as usize].watch.on_rot(kind);
-        let unreadable = kind != FileKind::Journal && self.dice.chance(0.3);
-        let (disk, dice) = (&mut self.drives[node.0 as usize].disk, &mut self.dice);
-        let random = |bound| dice.below(bound);
+        let unreadable = kind != FileKind::Journal && self.rng.chance(0.3);
+        let (disk, rng) = (&mut self.drives[node.0 as usize].disk, &mut self.rng);
+        let random = |bound| rng.below(bound);
         let file = if unreadable { disk.ruin(kind, random) } else { disk.rot(kind, random) };
         trace!(self, "fault", "{} rots in {file:?}, unreadable: {unreadable}", Name::from(node));
     }
@@ -330,9 +329,9 @@ pub(super) fn recover_or_format(
     recovered.expect("recovery failed")
 }
 
-fn crash(disk: &mut SimDisk, death: Death, dice: &mut Dice) {
+fn crash(disk: &mut SimDisk, death: Death, rng: &mut Rng) {
     match death {
         Death::Kill => disk.revive(),
-        Death::PowerLoss => disk.power_loss(|bound| dice.below(bound)),
+        Death::PowerLoss => disk.power_loss(|bound| rng.below(bound)),
     }
 }

@@ -7,7 +7,7 @@ use twinsite_protocol::store::{Asker, QueryId, StoreOp};
 use twinsite_storage::{Batch, Checkpoint, DiskError, Journal, Reading, SimDisk, Store};
 
 use crate::agenda::Time;
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Worker {
@@ -70,11 +70,11 @@ impl Engine {
         &mut self,
         worker: Worker,
         disk: &mut SimDisk,
-        dice: &mut Dice,
+        rng: &mut Rng,
     ) -> Result<(), DiskError> {
         match worker {
             Worker::Journal => self.write_journal(disk),
-            Worker::Reader => (0..dice.within(1..=8)).try_for_each(|_| self.answer(disk, dice)),
+            Worker::Reader => (0..rng.within(1..=8)).try_for_each(|_| self.answer(disk, rng)),
             Worker::Checkpoint => self.save_checkpoint(disk),
         }
     }
@@ -108,10 +108,10 @@ impl Engine {
     }
 
     /// Answers any host's query, or the node's oldest.
-    fn answer(&mut self, disk: &mut SimDisk, dice: &mut Dice) -> Result<(), DiskError> {
+    fn answer(&mut self, disk: &mut SimDisk, rng: &mut Rng) -> Result<(), DiskError> {
         let oldest = self.readings.iter().position(|(.., asker)| *asker == Asker::Node);
         let due = |at: &usize| self.readings[*at].2 == Asker::Host || Some(*at) == oldest;
-        let at = dice.pick((0..self.readings.len()).filter(due));
+        let at = rng.pick((0..self.readings.len()).filter(due));
         if let Some((id, reading, _)) = at.and_then(|at| self.readings.remove(at)) {
             self.replies.push(NodeInput::Answer(id, reading.answer(disk)?));
         }

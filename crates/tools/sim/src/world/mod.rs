@@ -20,7 +20,7 @@ use twinsite_protocol::config::Config;
 use twinsite_protocol::gateway::{Failure, Outcome, Tag};
 use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer, WitnessId};
 use twinsite_protocol::message::Lane;
-use twinsite_protocol::status::{Arbitration, CopyStatus, GroupStatus};
+use twinsite_protocol::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::time::WallTime;
 use twinsite_protocol::witness::PromotionRefused;
 
@@ -34,18 +34,18 @@ pub(crate) use self::salvage::Salvage;
 pub(crate) use self::wire::Medium;
 use crate::agenda::{Agenda, Time, ms, us};
 use crate::coverage::{Coverage, Mark};
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::topology::Topology;
 use crate::trace::Trace;
 
 pub(crate) struct World {
     pub(crate) now: Time,
-    pub(crate) dice: Dice,
+    pub(crate) rng: Rng,
     pub(crate) topology: Topology,
     pub(crate) notices: VecDeque<Notice>,
     pub(crate) coverage: Coverage,
     pub(crate) trace: Trace,
-    pub(crate) trace_beats: bool,
+    pub(crate) trace_heartbeats: bool,
     /// What the witnesses' wall clocks showed when the run began, had they always been as now.
     pub(crate) wall_origin: WallTime,
     agenda: Agenda<Happening>,
@@ -75,7 +75,7 @@ pub(crate) enum Notice {
     Did(Peer, Mark),
     /// A witness or a member sent an announcement with this grant in it.
     Granted(GroupId, Config),
-    Copies(NodeId, Vec<CopyStatus>),
+    Copies(NodeId, Vec<ReplicaStatus>),
     /// A node's store has made a staged layer part of its image.
     Admitted(NodeId, GroupId),
     Groups(WitnessId, Vec<GroupStatus>),
@@ -121,7 +121,7 @@ impl World {
         topology: Topology,
         medium: Medium,
         roomy: bool,
-        mut dice: Dice,
+        mut rng: Rng,
         trace: Trace,
     ) -> World {
         World {
@@ -130,15 +130,15 @@ impl World {
             notices: VecDeque::new(),
             coverage: Coverage::default(),
             trace,
-            trace_beats: false,
+            trace_heartbeats: false,
             wall_origin: WallTime(1 << 40),
             agenda: Agenda::default(),
             network: network::Network::new(topology, medium),
             processes: topology.peers().map(|_| Default::default()).collect(),
             disk_health: topology.peers().map(|_| DiskHealth::Good).collect(),
-            drives: topology.nodes().map(|_| drive::Drive::new(&mut dice, roomy)).collect(),
+            drives: topology.nodes().map(|_| drive::Drive::new(&mut rng, roomy)).collect(),
             cabinets: topology.witnesses().map(|_| Default::default()).collect(),
-            dice,
+            rng,
         }
     }
 
@@ -182,9 +182,9 @@ impl World {
     /// How long the next disk operation takes, or how long until a stuck one is looked at again.
     fn disk_latency(&mut self, peer: Peer) -> Duration {
         match self.disk_health(peer) {
-            DiskHealth::Good if self.dice.chance(0.03) => self.dice.spread(ms(1)..=ms(20)),
-            DiskHealth::Good => self.dice.spread(us(50)..=ms(2)),
-            DiskHealth::Slow(most) => self.dice.within(most / 4..=most),
+            DiskHealth::Good if self.rng.chance(0.03) => self.rng.spread(ms(1)..=ms(20)),
+            DiskHealth::Good => self.rng.spread(us(50)..=ms(2)),
+            DiskHealth::Slow(most) => self.rng.within(most / 4..=most),
             DiskHealth::Hung | DiskHealth::Full => ms(100),
         }
     }

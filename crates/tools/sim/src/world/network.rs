@@ -16,7 +16,7 @@ use crate::agenda::{Time, ms, us};
 use crate::topology::{Name, Topology, site_of};
 use crate::trace::trace;
 
-const LANES: [Lane; 2] = [Lane::Beat, Lane::Data];
+const LANES: [Lane; 2] = [Lane::Heartbeat, Lane::Data];
 
 /// One direction between two processes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -135,14 +135,14 @@ impl World {
             let pipe = &mut self.network.path(route).lanes[lane as usize];
             if !pipe.moving && !pipe.packets.is_empty() {
                 pipe.moving = true;
-                let retransmission = self.dice.spread(us(100)..=ms(200));
+                let retransmission = self.rng.spread(us(100)..=ms(200));
                 self.after(retransmission, Happening::Arrival(route, lane));
             }
         }
     }
 
     pub(crate) fn is_cut(&self, route: Route) -> bool {
-        self.network.paths[self.network.index(route)].blocks(Lane::Beat)
+        self.network.paths[self.network.index(route)].blocks(Lane::Heartbeat)
     }
 
     /// When the newest message that has come this way was sent.
@@ -162,7 +162,7 @@ impl World {
     /// Breaks the connection at the end that `route` starts from.
     pub(crate) fn reset(&mut self, route: Route) {
         if self.network.path(route).connection.is_some() {
-            let tell = self.dice.chance(0.8);
+            let tell = self.rng.chance(0.8);
             self.hang_up(route, tell);
             self.deliver(route.from, Event::Disconnected(route.to));
         }
@@ -192,14 +192,14 @@ impl World {
         let path = self.network.path(route);
         let Some(connection) = path.connection.take() else { return };
         for pipe in &mut path.lanes {
-            pipe.packets.truncate(self.dice.within(0..=2 * pipe.packets.len()));
+            pipe.packets.truncate(self.rng.within(0..=2 * pipe.packets.len()));
         }
         trace!(self, "net", "{} closes {}", Name(route.from), Name(route.to));
         if tell {
-            let lane = self.dice.one_of(&LANES);
+            let lane = self.rng.one_of(&LANES);
             self.transmit(route, lane, connection, None);
         }
-        let pause = self.dice.spread(ms(2)..=ms(100));
+        let pause = self.rng.spread(ms(2)..=ms(100));
         self.dial_after(route, pause);
     }
 
@@ -238,7 +238,7 @@ impl World {
             self.is_awake(way.from) && !path.blocks(Lane::Data)
         };
         if !ways.iter().all(open) {
-            let pause = self.dice.within(ms(50)..=ms(200));
+            let pause = self.rng.within(ms(50)..=ms(200));
             return self.dial_after(route, pause);
         }
         self.network.connections += 1;
@@ -271,9 +271,9 @@ impl World {
             (from, to) if from == to => 50,
             _ => 750,
         };
-        let hiccup = if self.dice.chance(0.02) { 15_000 } else { 0 };
+        let hiccup = if self.rng.chance(0.02) { 15_000 } else { 0 };
         let lag = self.network.path(route).lag().map_or(0, |lag| lag.as_micros() as u64);
-        us(self.dice.within(base..=base * 3 / 2 + hiccup + lag))
+        us(self.rng.within(base..=base * 3 / 2 + hiccup + lag))
     }
 
     pub(super) fn arrive(&mut self, route: Route, lane: Lane) {
@@ -300,8 +300,14 @@ impl World {
                 *delivered = packet.sent.max(*delivered);
                 if lane == Lane::Data {
                     trace!(self, "recv", "{}>{} {message:?}", Name(route.from), Name(route.to));
-                } else if self.trace_beats {
-                    trace!(self, "beat", "{}>{} {message:?}", Name(route.from), Name(route.to));
+                } else if self.trace_heartbeats {
+                    trace!(
+                        self,
+                        "heartbeat",
+                        "{}>{} {message:?}",
+                        Name(route.from),
+                        Name(route.to)
+                    );
                 }
                 self.deliver(route.to, Event::Message(route.from, message));
             }

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use twinsite_protocol::gateway::{Gateway, GatewayOutput};
 use twinsite_protocol::ids::{NodeId, Peer};
-use twinsite_protocol::message::{Lane, Message, Note};
-use twinsite_protocol::status::CopyStatus;
+use twinsite_protocol::message::{GroupMessage, Lane, Message};
+use twinsite_protocol::status::ReplicaStatus;
 use twinsite_protocol::time::{TICK, WallTime};
 use twinsite_protocol::witness::WitnessInput;
 use twinsite_protocol::{Effect, Event};
@@ -18,7 +18,7 @@ use crate::coverage::Mark;
 use crate::topology::{Name, site_of_gateway};
 use crate::trace::trace;
 
-/// A process that does nothing but beat is still asked for its status this often.
+/// A process that does nothing but heartbeat is still asked for its status this often.
 const TICKS_PER_STATUS: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,7 +55,7 @@ enum Pause {
 #[derive(Clone, Copy, Default)]
 struct Batch {
     events: u32,
-    /// Whether there was more than ticks and beats.
+    /// Whether there was more than ticks and heartbeats.
     eventful: bool,
     last_sender: Option<NodeId>,
 }
@@ -78,7 +78,7 @@ impl World {
     }
 
     /// What a node would say of its copies at this very moment, even if it is paused.
-    pub(crate) fn copies(&self, node: NodeId) -> Vec<CopyStatus> {
+    pub(crate) fn copies(&self, node: NodeId) -> Vec<ReplicaStatus> {
         let process = &self.processes[self.topology.index(Peer::Node(node))];
         match &process.program {
             Some(Program::Node(node)) => node.status(process.clock.read(self.now)),
@@ -86,9 +86,9 @@ impl World {
         }
     }
 
-    pub(crate) fn has_departed(&self, node: NodeId) -> bool {
+    pub(crate) fn has_handed_over(&self, node: NodeId) -> bool {
         let process = &self.processes[self.topology.index(Peer::Node(node))];
-        matches!(&process.program, Some(Program::Node(node)) if node.has_departed())
+        matches!(&process.program, Some(Program::Node(node)) if node.has_handed_over())
     }
 
     pub(crate) fn start(&mut self, peer: Peer) {
@@ -100,8 +100,8 @@ impl World {
         {
             return self.notices.push_back(Notice::Aborted(node));
         }
-        let clock = Clock::incarnation(&mut self.dice, self.now);
-        let (seed, now) = (self.dice.seed(), clock.read(self.now));
+        let clock = Clock::incarnation(&mut self.rng, self.now);
+        let (seed, now) = (self.rng.seed(), clock.read(self.now));
         trace!(self, "process", "{} starts at {now:?}", Name(peer));
         let program = match peer {
             Peer::Node(id) => Program::Node(Box::new(self.boot_node(id, seed, now))),
@@ -157,7 +157,7 @@ impl World {
 
     pub(super) fn tick(&mut self, peer: Peer) {
         let run = self.process(peer).run;
-        let lateness = us(self.dice.within(0..=2000));
+        let lateness = us(self.rng.within(0..=2000));
         self.after(TICK + lateness, Happening::Tick(peer, run));
         if !self.is_awake(peer) {
             return;
@@ -193,10 +193,10 @@ impl World {
         process.batch.add(&event);
         program.handle(process.clock.read(self.now), event);
         let (run, first) = (process.run, process.batch.events == 1);
-        if self.dice.chance(0.85) {
+        if self.rng.chance(0.85) {
             self.poll(peer);
         } else if first {
-            let delay = self.dice.spread(us(5)..=ms(1));
+            let delay = self.rng.spread(us(5)..=ms(1));
             self.after(delay, Happening::Poll(peer, run));
         }
     }
@@ -237,7 +237,7 @@ impl World {
                     trace!(self, "send", "{}>{} {message:?}", Name(from), Name(to));
                     self.notices.push_back(Notice::Did(from, Mark::of("message", &message)));
                 }
-                if let Message::Note(group, Note::Announcement(announcement)) = &message
+                if let Message::Group(group, GroupMessage::Announcement(announcement)) = &message
                     && let Some(grant) = &announcement.proposal
                 {
                     self.notices.push_back(Notice::Granted(*group, grant.clone()));
@@ -274,7 +274,7 @@ impl Batch {
 }
 
 fn is_eventful(effect: &Effect<Output>) -> bool {
-    !matches!(effect, Effect::Send(_, message) if message.lane() == Lane::Beat)
+    !matches!(effect, Effect::Send(_, message) if message.lane() == Lane::Heartbeat)
 }
 
 fn concerns(event: &Event<Input>, peer: Peer) -> bool {

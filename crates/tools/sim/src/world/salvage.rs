@@ -28,34 +28,34 @@ impl Salvage {
     }
 
     pub(super) fn log_end(&self, group: GroupId) -> Option<Index> {
-        self.recovered.ledger.log_end(group)
+        self.recovered.durable_state.log_end(group)
     }
 
     pub(crate) fn may_be_omitted(&self, group: GroupId) -> bool {
-        self.recovered.ledger.may_be_omitted(group)
+        self.recovered.durable_state.may_be_omitted(group)
     }
 
     /// The fences that a copy would put into its log.
     pub(crate) fn wanted_fences(&self, group: GroupId, volume: VolumeId) -> FencePolicy {
-        self.recovered.ledger.wanted_fences(group, volume).cloned().unwrap_or_default()
+        self.recovered.durable_state.wanted_fences(group, volume).cloned().unwrap_or_default()
     }
 
     /// The groups of which a node would find volumes on the disk.
     pub(crate) fn into_groups(self) -> Vec<GroupId> {
-        let Recovered { ledger, last, .. } = self.recovered;
+        let Recovered { durable_state, last, .. } = self.recovered;
         let (id, now) = (self.node, Instant(0));
         let options = NodeOptions { id, witnesses: Vec::new(), seed: 0 };
-        let copies = Node::new(options, ledger, last, now).status(now);
+        let copies = Node::new(options, durable_state, last, now).status(now);
         copies.iter().filter(|copy| !copy.volumes.is_empty()).map(|copy| copy.group).collect()
     }
 
     pub(crate) fn volumes(&self, group: GroupId) -> Vec<VolumeId> {
-        self.recovered.ledger.volumes(group)
+        self.recovered.durable_state.volumes(group)
     }
 
     /// Makes the store hold a copy's whole image, by applying its unsettled log.
     pub(crate) fn settle(&mut self, group: GroupId) {
-        for change in self.recovered.ledger.unsettled(group) {
+        for change in self.recovered.durable_state.unapplied(group) {
             self.recovered.store.apply(change);
         }
     }

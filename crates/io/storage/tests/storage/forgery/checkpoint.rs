@@ -57,12 +57,12 @@ fn genuine() -> SimDisk {
 }
 
 fn change_and_save(
-    Recovered { journal, store, ledger, last, .. }: &mut Recovered,
+    Recovered { journal, store, durable_state, last, .. }: &mut Recovered,
     disk: &mut SimDisk,
     changes: impl IntoIterator<Item = Change>,
 ) {
     changes.into_iter().for_each(|change| store.apply(change));
-    let state = postcard::to_stdvec(&ledger).unwrap().into();
+    let state = postcard::to_stdvec(&durable_state).unwrap().into();
     let mut checkpoint = Checkpoint::begin(journal, store, *last, state);
     checkpoint.save(disk).unwrap();
     checkpoint.finish(journal, store, disk).unwrap();

@@ -34,9 +34,9 @@ pub(crate) fn recover_from(input: &[u8]) -> Result<(), OpenError> {
     let salt = begin_run(&mut disk);
     forge(&mut disk, salt, input);
     let first = recover(&mut disk)?;
-    assert_eq!(first.ledger.0, first.last.0);
+    assert_eq!(first.durable_state.0, first.last.0);
     let second = recover(&mut disk).expect("it has recovered once");
-    assert_eq!((second.ledger.0, second.last), (first.ledger.0, first.last));
+    assert_eq!((second.durable_state.0, second.last), (first.durable_state.0, first.last));
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use super::candidates::{Candidate, shards_without};
 use super::{Proposer, StepContext};
 use crate::config::{ConfigInner, Timeline};
 use crate::ids::{NodeId, ShardIndex, Site};
-use crate::layout::Seat;
+use crate::layout::Placement;
 use crate::membership::Fitness;
 use crate::status::{OlderImage, Rule};
 
@@ -45,26 +45,29 @@ impl Proposer {
         context: &StepContext,
     ) -> Result<(), PromotionRefused> {
         let base = self.active_config.as_ref().ok_or(PromotionRefused::UnknownGroup)?;
-        let fitness = |seat: Seat| self.live(seat.node).map(|report| report.fitness);
+        let fitness = |placement: Placement| self.live(placement.node).map(|report| report.fitness);
         let is_omitted = |node| {
-            let mut reports = base.members.iter().filter_map(|seat| self.live(seat.node));
+            let mut reports = base.members.iter().filter_map(|placement| self.live(placement.node));
             reports.any(|report| report.omissions.omitted.contains(&node))
         };
-        let trusted =
-            |seat: Seat| fitness(seat) == Some(Fitness::Trusted) && !is_omitted(seat.node);
-        let current = |seat| trusted(seat) || fitness(seat) == Some(Fitness::Unvouched);
+        let trusted = |placement: Placement| {
+            fitness(placement) == Some(Fitness::Trusted) && !is_omitted(placement.node)
+        };
+        let current =
+            |placement| trusted(placement) || fitness(placement) == Some(Fitness::Unvouched);
 
-        // A site that is whole still waits for a member whose last run never promised to this term.
+        // A site that is whole still waits for a member whose last run never promised this term.
         let can_go_on = |site| {
-            let at_site = base.members.iter().copied().filter(|seat| seat.site == site);
-            let winners: Vec<_> = at_site.filter(|seat| trusted(*seat)).collect();
+            let at_site = base.members.iter().copied().filter(|placement| placement.site == site);
+            let winners: Vec<_> = at_site.filter(|placement| trusted(*placement)).collect();
             // Any other member that is present makes up the quorum, even if it is then removed.
             base.is_current_in(&winners, |node| self.live(node))
                 && base.could_go_on_with(|node| self.present(node).is_some())
                 && self.promises_cover(&winners, |_| true)
         };
-        let serves_crossed = |seat: Seat| {
-            trusted(seat) && self.present(seat.node).is_some_and(|it| it.reaches_other_site)
+        let serves_crossed = |placement: Placement| {
+            trusted(placement)
+                && self.present(placement.node).is_some_and(|it| it.reaches_other_site)
         };
         let crossed: Vec<_> =
             base.members.iter().copied().filter(|it| serves_crossed(*it)).collect();
@@ -72,8 +75,10 @@ impl Proposer {
             && (Site::BOTH.into_iter().any(can_go_on)
                 || base.is_current_in(&crossed, |node| self.live(node)));
         let wrong_site = !base.has_site(site) && base.is_covered_by(&base.members, current);
-        if let Some(seat) = base.members.iter().find(|s| current(**s) && (needless || wrong_site)) {
-            return Err(PromotionRefused::CurrentCopyReachable(seat.node));
+        if let Some(placement) =
+            base.members.iter().find(|s| current(**s) && (needless || wrong_site))
+        {
+            return Err(PromotionRefused::CurrentCopyReachable(placement.node));
         }
 
         let candidates = self.candidates(base, site, context.watermarks);
@@ -91,14 +96,15 @@ impl Proposer {
         }
 
         let mut promoted =
-            base.keeping(candidates.iter().map(|it| it.seat).chain(empty.clone()).collect());
-        promoted.started_empty = empty.iter().map(|seat| seat.node).collect();
+            base.keeping(candidates.iter().map(|it| it.placement).chain(empty.clone()).collect());
+        promoted.started_empty = empty.iter().map(|placement| placement.node).collect();
         self.note_removed_replicas(&mut promoted, context);
         let ConfigInner { absent, removed_replicas, .. } = &mut *promoted;
-        for (seat, removed_replica) in absent.iter().zip(removed_replicas) {
+        for (placement, removed_replica) in absent.iter().zip(removed_replicas) {
             let mut older = candidates.iter().filter(|candidate| candidate.as_older().is_some());
             removed_replica.passed_over |= older.any(|candidate| {
-                candidate.seat.shard == seat.shard && candidate.may_be_behind(removed_replica)
+                candidate.placement.shard == placement.shard
+                    && candidate.may_be_behind(removed_replica)
             });
         }
         // However the site left, its hosts may have seen writes that its images lack.

@@ -4,12 +4,12 @@ use crate::ids::{Incarnation, ShardIndex, WitnessId};
 use crate::log::Index;
 use crate::membership::{Acceptor, AcceptorStep, HealthCheck, Image, Report, Timeout};
 use crate::status::ImageAge;
-use crate::tables::Few;
+use crate::tables::SmallVec;
 use crate::time::WallTime;
 
-fn seat(node: u32) -> Seat {
+fn placement(node: u32) -> Placement {
     let site = if node == 0 { Site::B } else { Site::A };
-    Seat { shard: ShardIndex(0), site, node: NodeId(node) }
+    Placement { shard: ShardIndex(0), site, node: NodeId(node) }
 }
 
 fn log_point(index: u64) -> LogPoint {
@@ -32,17 +32,17 @@ fn base() -> Config {
     Config::from(ConfigInner {
         id: ConfigId { term: Term { counter: 1, ..Term::default() }, ..ConfigId::default() },
         prefer: Site::B,
-        members: Few::from_slice(&[seat(0)]),
-        absent: Few::from_slice(&[seat(1), seat(2)]),
+        members: SmallVec::from_slice(&[placement(0)]),
+        absent: SmallVec::from_slice(&[placement(1), placement(2)]),
         removed_replicas: [1, 2].map(|node| removed_replica(node, 20)).into_iter().collect(),
-        fallback: Few::from_slice(&[NodeId(1), NodeId(2)]),
-        admissions: Few::new(),
+        fallback: SmallVec::from_slice(&[NodeId(1), NodeId(2)]),
+        admissions: SmallVec::new(),
         leader_seed: 0,
         losses: [1, 0],
         last_unclean_exit: [0; 2],
-        exposed: Few::new(),
-        started_empty: Few::new(),
-        restarts: Few::new(),
+        exposed: SmallVec::new(),
+        started_empty: SmallVec::new(),
+        restarts: SmallVec::new(),
     })
 }
 
@@ -63,7 +63,7 @@ fn context(witness: u8, nonce: u32) -> StepContext<'static> {
 
 fn report(copy: &Acceptor, index: u64) -> Report {
     Report {
-        seat: seat(copy.node.0),
+        placement: placement(copy.node.0),
         incarnation: Incarnation(1),
         promised: copy.promised,
         omissions: Default::default(),
@@ -74,13 +74,13 @@ fn report(copy: &Acceptor, index: u64) -> Report {
         log_point: log_point(index),
         sealed: None,
         answered: HealthCheck(0),
-        suspects: Few::new(),
+        suspects: SmallVec::new(),
         has_sole_witness: true,
         reaches_other_site: false,
-        met: Few::new(),
+        met: SmallVec::new(),
         joiners: Vec::new(),
         backlog: None,
-        departing: false,
+        shutting_down: false,
         clean_exit: false,
         target: None,
     }
@@ -135,12 +135,15 @@ fn the_newest_image_is_taken_and_an_older_one_only_by_consent() {
         for (node, end) in (1..).zip(ends).filter_map(|(node, end)| Some((node, end?))) {
             proposer.hear(NodeId(node), report(&left_behind(node), end));
         }
-        let older = Vec::from_iter(older.map(|left| OlderImage { seat: seat(candidate), left }));
+        let older =
+            Vec::from_iter(older.map(|left| OlderImage { placement: placement(candidate), left }));
         let [at_a, _] = proposer.promoted_images(context.watermarks);
         let foreseen = at_a.iter().filter_map(|image| match image.age {
             ImageAge::Current | ImageAge::LeftWithSite(_) => None,
-            ImageAge::LeftEarlier(at) => Some(OlderImage { seat: image.seat, left: Some(at) }),
-            ImageAge::Unknown => Some(OlderImage { seat: image.seat, left: None }),
+            ImageAge::LeftEarlier(at) => {
+                Some(OlderImage { placement: image.placement, left: Some(at) })
+            }
+            ImageAge::Unknown => Some(OlderImage { placement: image.placement, left: None }),
         });
         assert_eq!(Vec::from_iter(foreseen), older, "{ends:?}");
 
@@ -157,7 +160,7 @@ fn the_newest_image_is_taken_and_an_older_one_only_by_consent() {
         proposer.promote(order(!older.is_empty()), &context).unwrap();
         let proposal =
             proposer.announcement(NodeId(candidate), context.connected).unwrap().proposal.unwrap();
-        assert_eq!(proposal.members[..], [seat(candidate)], "{ends:?}");
+        assert_eq!(proposal.members[..], [placement(candidate)], "{ends:?}");
         assert_eq!(
             proposal.removed_replica(NodeId(3 - candidate)).unwrap().passed_over,
             passed_over,
@@ -186,25 +189,27 @@ fn a_report_from_before_a_copy_joined_does_not_show_that_its_image_is_gone() {
 
 /// Nodes 1 and 2 are at site a, and nodes 0 and 3 at site b.
 fn four_members() -> Config {
-    let seats = [seat(1), seat(2), seat(0), Seat { node: NodeId(3), ..seat(0) }];
+    let placements =
+        [placement(1), placement(2), placement(0), Placement { node: NodeId(3), ..placement(0) }];
     let mut config = base();
-    config.members = Few::from_slice(&seats);
+    config.members = SmallVec::from_slice(&placements);
     (config.absent, config.removed_replicas, config.fallback) = Default::default();
     config
 }
 
 fn member_report(node: u32, fitness: Fitness, omitted: &[NodeId]) -> Report {
     let config = four_members();
-    let seat = config.seats().find(|seat| seat.node == NodeId(node)).unwrap();
-    let mut report = Report { seat, fitness, ..report(&Acceptor::founder(seat.node, config), 20) };
+    let placement = config.placements().find(|placement| placement.node == NodeId(node)).unwrap();
+    let mut report =
+        Report { placement, fitness, ..report(&Acceptor::founder(placement.node, config), 20) };
     report.omissions.may_be_omitted = true;
-    report.omissions.omitted = Few::from_slice(omitted);
+    report.omissions.omitted = SmallVec::from_slice(omitted);
     report
 }
 
 fn images_at_a(proposer: &Proposer) -> Vec<(u32, ImageAge)> {
     let [at_a, _] = proposer.promoted_images(&|_| None);
-    at_a.iter().map(|image| (image.seat.node.0, image.age)).collect()
+    at_a.iter().map(|image| (image.placement.node.0, image.age)).collect()
 }
 
 #[test]

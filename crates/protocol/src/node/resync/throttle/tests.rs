@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use super::*;
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::time::TICK;
 
 const BASE: Duration = Duration::from_micros(1500);
@@ -50,7 +50,7 @@ struct Link {
     /// When each of the last window of live writes is answered.
     answers: VecDeque<Duration>,
     events: BinaryHeap<Reverse<(Duration, Event)>>,
-    dice: Dice,
+    rng: Rng,
 }
 
 struct Outcome {
@@ -84,12 +84,12 @@ impl Link {
             free_at: Duration::ZERO,
             answers: VecDeque::new(),
             events: events.map(|event| Reverse((Duration::ZERO, event))).collect(),
-            dice: Dice::new(1),
+            rng: Rng::new(1),
         }
     }
 
     fn exponential(&mut self, mean: Duration) -> Duration {
-        mean.mul_f64(-((f64::from(self.dice.narrow()) + 1.0) / 2f64.powi(32)).ln())
+        mean.mul_f64(-((f64::from(self.rng.narrow()) + 1.0) / 2f64.powi(32)).ln())
     }
 
     fn time_for(&self, bytes: u64) -> Duration {
@@ -113,7 +113,7 @@ impl Link {
         let room_at = (self.answers.len() > window).then(|| self.answers.pop_front()).flatten();
         self.events
             .push(Reverse(((self.now + gap).max(room_at.unwrap_or_default()), Event::Write)));
-        if let Some(node) = (self.dice.narrow() as usize).checked_rem(self.nodes.len()) {
+        if let Some(node) = (self.rng.narrow() as usize).checked_rem(self.nodes.len()) {
             self.send(node, WRITE_BYTES);
         }
         took
@@ -170,7 +170,7 @@ impl Link {
         }
     }
 
-    fn settle_and_run(&mut self) -> Outcome {
+    fn apply_and_run(&mut self) -> Outcome {
         self.run(1.5);
         self.run(2.0)
     }
@@ -178,8 +178,8 @@ impl Link {
 
 /// The share of the spare link that resync takes, and what that multiplies the live p99 by.
 fn measure(gigabits: f64, live: f64, nodes: usize) -> (f64, f64) {
-    let running = Link::new(gigabits, live, nodes).settle_and_run();
-    let paused = (live > 0.0).then(|| Link::new(gigabits, live, 0).settle_and_run());
+    let running = Link::new(gigabits, live, nodes).apply_and_run();
+    let paused = (live > 0.0).then(|| Link::new(gigabits, live, 0).apply_and_run());
     let ratio = paused.map_or(1.0, |paused| running.live_p99.div_duration_f64(paused.live_p99));
     let share = running.share_of_spare;
     println!("{gigabits} Gb/s, {nodes} nodes, live {live}: {share:.2} of spare, p99 x{ratio:.2}");
@@ -242,13 +242,13 @@ fn a_best_time_that_never_comes_again_does_not_starve_it() {
 
 #[test]
 fn no_node_is_crowded_out() {
-    assert!(Link::new(10.0, 0.5, 3).settle_and_run().fairness >= 0.5);
+    assert!(Link::new(10.0, 0.5, 3).apply_and_run().fairness >= 0.5);
 }
 
 #[test]
 fn the_queue_of_an_overload_is_not_kept_up_after_it() {
     let mut link = Link::new(1.0, 0.82, 3);
-    let before = link.settle_and_run().live_p99;
+    let before = link.apply_and_run().live_p99;
     link.live = 1.25;
     assert!(link.run(10.0).live_p99 > LIVE_WINDOW);
     link.live = 0.82;
@@ -260,7 +260,7 @@ fn the_queue_of_an_overload_is_not_kept_up_after_it() {
 #[test]
 fn gives_way_when_live_writes_grow_and_comes_back() {
     let mut link = Link::new(10.0, 0.1, 3);
-    let calm = link.settle_and_run().live_p99;
+    let calm = link.apply_and_run().live_p99;
     link.live = 0.82;
     link.run(0.05);
     assert!(link.run(1.0).live_p99 < calm * 5 / 4);
@@ -273,7 +273,7 @@ fn gives_way_when_live_writes_grow_and_comes_back() {
 fn busy_hosts_are_not_taken_for_a_full_link() {
     let mut link = Link::new(1.0, 0.0, 3);
     link.noise = BASE / 2;
-    let share = link.settle_and_run().share_of_spare;
+    let share = link.apply_and_run().share_of_spare;
     println!("1 Gb/s, 3 busy nodes: {share:.2} of the link");
     assert!(share >= 0.8);
 }
@@ -281,7 +281,7 @@ fn busy_hosts_are_not_taken_for_a_full_link() {
 #[test]
 fn recovers_from_a_longer_route() {
     let mut link = Link::new(1.0, 0.0, 1);
-    link.settle_and_run();
+    link.apply_and_run();
     link.base *= 4;
     assert!(link.run(2.0).share_of_spare < 0.1);
     link.run(5.0);
@@ -292,7 +292,7 @@ fn recovers_from_a_longer_route() {
 fn a_resync_that_writes_wait_for_gets_through_a_long_queue() {
     let mut link = Link::new(1.0, 0.0, 1);
     link.urgency = Urgency::Pressing;
-    link.settle_and_run();
+    link.apply_and_run();
     link.base *= 30;
     link.run(0.5);
     assert!(link.run(2.0).bytes_per_second >= 0.9 * PRESSING_RATE);
@@ -301,7 +301,7 @@ fn a_resync_that_writes_wait_for_gets_through_a_long_queue() {
 #[test]
 fn one_late_wake_up_is_not_taken_for_a_queue() {
     let mut link = Link::new(10.0, 0.0, 1);
-    link.settle_and_run();
+    link.apply_and_run();
     let (throttle, mut now) = (&mut link.nodes[0].0, Instant(0) + link.now);
     let window = throttle.window;
     (throttle.round, throttle.sent) = (Round { began: now, ..Round::default() }, VecDeque::new());

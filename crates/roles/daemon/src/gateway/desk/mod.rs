@@ -19,7 +19,7 @@ use twinsite_protocol::gateway::{
     Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
 };
 use twinsite_protocol::ids::{GroupId, VolumeId};
-use twinsite_protocol::layout::Seat;
+use twinsite_protocol::layout::Placement;
 use twinsite_protocol::message::Message;
 use twinsite_protocol::time::Instant;
 use twinsite_vigil::Vigil;
@@ -40,7 +40,7 @@ pub(super) struct Desk {
     admission: Admission,
     open: RefCell<HashMap<VolumeId, Weak<OpenVolume>>>,
     /// What the machine has been told. It hears only of groups that hosts have used.
-    seats: RefCell<HashMap<GroupId, Seating>>,
+    placements: RefCell<HashMap<GroupId, Seating>>,
     turnstile: Turnstile,
     running: RefCell<HashMap<Tag, Running>>,
     queue: Rc<InputQueue>,
@@ -51,8 +51,8 @@ pub(super) struct Desk {
     waking: watch::Sender<bool>,
 }
 
-/// With the revision that the seats are from.
-type Seating = (u64, Vec<Seat>);
+/// With the revision that the placements are from.
+type Seating = (u64, Vec<Placement>);
 
 /// A request that the machine has. Only the machine knows when a write can no longer land, so
 /// nothing but its answer ends one.
@@ -71,12 +71,12 @@ impl Desk {
         monitor: Monitor,
         vigil: Vigil,
     ) -> Desk {
-        let (open, seats, turnstile, running, queue) = Default::default();
+        let (open, placements, turnstile, running, queue) = Default::default();
         Desk {
             volumes,
             admission,
             open,
-            seats,
+            placements,
             turnstile,
             running,
             queue,
@@ -92,7 +92,7 @@ impl Desk {
         let mut volumes = self.volumes.clone();
         while volumes.changed().await {
             let directory = volumes.current();
-            let mut idle = HashSet::from_iter(self.seats.borrow().keys().copied());
+            let mut idle = HashSet::from_iter(self.placements.borrow().keys().copied());
             self.open.borrow_mut().retain(|_, volume| {
                 let Some(volume) = volume.upgrade() else { return false };
                 idle.remove(&volume.address.group);
@@ -114,17 +114,17 @@ impl Desk {
             && let Some(listing) = listings.next()
         {
             if idle.remove(&listing.address.group) {
-                self.seat(listing);
+                self.placement(listing);
             }
         }
         for emptied in idle {
-            self.seats.borrow_mut().remove(&emptied);
-            self.queue.push(GatewayInput::Seats(emptied, Vec::new()));
+            self.placements.borrow_mut().remove(&emptied);
+            self.queue.push(GatewayInput::Placements(emptied, Vec::new()));
         }
     }
 
     fn follow_listing(&self, volume: &OpenVolume, listing: &Listing) {
-        self.seat(listing);
+        self.placement(listing);
         for visit in volume.visits() {
             visit.detached.set(!self.admission.allows(listing, visit.host.as_deref()));
             visit.follow_access(listing);
@@ -142,14 +142,14 @@ impl Desk {
     }
 
     /// A volume that the catalog has forgotten keeps an old listing, while its group moves on.
-    fn seat(&self, Listing { address, seats, revision, .. }: &Listing) {
-        let mut told = self.seats.borrow_mut();
+    fn placement(&self, Listing { address, placements, revision, .. }: &Listing) {
+        let mut told = self.placements.borrow_mut();
         if told.get(&address.group).is_some_and(|(newest, _)| newest > revision) {
             return;
         }
-        let before = told.insert(address.group, (*revision, seats.clone()));
-        if before.is_none_or(|(_, before)| before != *seats) {
-            self.queue.push(GatewayInput::Seats(address.group, seats.clone()));
+        let before = told.insert(address.group, (*revision, placements.clone()));
+        if before.is_none_or(|(_, before)| before != *placements) {
+            self.queue.push(GatewayInput::Placements(address.group, placements.clone()));
         }
     }
 
@@ -180,7 +180,7 @@ impl Backend for Desk {
     async fn find(&self, name: &str, host: Option<&str>) -> Option<Export<Rc<Visit>>> {
         let listing =
             self.volumes.find(name, |listing| self.admission.allows(listing, host)).await?;
-        self.seat(&listing);
+        self.placement(&listing);
         let attachment = self.admission.attachment(&listing, host);
         let volume =
             self.open_volume(name, listing.address).visit(host, attachment, listing.access);

@@ -91,7 +91,7 @@ async fn with_desk(test: impl AsyncFnOnce(Rc<Desk>, watch::Sender<Directory>, Cl
         ));
         spawn_local(desk.clone().follow_directory());
         let client = Client::connect(&desk, 1).await;
-        assert!(matches!(next_inputs(&desk).await[..], [GatewayInput::Seats(..)]));
+        assert!(matches!(next_inputs(&desk).await[..], [GatewayInput::Placements(..)]));
         test(desk, manager, client).await;
     };
     let scene = tokio::time::timeout(Duration::from_secs(60), scene);

@@ -16,8 +16,8 @@ use twinsite_api::sync::GivenUpStatus;
 use twinsite_api::{Name, words};
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
-use twinsite_protocol::layout::Seat;
-use twinsite_protocol::status::{CopyState, CopyStatus, Exposure, GroupStatus, Wait};
+use twinsite_protocol::layout::Placement;
+use twinsite_protocol::status::{Exposure, GroupStatus, ReplicaState, ReplicaStatus, Wait};
 
 use super::{fences, given_up, warnings};
 use crate::catalog::{Finding, Group, Memory};
@@ -30,7 +30,7 @@ pub(crate) struct Evidence<'a> {
     group: &'a Group,
     memory: Option<&'a Memory>,
     /// From fresh reports only.
-    copies: Vec<&'a CopyStatus>,
+    copies: Vec<&'a ReplicaStatus>,
     /// From a fresh report of the witness in charge.
     group_record: Option<&'a GroupStatus>,
     /// As last reported, because it stays on a node's disk when the node is down.
@@ -113,7 +113,7 @@ impl<'a> Evidence<'a> {
             needs_both_sites: self.config().is_some_and(Config::is_crossed),
             served_volumes: (state == GroupState::Unavailable)
                 .then(|| self.served_volumes().cloned().collect()),
-            copies: group.holders().map(|seat| self.copy_view(*seat)).collect(),
+            copies: group.holders().map(|placement| self.copy_view(*placement)).collect(),
             at_risk_by_site: shares.filter(|_| at_risk.is_some()).collect(),
             at_risk,
             resync: self.resync(),
@@ -157,19 +157,20 @@ impl<'a> Evidence<'a> {
         }
     }
 
-    /// Whether every seat says that it serves, under a configuration that is just as wanted.
+    /// Whether every placement says that it serves, under a configuration that is just as wanted.
     pub(crate) fn is_whole(&self) -> bool {
         let is_wanted = |config: &Config| {
-            config.members.len() == self.group.seats.len() && config.prefer == self.group.prefer
+            config.members.len() == self.group.placements.len()
+                && config.prefer == self.group.prefer
         };
         self.group.founded
             && self.is_arranged()
             && self.copies.iter().all(|it| it.config.as_ref().is_some_and(is_wanted))
     }
 
-    /// Whether nothing remains to be done about seats or preference.
+    /// Whether nothing remains to be done about placements or preference.
     fn is_arranged(&self) -> bool {
-        self.group.seats.iter().all(|seat| self.is_in_sync(*seat))
+        self.group.placements.iter().all(|placement| self.is_in_sync(*placement))
             && !self.group.is_moving()
             && self.has_wanted_preference()
     }
@@ -187,13 +188,16 @@ impl<'a> Evidence<'a> {
     }
 
     fn in_sync(&self, shard: ShardIndex, site: Site) -> usize {
-        let there = self.group.holders().filter(|seat| (seat.shard, seat.site) == (shard, site));
-        there.filter(|seat| self.is_in_sync(**seat)).count()
+        let there = self
+            .group
+            .holders()
+            .filter(|placement| (placement.shard, placement.site) == (shard, site));
+        there.filter(|placement| self.is_in_sync(**placement)).count()
     }
 
     /// Whether the node is up, and nothing is known to be wrong with its disk.
     pub(crate) fn is_merely_behind(&self, node: NodeId) -> bool {
-        self.copy(node).is_some_and(|copy| copy.state != CopyState::Waiting(Wait::Disk))
+        self.copy(node).is_some_and(|copy| copy.state != ReplicaState::Waiting(Wait::Disk))
     }
 
     /// Whether every shard has a copy in service, at one site or the other.
@@ -211,14 +215,16 @@ impl<'a> Evidence<'a> {
 
     /// One of the copies in service, if the group serves.
     pub(crate) fn server(&self) -> Option<NodeId> {
-        let seat = self.group.holders().find(|seat| self.is_in_sync(**seat))?;
-        self.serves().then_some(seat.node)
+        let placement = self.group.holders().find(|placement| self.is_in_sync(**placement))?;
+        self.serves().then_some(placement.node)
     }
 
     /// A copy that serves its own shard, whatever the others do, and that a witness does not hear.
     pub(crate) fn server_unheard_by(&self, witness: Option<&GroupStatus>) -> Option<NodeId> {
-        let servers = self.group.holders().filter(|seat| self.is_in_sync(**seat));
-        servers.map(|seat| seat.node).find(|node| witness.is_none_or(|it| !it.heard.contains(node)))
+        let servers = self.group.holders().filter(|placement| self.is_in_sync(**placement));
+        servers
+            .map(|placement| placement.node)
+            .find(|node| witness.is_none_or(|it| !it.heard.contains(node)))
     }
 
     /// Whether every shard has a copy in service at the site, even if its hosts are held. If the
@@ -253,32 +259,37 @@ impl<'a> Evidence<'a> {
 
     /// Whether it has only just stopped, and all its members are there to carry on.
     fn is_in_interlude_at(&self, site: Site) -> bool {
-        let is_able = |copy: &CopyStatus| {
-            !matches!(copy.state, CopyState::Waiting(Wait::Disk | Wait::Promotion))
+        let is_able = |copy: &ReplicaStatus| {
+            !matches!(copy.state, ReplicaState::Waiting(Wait::Disk | Wait::Promotion))
         };
         self.just_served.contains(&site)
             && !self.serves()
             && self.config().is_some_and(|config| {
                 config.sole_site().is_none_or(|sole| sole == site)
-                    && config.members.iter().all(|seat| self.copy(seat.node).is_some_and(is_able))
+                    && config
+                        .members
+                        .iter()
+                        .all(|placement| self.copy(placement.node).is_some_and(is_able))
             })
     }
 
     /// What is wrong with each copy that is not in sync.
     pub(crate) fn reason(&self) -> String {
-        let seats = self.group.seats.iter().filter(|seat| !self.is_in_sync(**seat));
-        let complaint =
-            |seat: &Seat| format!("{} {}", self.fleet.name(seat.node), self.complaint(*seat));
+        let placements =
+            self.group.placements.iter().filter(|placement| !self.is_in_sync(**placement));
+        let complaint = |placement: &Placement| {
+            format!("{} {}", self.fleet.name(placement.node), self.complaint(*placement))
+        };
         let founding = (!self.group.founded).then(|| "it is being created".to_owned());
         let leaving = self.group.vacating.iter();
-        let leaving =
-            leaving.map(|seat| format!("{} is being replaced", self.fleet.name(seat.node)));
+        let leaving = leaving
+            .map(|placement| format!("{} is being replaced", self.fleet.name(placement.node)));
         let preference = (!self.has_wanted_preference())
             .then(|| format!("its preference for site {} is not in force yet", self.group.prefer));
         let crossed = (self.config().is_some_and(Config::is_crossed))
             .then(|| "each site has only some of its shards".to_owned());
         let parts = founding.into_iter().chain(self.partial_service()).chain(crossed);
-        let parts = parts.chain(seats.map(complaint)).chain(leaving);
+        let parts = parts.chain(placements.map(complaint)).chain(leaving);
         let plans = self.promotions();
         let older = plans.iter().flat_map(PromotionPlan::older_images).map(ToString::to_string);
         let older = BTreeSet::from_iter(older);
@@ -294,13 +305,13 @@ impl<'a> Evidence<'a> {
         self.config().is_none_or(|config| config.has(node))
     }
 
-    fn copy(&self, node: NodeId) -> Option<&'a CopyStatus> {
-        self.copies.iter().copied().find(|copy| copy.seat.node == node)
+    fn copy(&self, node: NodeId) -> Option<&'a ReplicaStatus> {
+        self.copies.iter().copied().find(|copy| copy.placement.node == node)
     }
 
-    fn is_in_sync(&self, seat: Seat) -> bool {
-        self.config().is_some_and(|newest| newest.has(seat.node))
-            && self.copy(seat.node).is_some_and(|copy| copy.state == CopyState::Serving)
+    fn is_in_sync(&self, placement: Placement) -> bool {
+        self.config().is_some_and(|newest| newest.has(placement.node))
+            && self.copy(placement.node).is_some_and(|copy| copy.state == ReplicaState::Serving)
     }
 
     pub(crate) fn given_up_bytes(&self) -> u64 {
@@ -311,7 +322,7 @@ impl<'a> Evidence<'a> {
         let name = |node| self.fleet.name(node);
         let findings = self.copies.iter().flat_map(|copy| {
             let describe =
-                move |it| warnings::describe(&self.group.name, &name(copy.seat.node), it);
+                move |it| warnings::describe(&self.group.name, &name(copy.placement.node), it);
             Finding::of(copy).map(describe)
         });
         let troubles = self.given_up.iter().filter_map(|(node, status)| {

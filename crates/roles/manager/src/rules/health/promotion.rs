@@ -2,7 +2,7 @@
 
 use twinsite_api::admin::{Image, ImageKind, PromotionPlan, ShardPlan};
 use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
-use twinsite_protocol::status::{CopyState, ImageAge, PromotedImage, Wait};
+use twinsite_protocol::status::{ImageAge, PromotedImage, ReplicaState, Wait};
 
 use super::Evidence;
 use crate::clock;
@@ -24,23 +24,23 @@ impl Evidence<'_> {
 
     /// Whether the group needs both sites, and a member says that it cannot reach the other.
     pub(crate) fn waits_for_link(&self) -> bool {
-        self.copies.iter().any(|copy| copy.state == CopyState::Waiting(Wait::OtherSite))
+        self.copies.iter().any(|copy| copy.state == ReplicaState::Waiting(Wait::OtherSite))
     }
 
     /// Whether a node that the manager hears holds a volume of `shard`, whatever the witness hears.
     pub(crate) fn hears_an_image_of(&self, shard: ShardIndex) -> bool {
-        self.copies.iter().any(|copy| copy.seat.shard == shard && !copy.volumes.is_empty())
+        self.copies.iter().any(|copy| copy.placement.shard == shard && !copy.volumes.is_empty())
     }
 
-    /// The nodes that have a seat for `shard` but no current image, and a layout as new as `revision`.
+    /// The nodes that have a placement for `shard` but no current image, and a layout as new as `revision`.
     pub(crate) fn copies_to_restart(&self, shard: ShardIndex, revision: u64) -> Vec<NodeId> {
         let copies = self.copies.iter().filter(|copy| {
-            copy.seat.shard == shard
-                && self.group.wants(copy.seat.node)
-                && copy.state == CopyState::Out
+            copy.placement.shard == shard
+                && self.group.wants(copy.placement.node)
+                && copy.state == ReplicaState::Out
                 && copy.layout_revision >= revision
         });
-        copies.map(|copy| copy.seat.node).collect()
+        copies.map(|copy| copy.placement.node).collect()
     }
 
     fn shard_plan(&self, shard: ShardIndex, images: &[PromotedImage]) -> ShardPlan {
@@ -48,7 +48,7 @@ impl Evidence<'_> {
         ShardPlan {
             shard: shard.0,
             volumes: volumes.map(|volume| volume.name.clone()).collect(),
-            image: images.iter().find(|it| it.seat.shard == shard).map(|it| self.image(it)),
+            image: images.iter().find(|it| it.placement.shard == shard).map(|it| self.image(it)),
         }
     }
 
@@ -59,7 +59,7 @@ impl Evidence<'_> {
             ImageAge::LeftEarlier(at) => (ImageKind::Older, Some(at)),
             ImageAge::Unknown => (ImageKind::Older, None),
         };
-        let (node, site) = (self.fleet.name(image.seat.node), image.seat.site);
+        let (node, site) = (self.fleet.name(image.placement.node), image.placement.site);
         Image { node, site, kind, as_of: as_of.map(clock::rfc3339) }
     }
 }

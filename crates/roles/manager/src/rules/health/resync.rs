@@ -17,7 +17,7 @@ impl<'a> Evidence<'a> {
         let pace = self.meter.and_then(|meter| meter.pace(self.now, sum));
         Some(Resync {
             state,
-            to_site: self.group.holders().find(|seat| seat.node == joiner)?.site,
+            to_site: self.group.holders().find(|placement| placement.node == joiner)?.site,
             remaining_bytes: sum.remaining_bytes,
             copied_bytes: sum.copied_bytes,
             comparing: self.resyncs().any(|resync| resync.state == ResyncState::Comparing),
@@ -55,7 +55,7 @@ impl<'a> Evidence<'a> {
     }
 
     fn resyncs(&self) -> impl Iterator<Item = &'a ResyncStatus> {
-        let sources = self.copies.iter().filter(|copy| self.is_member(copy.seat.node));
+        let sources = self.copies.iter().filter(|copy| self.is_member(copy.placement.node));
         sources.flat_map(|copy| &copy.resyncs).filter(|resync| !self.is_member(resync.joiner))
     }
 

@@ -1,7 +1,7 @@
 use twinsite_api::admin::{GroupOptions, GroupState::*, ResumeMode, ResyncPhase, Shortage};
 use twinsite_protocol::ids::ShardIndex;
 use twinsite_protocol::status::ResyncState::{Away, Copying, NoRoom, Paused, Queued};
-use twinsite_protocol::status::{CopyState::*, Exposure, ResyncState, ResyncStatus};
+use twinsite_protocol::status::{Exposure, ReplicaState::*, ResyncState, ResyncStatus};
 use twinsite_settings::NodeEntry;
 
 use super::*;
@@ -20,23 +20,23 @@ fn site(node: NodeId) -> Site {
 struct Scene {
     group: Group,
     memory: Memory,
-    copies: Vec<CopyStatus>,
+    copies: Vec<ReplicaStatus>,
     group_record: Option<GroupStatus>,
     just_served: &'static [Site],
 }
 
 /// Nodes a0 and b0 have shard 0. Nodes a1 and b1 have second copies of it, or shard 1.
 fn scene(copies_per_site: u8, shards: u16, members: &str) -> Scene {
-    let seat = |id: u16| {
+    let placement = |id: u16| {
         let node = NodeId(id.into());
-        Seat { shard: ShardIndex(id / 2 % shards), site: site(node), node }
+        Placement { shard: ShardIndex(id / 2 % shards), site: site(node), node }
     };
-    let seats = (0..2 * u16::from(copies_per_site) * shards).map(seat).collect();
+    let placements = (0..2 * u16::from(copies_per_site) * shards).map(placement).collect();
     let options = GroupOptions { copies_per_site, shards, ..GroupOptions::default() };
     let group =
-        Group { founded: true, ..Group::new("g".parse().unwrap(), Site::A, options, seats) };
+        Group { founded: true, ..Group::new("g".parse().unwrap(), Site::A, options, placements) };
     let mut config = Config::first(&group.layout());
-    config.members.retain(|seat| members.split(' ').any(|name| node(name) == seat.node));
+    config.members.retain(|placement| members.split(' ').any(|name| node(name) == placement.node));
     config.note_exposure(Default::default());
     Scene {
         group,
@@ -52,14 +52,14 @@ fn pair(members: &str) -> Scene {
 }
 
 impl Scene {
-    fn says(mut self, names: &str, state: CopyState) -> Scene {
+    fn says(mut self, names: &str, state: ReplicaState) -> Scene {
         for name in names.split(' ') {
-            self.copies.push(CopyStatus {
+            self.copies.push(ReplicaStatus {
                 fences: Vec::new(),
                 key: Default::default(),
                 omitted: Vec::new(),
                 group: self.group.id,
-                seat: self.group.layout().seat_of(node(name)).unwrap(),
+                placement: self.group.layout().placement_of(node(name)).unwrap(),
                 layout_revision: 1,
                 settings: self.group.layout().settings(),
                 config: Some(self.memory.config.clone()),

@@ -13,7 +13,7 @@ mod tests;
 use std::collections::HashMap;
 
 use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
-use twinsite_protocol::layout::Seat;
+use twinsite_protocol::layout::Placement;
 
 use self::moves::Motive;
 use self::rank::Rank;
@@ -34,7 +34,7 @@ pub(crate) struct Offer<'a> {
     pub host: Option<&'a str>,
     pub capacity_bytes: u64,
     pub short_of_room: bool,
-    /// Whether it may be given seats.
+    /// Whether it may be given placements.
     pub open: bool,
 }
 
@@ -68,11 +68,11 @@ struct OpenNodes {
     weight: f64,
 }
 
-/// A seat that needs a node.
+/// A placement that needs a node.
 struct Vacancy<'a> {
     site: Site,
     weight: f64,
-    /// The shard's other seats.
+    /// The shard's other placements.
     mates: &'a [usize],
     copies_per_site: u8,
     /// None in a new shard, to which no data has to be copied.
@@ -115,20 +115,20 @@ impl Placer {
         placer
     }
 
-    /// Takes note of a group that has its seats. `is_arriving` picks those still to be filled.
-    pub(crate) fn count(&mut self, group: &Group, is_arriving: impl Fn(Seat) -> bool) {
+    /// Takes note of a group that has its placements. `is_arriving` picks those still to be filled.
+    pub(crate) fn count(&mut self, group: &Group, is_arriving: impl Fn(Placement) -> bool) {
         let weights = shape::weights(group);
-        for (index, seat) in group.seats.iter().enumerate() {
-            let Some(node) = self.index(seat.node) else { continue };
-            let weight = weights[usize::from(seat.shard.0)];
-            self.seat(node, &self.mates_among(&group.seats[..index], *seat), weight);
-            if is_arriving(*seat) {
+        for (index, placement) in group.placements.iter().enumerate() {
+            let Some(node) = self.index(placement.node) else { continue };
+            let weight = weights[usize::from(placement.shard.0)];
+            self.placement(node, &self.mates_among(&group.placements[..index], *placement), weight);
+            if is_arriving(*placement) {
                 self.expect(node, weight);
             }
         }
     }
 
-    /// Seats new shards, each expected to weigh `weight`, on nodes that are not `taken`.
+    /// Placements new shards, each expected to weigh `weight`, on nodes that are not `taken`.
     /// Stops at the first for which a site has too few nodes.
     pub(crate) fn place(
         &mut self,
@@ -136,20 +136,20 @@ impl Placer {
         copies_per_site: u8,
         weight: f64,
         taken: &[NodeId],
-    ) -> Vec<Seat> {
+    ) -> Vec<Placement> {
         let mut taken: Vec<_> = taken.iter().filter_map(|node| self.index(*node)).collect();
-        let mut seats = Vec::new();
+        let mut placements = Vec::new();
         for shard in shards {
             let Some(team) = self.choose_team(copies_per_site, weight, &taken) else { break };
             for (index, &node) in team.iter().enumerate() {
-                self.seat(node, &team[..index], weight);
+                self.placement(node, &team[..index], weight);
                 let Tally { node, site, .. } = self.tallies[node];
-                seats.push(Seat { shard, site, node });
+                placements.push(Placement { shard, site, node });
             }
             taken.extend(team);
         }
-        seats.sort();
-        seats
+        placements.sort();
+        placements
     }
 
     fn choose_team(&self, copies_per_site: u8, weight: f64, taken: &[usize]) -> Option<Vec<usize>> {
@@ -183,7 +183,7 @@ impl Placer {
         self.share(node) * SLACK < 1.0
     }
 
-    fn seat(&mut self, node: usize, mates: &[usize], weight: f64) {
+    fn placement(&mut self, node: usize, mates: &[usize], weight: f64) {
         self.weigh(node, weight);
         for (one, other) in mates.iter().flat_map(|&mate| [(node, mate), (mate, node)]) {
             let pair = self.pair(one, other);
@@ -214,9 +214,10 @@ impl Placer {
         self.tallies[node].arriving_weight += weight;
     }
 
-    fn mates_among(&self, seats: &[Seat], me: Seat) -> Vec<usize> {
-        let mates = seats.iter().filter(|seat| seat.shard == me.shard && **seat != me);
-        mates.filter_map(|seat| self.index(seat.node)).collect()
+    fn mates_among(&self, placements: &[Placement], me: Placement) -> Vec<usize> {
+        let mates =
+            placements.iter().filter(|placement| placement.shard == me.shard && **placement != me);
+        mates.filter_map(|placement| self.index(placement.node)).collect()
     }
 
     /// None for a node that the settings no longer list.

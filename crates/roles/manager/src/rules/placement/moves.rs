@@ -1,7 +1,7 @@
-//! Chooses the seats that move, and where to.
+//! Chooses the placements that move, and where to.
 
 use twinsite_protocol::ids::NodeId;
-use twinsite_protocol::layout::Seat;
+use twinsite_protocol::layout::Placement;
 
 use super::rank::Closeness;
 use super::{Placer, Vacancy, shape};
@@ -12,35 +12,35 @@ use crate::catalog::Group;
 pub(crate) enum Motive {
     Repair,
     Drain,
-    /// The seat's node has no room for the copy, and the node that it replaces can take it back.
+    /// The placement's node has no room for the copy, and the node that it replaces can take it back.
     NoRoom,
-    /// The seat moves only if that is an improvement.
+    /// The placement moves only if that is an improvement.
     Balance,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Move {
-    pub from: Seat,
+    pub from: Placement,
     pub to: NodeId,
     pub motive: Motive,
 }
 
 impl Placer {
-    /// Moves a seat of a group that has been counted, unless no node should take it just now.
-    /// Seats are best offered node by node: those of one node bring their heir the same partners.
-    /// `former` are the nodes that hold a copy of the group without a seat.
+    /// Moves a placement of a group that has been counted, unless no node should take it just now.
+    /// Placements are best offered node by node: those of one node bring their heir the same partners.
+    /// `former` are the nodes that hold a copy of the group without a placement.
     pub(crate) fn relocate(
         &mut self,
         group: &Group,
-        from: Seat,
+        from: Placement,
         motive: Motive,
         former: &[NodeId],
     ) -> Option<Move> {
-        let (old, mates) = (self.index(from.node), self.mates_among(&group.seats, from));
+        let (old, mates) = (self.index(from.node), self.mates_among(&group.placements, from));
         if motive == Motive::Balance && !self.is_misplaced(old?, &mates) {
             return None;
         }
-        let holders = group.holders().map(|seat| seat.node).chain(former.iter().copied());
+        let holders = group.holders().map(|placement| placement.node).chain(former.iter().copied());
         let taken: Vec<_> = holders.filter_map(|node| self.index(node)).collect();
         let weight = shape::weights(group)[usize::from(from.shard.0)];
         let copies_per_site = group.options.copies_per_site;
@@ -52,14 +52,14 @@ impl Placer {
             motive: Some(motive),
         };
 
-        // The choice is made as if the seat were gone, because the partners that it brings will be.
+        // The choice is made as if the placement were gone, because the partners that it brings will be.
         old.inspect(|old| self.unseat(*old, &mates, weight));
         let new = self.choose(&vacancy, &taken).filter(|(_, rank)| {
             let improves = |old| rank.improves_on(&self.rank(old, &vacancy));
             !rank.busy && (motive != Motive::Balance || old.is_some_and(improves))
         });
         let new = new.map(|(node, _)| node);
-        new.or(old).inspect(|node| self.seat(*node, &mates, weight));
+        new.or(old).inspect(|node| self.placement(*node, &mates, weight));
         self.expect(new?, weight);
         Some(Move { from, to: self.tallies[new?].node, motive })
     }

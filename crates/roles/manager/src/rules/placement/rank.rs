@@ -1,4 +1,4 @@
-//! How well a node suits a seat.
+//! How well a node suits a placement.
 
 use super::moves::Motive;
 use super::{Placer, Tally, Vacancy};
@@ -7,7 +7,7 @@ use super::{Placer, Tally, Vacancy};
 pub(super) const PARTNERS_MAX: usize = 32;
 /// New partners are sought until a node has this many for each other copy in a shard.
 pub(super) const SCATTER: usize = 4;
-/// A seat moves for balance only to a node whose load is then lower by this factor.
+/// A placement moves for balance only to a node whose load is then lower by this factor.
 const GAIN_MIN: f64 = 1.02;
 
 /// What speaks against a node, the gravest first.

@@ -41,7 +41,7 @@ impl Bulk {
         (self.weight() / f64::from(shards)).max(VOLUME_WEIGHT)
     }
 
-    /// How many shards it calls for, where the smaller site has `nodes`. A node has one seat in a
+    /// How many shards it calls for, where the smaller site has `nodes`. A node has one placement in a
     /// group at most, so one node is left out: it is what a lost copy is rebuilt on.
     pub(crate) fn shards(self, copies_per_site: u8, nodes: usize) -> u16 {
         let by_bulk = self.volumes.div_ceil(SHARD_VOLUMES).max(self.bytes.div_ceil(SHARD_BYTES));
@@ -62,7 +62,7 @@ pub(crate) fn lightest_shard(group: &Group) -> ShardIndex {
     lightest.expect("a group has a shard")
 }
 
-/// Of each shard that has seats.
+/// Of each shard that has placements.
 pub(super) fn weights(group: &Group) -> Vec<f64> {
     bulks(group).into_iter().map(|bulk| bulk.weight_per(1)).collect()
 }

@@ -53,9 +53,9 @@ impl Cluster {
             let bulk = sizes.iter().copied().fold(Bulk::default(), Bulk::with);
             let shards = bulk.shards(copies_per_site, self.offers.len() / 2);
             let indices = (0..shards).map(ShardIndex);
-            let seats = placer.place(indices, copies_per_site, bulk.weight_per(shards), &[]);
+            let placements = placer.place(indices, copies_per_site, bulk.weight_per(shards), &[]);
             let options = GroupOptions { copies_per_site, shards, ..GroupOptions::default() };
-            let mut group = Group::new("g".parse().unwrap(), Site::A, options, seats);
+            let mut group = Group::new("g".parse().unwrap(), Site::A, options, placements);
             for size in sizes {
                 group.add_volume("v".parse().unwrap(), lightest_shard(&group), size);
             }
@@ -64,24 +64,25 @@ impl Cluster {
     }
 
     /// Plans one round, and has it carried out.
-    fn round(&mut self, motive: Motive, picks: impl Fn(Seat) -> bool) -> Vec<Move> {
+    fn round(&mut self, motive: Motive, picks: impl Fn(Placement) -> bool) -> Vec<Move> {
         let (mut placer, mut moves) = (self.placer(), Vec::new());
         let groups = self.groups.iter().enumerate();
-        let seats =
-            groups.flat_map(|(index, group)| group.seats.iter().map(move |it| (*it, index)));
-        let mut seats: Vec<_> = seats.filter(|(seat, _)| picks(*seat)).collect();
-        seats.sort_by_key(|(seat, _)| seat.node);
-        for (seat, index) in seats {
-            let Some(step) = placer.relocate(&self.groups[index], seat, motive, &[]) else {
+        let placements =
+            groups.flat_map(|(index, group)| group.placements.iter().map(move |it| (*it, index)));
+        let mut placements: Vec<_> =
+            placements.filter(|(placement, _)| picks(*placement)).collect();
+        placements.sort_by_key(|(placement, _)| placement.node);
+        for (placement, index) in placements {
+            let Some(step) = placer.relocate(&self.groups[index], placement, motive, &[]) else {
                 continue;
             };
-            self.groups[index].reseat(seat, step.to);
+            self.groups[index].replace_placement(placement, step.to);
             moves.push(step);
         }
         moves
     }
 
-    /// Returns how many seats moved.
+    /// Returns how many placements moved.
     fn rebalance(&mut self) -> usize {
         let rounds = (0..100).map(|_| self.round(Motive::Balance, |_| true).len());
         let moves: Vec<_> = rounds.take_while(|moves| *moves > 0).collect();
@@ -106,12 +107,14 @@ impl Cluster {
         let placer = self.placer();
         let mut closest = Closeness::Apart;
         for group in &self.groups {
-            let nodes: BTreeSet<_> = group.seats.iter().map(|seat| seat.node).collect();
+            let nodes: BTreeSet<_> =
+                group.placements.iter().map(|placement| placement.node).collect();
             let GroupOptions { copies_per_site, shards, .. } = group.options;
             assert_eq!(nodes.len(), 2 * usize::from(copies_per_site) * usize::from(shards));
-            for seat in &group.seats {
-                let mates = placer.mates_among(&group.seats, *seat);
-                closest = closest.max(placer.closeness(placer.index(seat.node).unwrap(), &mates));
+            for placement in &group.placements {
+                let mates = placer.mates_among(&group.placements, *placement);
+                closest =
+                    closest.max(placer.closeness(placer.index(placement.node).unwrap(), &mates));
             }
         }
         closest
@@ -167,12 +170,15 @@ fn a_lost_node_is_rebuilt_from_many_nodes_onto_many() {
     cluster.import(2, full_size(1));
     let lost = NodeId(600);
     let held: Vec<_> = cluster.groups.iter().filter(|group| group.wants(lost)).collect();
-    let beside = held.iter().flat_map(|group| &group.seats).filter(|seat| seat.site == Site::A);
-    let sources = BTreeSet::from_iter(beside.map(|seat| seat.node)).len() - 1;
+    let beside = held
+        .iter()
+        .flat_map(|group| &group.placements)
+        .filter(|placement| placement.site == Site::A);
+    let sources = BTreeSet::from_iter(beside.map(|placement| placement.node)).len() - 1;
     let copies = held.len();
 
     cluster.offers[600].open = false;
-    let moves = cluster.round(Motive::Repair, |seat| seat.node == lost);
+    let moves = cluster.round(Motive::Repair, |placement| placement.node == lost);
     let targets = BTreeSet::from_iter(moves.iter().map(|step| step.to)).len();
     println!("{copies} copies, from {sources} nodes to {targets}; {:?}", cluster.extremes());
     assert_eq!((moves.len(), cluster.copies_on(600)), (copies, 0));
@@ -186,7 +192,7 @@ fn moves_under_way_to_one_node_are_bounded() {
     let mut cluster = Cluster::new(3);
     cluster.import(1, alike(600));
     cluster.offers[0].open = false;
-    let moves = cluster.round(Motive::Drain, |seat| seat.node == NodeId(0));
+    let moves = cluster.round(Motive::Drain, |placement| placement.node == NodeId(0));
     assert_eq!(moves.len(), 2 * ARRIVALS_MAX as usize);
 }
 
@@ -233,13 +239,16 @@ fn copies_share_a_rack_before_a_host_and_part_when_they_can() {
 }
 
 #[test]
-fn no_node_gets_a_second_seat_or_one_where_it_has_a_former_copy() {
+fn no_node_gets_a_second_placement_or_one_where_it_has_a_former_copy() {
     let mut cluster = Cluster::new(3);
     cluster.import(2, alike(1));
     let group = &cluster.groups[0];
     let spare = [0, 2, 4].map(NodeId).into_iter().find(|node| !group.wants(*node)).unwrap();
     let target = |former: &[NodeId]| {
-        cluster.placer().relocate(group, group.seats[0], Motive::Repair, former).map(|it| it.to)
+        cluster
+            .placer()
+            .relocate(group, group.placements[0], Motive::Repair, former)
+            .map(|it| it.to)
     };
     assert_eq!([target(&[]), target(&[spare])], [Some(spare), None]);
     assert_eq!(Cluster::new(3).placer().place((0..2).map(ShardIndex), 2, 1.0, &[]).len(), 4);

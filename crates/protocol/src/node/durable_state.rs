@@ -1,6 +1,6 @@
 //! A node's durable state, apart from the volumes' contents: a fold over its journal.
 //!
-//! The running node and recovery both get here by [`Ledger::apply`], so they cannot disagree.
+//! The running node and recovery both get here by [`DurableState::apply`], so they cannot disagree.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,15 +14,15 @@ use crate::extent::Piece;
 use crate::fence::{FencePolicy, WantedFences};
 use crate::gateway::Failure;
 use crate::ids::{GroupId, NodeId, VolumeId};
-use crate::layout::{Layout, ResyncLimit, Seat};
-use crate::log::{Entry, Index, Log, Settled, Tail, View, Write};
+use crate::layout::{Layout, Placement, ResyncLimit};
+use crate::log::{Applied, Entry, Index, Log, Tail, View, Write};
 use crate::membership::{Acceptor, AcceptorStep, Image};
 use crate::message::Basis;
 use crate::message::QuorumState;
 use crate::scrub::Rescrub;
 use crate::status::Exposure;
 use crate::store::{Change, Unencoded};
-use crate::tables::{Few, Map};
+use crate::tables::{Map, SmallVec};
 
 /// One record of the journal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ pub enum Record {
     Layout(NodeId, Box<Layout>),
     DeleteGroup(GroupId),
     /// The group goes on elsewhere.
-    DropCopy(GroupId),
+    DropReplica(GroupId),
     Step(GroupId, Step),
     ResyncLimit(ResyncLimit),
 }
@@ -51,11 +51,11 @@ pub enum Step {
     /// Another member has vouched for a log that was damaged.
     Vouched,
     /// Good sectors from another member, in place of ones that failed their checksum.
-    Mend(VolumeId, Vec<Piece>),
+    Repair(VolumeId, Vec<Piece>),
     Missed(NodeId, MissedStep),
     /// These members, and no others, have been omitted from a view and may not have caught up.
-    Omit(Few<NodeId>),
-    /// It will offer no ticket for a view with this number again, nor for a lower one.
+    Omit(SmallVec<NodeId>),
+    /// It will offer no view nonce for a view with this number again, nor for a lower one.
     PromiseView(u32),
     Staging(StagingStep),
     /// The log has turned out to be short of the witness's watermark, so it has lost entries.
@@ -82,117 +82,123 @@ impl Record {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct DurableState {
     /// Each is shared with a checkpoint's snapshot until it next changes.
-    copies: Map<GroupId, Arc<Copy>>,
+    replicas: Map<GroupId, Arc<DurableReplica>>,
     /// Kept so that an old catalog cannot bring a group back.
     deleted: BTreeSet<GroupId>,
     pub(super) resync_limit: ResyncLimit,
 }
 
-impl Ledger {
+impl DurableState {
     /// Takes one step, and appends what it means for the store to `changes`.
     pub fn apply(&mut self, record: &Record, changes: &mut Vec<Change>) {
         match record {
             Record::Damaged => {
-                for copy in self.copies.values_mut() {
-                    let copy = Arc::make_mut(copy);
-                    (copy.damage, copy.rescrub) = (LogDamage::SinceAcceptance, Rescrub::Wanted);
+                for durable in self.replicas.values_mut() {
+                    let durable = Arc::make_mut(durable);
+                    (durable.damage, durable.rescrub) =
+                        (LogDamage::SinceAcceptance, Rescrub::Wanted);
                 }
             }
             Record::Flush => {}
             Record::ResyncLimit(limit) => self.resync_limit = *limit,
-            Record::Layout(node, layout) => match self.copy_mut(layout.group) {
-                Some(copy) => {
-                    copy.layout.clone_from(layout);
-                    copy.wanted_fences.follow(layout);
-                    copy.missed.retain(|node, _| {
-                        layout.seats_in(copy.seat.shard).any(|seat| seat.node == *node)
+            Record::Layout(node, layout) => match self.replica_mut(layout.group) {
+                Some(durable) => {
+                    durable.layout.clone_from(layout);
+                    durable.wanted_fences.follow(layout);
+                    durable.missed.retain(|node, _| {
+                        layout
+                            .placements_in(durable.placement.shard)
+                            .any(|placement| placement.node == *node)
                     });
                 }
-                None => self
-                    .copies
-                    .extend(Copy::new(*node, layout).map(|c| (layout.group, Arc::new(c)))),
+                None => self.replicas.extend(
+                    DurableReplica::new(*node, layout).map(|c| (layout.group, Arc::new(c))),
+                ),
             },
-            Record::DeleteGroup(group) | Record::DropCopy(group) => {
+            Record::DeleteGroup(group) | Record::DropReplica(group) => {
                 if matches!(record, Record::DeleteGroup(_)) {
                     self.deleted.insert(*group);
                 }
-                let volumes = self.copies.swap_remove(group).map(|copy| copy.log.volumes().clone());
+                let volumes =
+                    self.replicas.swap_remove(group).map(|durable| durable.log.volumes().clone());
                 changes.push(Change::DiscardStaged { group: *group });
                 let volumes = volumes.unwrap_or_default().into_keys();
                 changes.extend(volumes.map(|volume| Change::DropVolume { volume }));
             }
             Record::Step(group, step) => {
-                if let Some(copy) = self.copy_mut(*group) {
-                    copy.apply(step, changes);
+                if let Some(durable) = self.replica_mut(*group) {
+                    durable.apply(step, changes);
                 }
             }
         }
     }
 
-    /// The writes that a copy's image has on top of the store: those of its unsettled log.
-    pub fn unsettled(&self, group: GroupId) -> Vec<Change> {
+    /// The writes that a copy's image has on top of the store: those of its unapplied log.
+    pub fn unapplied(&self, group: GroupId) -> Vec<Change> {
         let mut changes = Vec::new();
-        if let Some(mut copy) = self.copy(group).cloned() {
-            copy.commit(copy.log.end().index, &mut changes);
+        if let Some(mut durable) = self.replica(group).cloned() {
+            durable.commit(durable.log.end().index, &mut changes);
         }
         changes
     }
 
-    /// The volumes that a copy would offer to hosts once its log has settled.
+    /// The volumes that a copy would offer to hosts once its log has applied.
     pub fn volumes(&self, group: GroupId) -> Vec<VolumeId> {
-        let Some(mut copy) = self.copy(group).cloned() else { return Vec::new() };
-        copy.commit(copy.log.end().index, &mut Vec::new());
-        copy.log.volumes().keys().copied().collect()
+        let Some(mut durable) = self.replica(group).cloned() else { return Vec::new() };
+        durable.commit(durable.log.end().index, &mut Vec::new());
+        durable.log.volumes().keys().copied().collect()
     }
 
     pub fn log_end(&self, group: GroupId) -> Option<Index> {
-        self.copy(group).map(|copy| copy.log.end().index)
+        self.replica(group).map(|durable| durable.log.end().index)
     }
 
     /// Whether a copy's log lets the other members commit without it.
     pub fn may_be_omitted(&self, group: GroupId) -> bool {
-        self.copy(group).is_some_and(|copy| copy.quorum() != QuorumState::All)
+        self.replica(group).is_some_and(|durable| durable.quorum() != QuorumState::All)
     }
 
     /// The policy that a copy would put into its log, from all the layouts that it has had.
     pub fn wanted_fences(&self, group: GroupId, volume: VolumeId) -> Option<&FencePolicy> {
-        let mut wanted = self.copy(group)?.wanted_fences.iter();
+        let mut wanted = self.replica(group)?.wanted_fences.iter();
         wanted.find(|(id, _)| *id == volume).map(|(_, policy)| policy)
     }
 
     pub(super) fn snapshot(&self) -> Unencoded {
-        let ledger = self.clone();
+        let durable_state = self.clone();
         Unencoded::new(move || {
-            postcard::to_stdvec(&ledger).expect("a ledger can be encoded").into()
+            postcard::to_stdvec(&durable_state).expect("a durable state can be encoded").into()
         })
     }
 
     pub(super) fn is_news(&self, node: NodeId, layout: &Layout) -> bool {
-        match self.copies.get(&layout.group) {
-            Some(copy) => layout.revision >= copy.layout.revision && *layout != copy.layout,
-            None => layout.seat_of(node).is_some() && !self.deleted.contains(&layout.group),
+        match self.replicas.get(&layout.group) {
+            Some(durable) => {
+                layout.revision >= durable.layout.revision && *layout != durable.layout
+            }
+            None => layout.placement_of(node).is_some() && !self.deleted.contains(&layout.group),
         }
     }
 
     pub(super) fn groups(&self) -> impl Iterator<Item = GroupId> {
-        self.copies.keys().copied()
+        self.replicas.keys().copied()
     }
 
-    pub(super) fn copy(&self, group: GroupId) -> Option<&Copy> {
-        self.copies.get(&group).map(Arc::as_ref)
+    pub(super) fn replica(&self, group: GroupId) -> Option<&DurableReplica> {
+        self.replicas.get(&group).map(Arc::as_ref)
     }
 
-    pub(super) fn copy_mut(&mut self, group: GroupId) -> Option<&mut Copy> {
-        self.copies.get_mut(&group).map(Arc::make_mut)
+    pub(super) fn replica_mut(&mut self, group: GroupId) -> Option<&mut DurableReplica> {
+        self.replicas.get_mut(&group).map(Arc::make_mut)
     }
 }
 
 /// One copy of one shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Copy {
-    pub(super) seat: Seat,
+pub(super) struct DurableReplica {
+    pub(super) placement: Placement,
     pub(super) layout: Layout,
     pub(super) wanted_fences: WantedFences,
     pub(super) acceptor: Acceptor,
@@ -207,7 +213,7 @@ pub(super) struct Copy {
     /// What each absent copy has missed. Boxed, since a tree makes room for eleven at once.
     pub(super) missed: BTreeMap<NodeId, Box<Missed>>,
     /// The members that are known to have been omitted from a view. Each has a dirty map too.
-    pub(super) omitted: Few<NodeId>,
+    pub(super) omitted: SmallVec<NodeId>,
     /// The last [`Step::PromiseView`].
     pub(super) promised_view: u32,
     pub(super) staging: Option<Staging>,
@@ -236,12 +242,12 @@ impl AtRisk {
         }
     }
 
-    /// What the total will be once the tail of `log` has settled.
+    /// What the total will be once the tail of `log` has applied.
     pub(super) fn with_tail_of(mut self, log: &Log) -> Exposure {
-        if self.is_exposed() && log.unsettled().next().is_some() {
+        if self.is_exposed() && log.unapplied().next().is_some() {
             let mut log = log.clone();
             while log.committed().index < log.end().index {
-                if let Some(Settled::Write(view, write)) = log.settle_next() {
+                if let Some(Applied::Write(view, write)) = log.apply_next() {
                     self.count(view, &write);
                 }
             }
@@ -250,10 +256,10 @@ impl AtRisk {
     }
 }
 
-impl Copy {
-    fn new(node: NodeId, layout: &Layout) -> Option<Copy> {
-        Some(Copy {
-            seat: layout.seat_of(node)?,
+impl DurableReplica {
+    fn new(node: NodeId, layout: &Layout) -> Option<DurableReplica> {
+        Some(DurableReplica {
+            placement: layout.placement_of(node)?,
             layout: layout.clone(),
             wanted_fences: WantedFences::of(layout),
             acceptor: match layout.founded {
@@ -267,7 +273,7 @@ impl Copy {
             at_risk: AtRisk::default(),
             deposed: false,
             missed: BTreeMap::new(),
-            omitted: Few::new(),
+            omitted: SmallVec::new(),
             promised_view: 0,
             staging: None,
             refused: Vec::new(),
@@ -296,8 +302,8 @@ impl Copy {
             Step::Probe => {}
             Step::FellShort => self.damage = self.damage.max(LogDamage::BeforeAcceptance),
             Step::Vouched => self.damage = LogDamage::None,
-            Step::Mend(volume, pieces) => {
-                self.missed.values_mut().for_each(|missed| missed.note_mended(*volume, pieces));
+            Step::Repair(volume, pieces) => {
+                self.missed.values_mut().for_each(|missed| missed.note_repaired(*volume, pieces));
                 let write = |piece| Change::Write { volume: *volume, piece };
                 changes.extend(pieces.iter().cloned().map(write));
             }
@@ -326,17 +332,19 @@ impl Copy {
     pub(super) fn commit(&mut self, index: Index, changes: &mut Vec<Change>) {
         self.refused.clear();
         while self.log.committed().index < index {
-            let Some(settled) = self.log.settle_next() else { continue };
-            self.missed.values_mut().for_each(|missed| missed.note(&settled));
-            match settled {
-                Settled::Write(view, write) => {
+            let Some(applied) = self.log.apply_next() else { continue };
+            self.missed.values_mut().for_each(|missed| missed.note(&applied));
+            match applied {
+                Applied::Write(view, write) => {
                     self.at_risk.count(view, &write);
                     changes.push(Change::Write { volume: write.volume, piece: write.piece });
                 }
-                Settled::Deleted(volume) => changes.push(Change::DropVolume { volume }),
-                Settled::Refused(why) => self.refused.push((self.log.committed().index, why)),
-                Settled::Rescrub(node) if node == self.seat.node => self.rescrub = Rescrub::Running,
-                Settled::Created(_) | Settled::Rescrub(_) => {}
+                Applied::Deleted(volume) => changes.push(Change::DropVolume { volume }),
+                Applied::Refused(why) => self.refused.push((self.log.committed().index, why)),
+                Applied::Rescrub(node) if node == self.placement.node => {
+                    self.rescrub = Rescrub::Running
+                }
+                Applied::Created(_) | Applied::Rescrub(_) => {}
             }
         }
         if self.rescrub == Rescrub::Running && !self.log.scrub().after_damage {
@@ -368,14 +376,14 @@ impl Copy {
             self.damage.start_afresh();
         }
         let before = before.filter(|before| before.id.timeline == config.id.timeline);
-        let shard = self.seat.shard;
+        let shard = self.placement.shard;
         if !before.as_ref().is_some_and(|before| config.continues_exposure_of(before, shard)) {
             let after = config.exposure_of(shard).map(|_| self.log.end().view);
             self.at_risk = AtRisk { after, total: Exposure::default() };
         }
         self.missed.retain(|node, _| before.is_some() && !config.has(*node));
         let former = before.iter().flat_map(|before| before.members_of(shard));
-        for removed in former.filter(|seat| !config.has(seat.node)) {
+        for removed in former.filter(|placement| !config.has(placement.node)) {
             self.track_writes_missed_by(removed.node);
         }
     }
@@ -391,7 +399,7 @@ mod tests {
 
     const GROUP: GroupId = GroupId(0);
     const ME: NodeId = NodeId(0);
-    const SEAT: Seat = Seat { shard: ShardIndex(0), site: Site::A, node: ME };
+    const PLACEMENT: Placement = Placement { shard: ShardIndex(0), site: Site::A, node: ME };
 
     fn layout() -> Layout {
         Layout {
@@ -401,7 +409,7 @@ mod tests {
             prefer: Site::A,
             when_stale: WhenStale::Forward,
             resume: Resume::Auto,
-            seats: vec![SEAT, Seat { site: Site::B, node: NodeId(1), ..SEAT }],
+            placements: vec![PLACEMENT, Placement { site: Site::B, node: NodeId(1), ..PLACEMENT }],
             vacating: Vec::new(),
             founded: false,
             volumes: Vec::new(),
@@ -426,13 +434,13 @@ mod tests {
             let first =
                 [Record::Layout(ME, Box::new(layout())), acceptor_record(AcceptorStep::Resign)];
             let last = [acceptor_record(AcceptorStep::Active(proposal.clone()))];
-            let mut ledger = Ledger::default();
+            let mut durable_state = DurableState::default();
             for record in [&first[..], steps, &order, &last].concat() {
-                ledger.apply(&record, &mut Vec::new());
+                durable_state.apply(&record, &mut Vec::new());
             }
-            let copy = ledger.copy(GROUP).unwrap();
-            assert_eq!(copy.acceptor.image, Image::Current);
-            assert_eq!(copy.damage.exists(), stays_damaged);
+            let durable = durable_state.replica(GROUP).unwrap();
+            assert_eq!(durable.acceptor.image, Image::Current);
+            assert_eq!(durable.damage.exists(), stays_damaged);
         }
     }
 
@@ -441,7 +449,7 @@ mod tests {
         let mut proposal = Config::first(&layout());
         proposal.id.epoch += 1;
         proposal.admissions.push((ME, Seal(1)));
-        let handover = Copy::new(NodeId(1), &layout()).unwrap().handover(ME);
+        let handover = DurableReplica::new(NodeId(1), &layout()).unwrap().handover(ME);
         let steps = [
             StagingStep::Begin { id: StagingId(1), committed: Index(0) },
             StagingStep::Seal(Seal(1), Box::new(handover)),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::ids::{GatewayId, GroupId, Site};
 use crate::log::RequestId;
 use crate::message::Route;
-use crate::tables::{Few, Map};
+use crate::tables::{Map, SmallVec};
 
 /// Where a reply goes.
 #[derive(Clone, Copy, Debug)]
@@ -22,7 +22,7 @@ pub(in crate::node) struct Clients {
     connected: BTreeMap<GatewayId, (u64, Site)>,
     connections: u64,
     /// The route that each watcher was last told.
-    watchers: Map<GroupId, Few<(GatewayId, Option<Route>)>>,
+    watchers: Map<GroupId, SmallVec<(GatewayId, Option<Route>)>>,
 }
 
 impl Clients {

@@ -4,7 +4,7 @@
 //! `false` and there is no switch.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Bug {
+pub enum Mutant {
     /// A member calls entries durable as soon as it has queued them for its journal.
     AckBeforeSync,
     /// An entry commits without waiting for the other members.
@@ -113,76 +113,76 @@ pub enum Bug {
     AdmitPartOfSite,
 }
 
-impl Bug {
-    pub const ALL: &[Bug] = &[
-        Bug::AckBeforeSync,
-        Bug::CommitAlone,
-        Bug::SkipLeaseWait,
-        Bug::IgnoreLeases,
-        Bug::ServeIsolated,
-        Bug::ReadPastTail,
-        Bug::ApplyRetryTwice,
-        Bug::IgnoreExpiry,
-        Bug::IgnoreRevocation,
-        Bug::ReviveAttachment,
-        Bug::SpareFormerWriter,
-        Bug::SpareOlderSessions,
-        Bug::RenewLostRank,
-        Bug::FenceNewerSessions,
-        Bug::ForgetLostSessions,
-        Bug::SessionlessBypass,
-        Bug::ForgetLostTakeover,
-        Bug::AcknowledgeRefused,
-        Bug::ResyncInPlace,
-        Bug::ForgetRedirtied,
-        Bug::JoinerClaims,
-        Bug::TrustOwnDisk,
-        Bug::FollowInvalidLayout,
-        Bug::DeleteLiveGroup,
-        Bug::SkipPromises,
-        Bug::SealInDoubt,
-        Bug::UnsavedProgress,
-        Bug::TrustOldCandidate,
-        Bug::PromoteOmitted,
-        Bug::DropRepairs,
-        Bug::DropUnmarked,
-        Bug::FillReserve,
-        Bug::PredictableSalt,
-        Bug::TrustFirstCheckpoint,
-        Bug::IgnoreSuperblock,
-        Bug::LinearChecksum,
-        Bug::SkipRescrub,
-        Bug::LoneSurvivorOfFour,
-        Bug::StandbySkipsMember,
-        Bug::TrustLoneDisk,
-        Bug::OmitWithoutConsent,
-        Bug::OmitWithoutLeaseWait,
-        Bug::ReuseViewNumber,
-        Bug::KeepOmitted,
-        Bug::TrustOmitted,
-        Bug::ServeCrossedInSplit,
-        Bug::ServeCrossedAfterPromotion,
-        Bug::AdmitPartOfSite,
+impl Mutant {
+    pub const ALL: &[Mutant] = &[
+        Mutant::AckBeforeSync,
+        Mutant::CommitAlone,
+        Mutant::SkipLeaseWait,
+        Mutant::IgnoreLeases,
+        Mutant::ServeIsolated,
+        Mutant::ReadPastTail,
+        Mutant::ApplyRetryTwice,
+        Mutant::IgnoreExpiry,
+        Mutant::IgnoreRevocation,
+        Mutant::ReviveAttachment,
+        Mutant::SpareFormerWriter,
+        Mutant::SpareOlderSessions,
+        Mutant::RenewLostRank,
+        Mutant::FenceNewerSessions,
+        Mutant::ForgetLostSessions,
+        Mutant::SessionlessBypass,
+        Mutant::ForgetLostTakeover,
+        Mutant::AcknowledgeRefused,
+        Mutant::ResyncInPlace,
+        Mutant::ForgetRedirtied,
+        Mutant::JoinerClaims,
+        Mutant::TrustOwnDisk,
+        Mutant::FollowInvalidLayout,
+        Mutant::DeleteLiveGroup,
+        Mutant::SkipPromises,
+        Mutant::SealInDoubt,
+        Mutant::UnsavedProgress,
+        Mutant::TrustOldCandidate,
+        Mutant::PromoteOmitted,
+        Mutant::DropRepairs,
+        Mutant::DropUnmarked,
+        Mutant::FillReserve,
+        Mutant::PredictableSalt,
+        Mutant::TrustFirstCheckpoint,
+        Mutant::IgnoreSuperblock,
+        Mutant::LinearChecksum,
+        Mutant::SkipRescrub,
+        Mutant::LoneSurvivorOfFour,
+        Mutant::StandbySkipsMember,
+        Mutant::TrustLoneDisk,
+        Mutant::OmitWithoutConsent,
+        Mutant::OmitWithoutLeaseWait,
+        Mutant::ReuseViewNumber,
+        Mutant::KeepOmitted,
+        Mutant::TrustOmitted,
+        Mutant::ServeCrossedInSplit,
+        Mutant::ServeCrossedAfterPromotion,
+        Mutant::AdmitPartOfSite,
     ];
 }
 
 #[cfg(debug_assertions)]
 thread_local! {
-    static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+    static PLANTED: std::cell::Cell<Option<Mutant>> = const { std::cell::Cell::new(None) };
 }
 
 /// Plants a bug in every machine that this thread drives, or removes it.
 #[cfg(debug_assertions)]
-pub fn plant(bug: Option<Bug>) {
+pub fn plant(bug: Option<Mutant>) {
     PLANTED.set(bug);
 }
 
 #[cfg(debug_assertions)]
-pub fn active(bug: Bug) -> bool {
+pub fn active(bug: Mutant) -> bool {
     PLANTED.get() == Some(bug)
 }
 
 #[cfg(not(debug_assertions))]
-pub const fn active(_: Bug) -> bool {
+pub const fn active(_: Mutant) -> bool {
     false
 }

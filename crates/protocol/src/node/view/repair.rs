@@ -1,11 +1,11 @@
 //! Replacing sectors that failed their checksum with another member's.
 //!
-//! The other member treats the fetch as a read, so its answer reflects every entry that had settled
+//! The other member treats the fetch as a read, so its answer reflects every entry that had applied
 //! here when we asked. It is used except for the sectors that an entry has written here since, or is
 //! yet to: the answer may reflect that one already, and would put our image ahead of our log.
 //!
 //! No repair is dropped without a trace. The scrub waits for its repairs and then checks them, a
-//! resync keeps its doubts in the ledger, and a read that is turned back is sent again.
+//! resync keeps its doubts in the durable state, and a read that is turned back is sent again.
 
 use std::collections::VecDeque;
 
@@ -14,10 +14,10 @@ use crate::extent::{BLOCK, Extent, Piece};
 use crate::gateway::Failure;
 use crate::ids::{NodeId, VolumeId};
 use crate::log::Entry;
-use crate::message::{PART_MAX, Reply, ViewNote};
-use crate::node::host::{Caller, Cx};
+use crate::message::{PART_MAX, Reply, ViewMessage};
+use crate::mutants::{self, Mutant};
+use crate::node::shared::{Caller, Cx};
 use crate::node::{MissedStep, Step};
-use crate::sabotage::{self, Bug};
 use crate::store::Digests;
 
 /// The most reads that wait for a repair. The scrub and the resyncs add only a few jobs at a time.
@@ -56,12 +56,12 @@ impl Job {
 
 /// Only the first job is under way.
 #[derive(Default)]
-pub(super) struct Mender {
+pub(super) struct Repairer {
     jobs: VecDeque<Job>,
 }
 
-impl Mender {
-    /// Sees an entry that is about to settle.
+impl Repairer {
+    /// Sees an entry that is about to apply.
     pub(super) fn watch(&mut self, entry: &Entry) {
         if let Some(job) = self.jobs.front_mut() {
             job.exclude(entry);
@@ -77,8 +77,8 @@ impl Mender {
 
 impl OpenView {
     /// Repairs what a read could not read, and then has the read sent again.
-    pub(super) fn mend_for(&mut self, cx: &mut Cx, caller: Caller, damage: Damage) {
-        match self.established && self.mender.jobs.len() < JOBS_MAX {
+    pub(super) fn repair_for(&mut self, cx: &mut Cx, caller: Caller, damage: Damage) {
+        match self.established && self.repairer.jobs.len() < JOBS_MAX {
             true => self.add_job(cx, Some(caller), damage),
             false => cx.reply(caller, Reply::Retry),
         }
@@ -86,35 +86,35 @@ impl OpenView {
 
     /// Every member must have entered the view, or it would ignore the fetch.
     fn add_job(&mut self, cx: &mut Cx, caller: Option<Caller>, (volume, extents): Damage) {
-        self.mender.jobs.push_back(Job { caller, volume, extents, tried: 0, changed: false });
-        if self.mender.jobs.len() == 1 {
+        self.repairer.jobs.push_back(Job { caller, volume, extents, tried: 0, changed: false });
+        if self.repairer.jobs.len() == 1 {
             self.fetch_next(cx);
         }
     }
 
     /// Repairs what a step of the scrub found. The step was committed, so every member is in the view.
-    pub(super) fn mend_blocks(&mut self, cx: &mut Cx, volume: VolumeId, digests: &Digests) {
+    pub(super) fn repair_blocks(&mut self, cx: &mut Cx, volume: VolumeId, digests: &Digests) {
         let lost = digests.blocks.iter().filter(|(_, fingerprint)| fingerprint.is_none());
-        let lost = lost.take(if sabotage::active(Bug::DropRepairs) { 1 } else { usize::MAX });
+        let lost = lost.take(if mutants::active(Mutant::DropRepairs) { 1 } else { usize::MAX });
         let lost: Vec<_> = lost.map(|(block, _)| Extent::of_blocks(*block..block + 1)).collect();
         for extents in lost.chunks((PART_MAX / BLOCK) as usize) {
             self.add_job(cx, None, (volume, extents.to_vec()));
         }
     }
 
-    /// Whether it is mending something that no read waits for.
-    pub(in crate::node) fn is_mending_unasked(&self) -> bool {
-        self.mender.jobs.iter().any(|job| job.caller.is_none())
+    /// Whether it is repairing something that no read waits for.
+    pub(in crate::node) fn is_repairing_unasked(&self) -> bool {
+        self.repairer.jobs.iter().any(|job| job.caller.is_none())
     }
 
-    /// Mends what `next` gives, one job at a time.
-    pub(in crate::node) fn mend_in_turn(
+    /// Repairs what `next` gives, one job at a time.
+    pub(in crate::node) fn repair_in_turn(
         &mut self,
         cx: &mut Cx,
         mut next: impl FnMut(&Cx) -> Option<Damage>,
     ) {
         while self.established
-            && !self.is_mending_unasked()
+            && !self.is_repairing_unasked()
             && let Some(damage) = next(cx)
         {
             self.add_job(cx, None, damage);
@@ -123,19 +123,21 @@ impl OpenView {
 
     /// Adds the jobs that a later view must take up. Those of reads are added only while there is
     /// room, since the reads are sent again.
-    pub(in crate::node) fn bequeath_damage(&self, unmended: &mut Vec<Damage>) {
-        for job in &self.mender.jobs {
+    pub(in crate::node) fn bequeath_damage(&self, unrepaired: &mut Vec<Damage>) {
+        for job in &self.repairer.jobs {
             let damage = (job.volume, job.extents.clone());
-            if (job.caller.is_none() || unmended.len() < JOBS_MAX) && !unmended.contains(&damage) {
-                unmended.push(damage);
+            if (job.caller.is_none() || unrepaired.len() < JOBS_MAX)
+                && !unrepaired.contains(&damage)
+            {
+                unrepaired.push(damage);
             }
         }
     }
 
     fn fetch_next(&mut self, cx: &mut Cx) {
-        while let Some(job) = self.mender.jobs.front() {
+        while let Some(job) = self.repairer.jobs.front() {
             if let Some(member) = self.others.get(job.tried).filter(|_| !job.extents.is_empty()) {
-                let fetch = ViewNote::Fetch { volume: job.volume, extents: job.extents.clone() };
+                let fetch = ViewMessage::Fetch { volume: job.volume, extents: job.extents.clone() };
                 return self.send(cx, *member, fetch);
             }
             self.finish_job(cx);
@@ -143,11 +145,11 @@ impl OpenView {
     }
 
     fn finish_job(&mut self, cx: &mut Cx) {
-        let Some(Job { caller, volume, extents, changed, .. }) = self.mender.jobs.pop_front()
+        let Some(Job { caller, volume, extents, changed, .. }) = self.repairer.jobs.pop_front()
         else {
             return;
         };
-        let doubtful = cx.copy.missed.iter().filter(|(_, missed)| missed.losses.has_doubts());
+        let doubtful = cx.durable.missed.iter().filter(|(_, missed)| missed.losses.has_doubts());
         for joiner in
             doubtful.map(|(joiner, _)| *joiner).filter(|_| !extents.is_empty()).collect::<Vec<_>>()
         {
@@ -158,27 +160,27 @@ impl OpenView {
         }
     }
 
-    /// Takes a member's answer to the fetch, and returns how many bytes it mended.
-    pub(in crate::node) fn mend(&mut self, cx: &mut Cx, from: NodeId, pieces: Vec<Piece>) -> u64 {
-        let job = self.mender.jobs.front_mut();
+    /// Takes a member's answer to the fetch, and returns how many bytes it repaired.
+    pub(in crate::node) fn repair(&mut self, cx: &mut Cx, from: NodeId, pieces: Vec<Piece>) -> u64 {
+        let job = self.repairer.jobs.front_mut();
         let Some(job) = job.filter(|job| self.others.get(job.tried) == Some(&from)) else {
             return 0;
         };
-        cx.copy.log.unsettled().for_each(|(_, entry)| job.exclude(entry));
-        let exists = cx.copy.log.volumes().contains_key(&job.volume);
+        cx.durable.log.unapplied().for_each(|(_, entry)| job.exclude(entry));
+        let exists = cx.durable.log.volumes().contains_key(&job.volume);
         let wanted =
             |piece: &Piece| Vec::from_iter(job.extents.iter().filter_map(|it| piece.clip(*it)));
         let (lost, good): (Vec<_>, Vec<_>) =
             pieces.iter().filter(|_| exists).flat_map(wanted).partition(Piece::is_lost);
-        let mended = good.iter().map(|piece| piece.extent().len).sum();
-        if mended > 0 {
-            cx.record(Step::Mend(job.volume, good));
+        let repaired = good.iter().map(|piece| piece.extent().len).sum();
+        if repaired > 0 {
+            cx.record(Step::Repair(job.volume, good));
         }
-        job.changed |= mended > 0 || !exists;
+        job.changed |= repaired > 0 || !exists;
         job.extents = lost.iter().map(Piece::extent).collect();
         job.tried += 1;
         self.fetch_next(cx);
-        mended
+        repaired
     }
 }
 
@@ -194,7 +196,7 @@ mod tests {
         let (volume, extents) =
             (VolumeId(1), vec![Extent::of_blocks(0..1), Extent::of_blocks(5..6)]);
         let job = Job { caller: None, volume, extents, tried: 0, changed: false };
-        let mut mender = Mender { jobs: [job].into() };
+        let mut repairer = Repairer { jobs: [job].into() };
         let origin = Origin {
             gateway: GatewayId(0),
             incarnation: Incarnation(0),
@@ -203,10 +205,10 @@ mod tests {
         };
         let piece = Piece { offset: SECTOR, content: Content::Zero(SECTOR) };
         let write = Write { origin, volume, token: Default::default(), piece, first: true };
-        mender.watch(&Entry::Write(write));
+        repairer.watch(&Entry::Write(write));
 
         let before = Extent { offset: 0, len: SECTOR };
         let after = Extent { offset: 2 * SECTOR, len: BLOCK - 2 * SECTOR };
-        assert_eq!(mender.jobs[0].extents, [before, after, Extent::of_blocks(5..6)]);
+        assert_eq!(repairer.jobs[0].extents, [before, after, Extent::of_blocks(5..6)]);
     }
 }

@@ -7,12 +7,12 @@ use rustc_hash::FxHashMap;
 use crate::ids::GroupId;
 use crate::time::Instant;
 
-/// Keeps each group's earliest alarm. A group that wakes sets again whatever it still needs.
+/// Keeps each group's earliest timer. A group that wakes sets again whatever it still needs.
 ///
-/// Alarms for the same instant ring in the order in which they were set. After a cut that is the
+/// Timers for the same instant ring in the order in which they were set. After a cut that is the
 /// order in which the groups lie in memory, whereas their ids are random.
 #[derive(Default)]
-pub(crate) struct Alarms {
+pub(crate) struct Timers {
     by_time: BTreeMap<Slot, GroupId>,
     by_group: FxHashMap<GroupId, Slot>,
     last_serial: u64,
@@ -24,7 +24,7 @@ struct Slot {
     serial: u64,
 }
 
-impl Alarms {
+impl Timers {
     pub(crate) fn set(&mut self, group: GroupId, at: Instant) {
         if self.by_group.get(&group).is_some_and(|earlier| earlier.at <= at) {
             return;
@@ -56,12 +56,12 @@ mod tests {
 
     #[test]
     fn each_group_s_earliest_rings_by_time_and_then_in_the_order_set() {
-        let mut alarms = Alarms::default();
+        let mut timers = Timers::default();
         for (group, at) in [(7, 9), (5, 2), (3, 2), (5, 3), (7, 1), (4, 2), (6, 2), (8, 4)] {
-            alarms.set(GroupId(group), Instant(at));
+            timers.set(GroupId(group), Instant(at));
         }
-        alarms.cancel(GroupId(4));
-        let mut rung = |now| Vec::from_iter(std::iter::from_fn(|| alarms.pop_due(Instant(now))));
+        timers.cancel(GroupId(4));
+        let mut rung = |now| Vec::from_iter(std::iter::from_fn(|| timers.pop_due(Instant(now))));
         assert_eq!(rung(3), [7, 5, 3, 6].map(GroupId));
         assert_eq!(rung(9), [GroupId(8)]);
     }

@@ -1,4 +1,4 @@
-//! Who may be given seats, and who has to be told that it has none.
+//! Who may be given placements, and who has to be told that it has none.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use twinsite_api::admin::{Duty, EventKind};
 use twinsite_api::sync::NodeOrder;
 use twinsite_protocol::config::Config;
 use twinsite_protocol::ids::{GroupId, NodeId, Site};
-use twinsite_protocol::status::{CopyState, CopyStatus};
+use twinsite_protocol::status::{ReplicaState, ReplicaStatus};
 
 use super::State;
 use super::orders::Subject;
@@ -29,7 +29,8 @@ impl State {
     /// all its disks were lost, or if it comes from a backup and had been deleted since.
     pub(crate) fn is_held_nowhere(&self, group: &Group) -> bool {
         let is_present = |node| self.fleet.get(node).is_some_and(|it| it.duty != Duty::Removed);
-        let is_empty = |copy: &CopyStatus| copy.state == CopyState::Out && copy.volumes.is_empty();
+        let is_empty =
+            |copy: &ReplicaStatus| copy.state == ReplicaState::Out && copy.volumes.is_empty();
         let (mut copies, mut kept) =
             (self.reports.all_copies(group.id), self.reports.given_up(group));
         // A group may have moved to nodes that an old catalog does not list.
@@ -37,10 +38,10 @@ impl State {
         let is_known = |node| {
             self.reports.hears(node, self.now)
                 || self.fleet.duty(node) == Duty::Removed
-                || group.holders().any(|seat| seat.node == node)
+                || group.holders().any(|placement| placement.node == node)
         };
         group.founded
-            && members.all(|seat| is_known(seat.node))
+            && members.all(|placement| is_known(placement.node))
             && group
                 .holders()
                 .all(|it| !is_present(it.node) || self.reports.hears(it.node, self.now))
@@ -76,7 +77,7 @@ impl State {
         }
     }
 
-    /// Tells the nodes that have a seat, those that are just losing theirs, and those that had one.
+    /// Tells the nodes that have a placement, those that are just losing theirs, and those that had one.
     pub(super) fn publish(&mut self, group: &Group) {
         let listed = group.volumes.iter().filter(|volume| volume.committed.is_some());
         let listed: HashSet<_> = listed.map(|volume| volume.spec.id).collect();
@@ -85,7 +86,7 @@ impl State {
             self.orders.unlist(volume.spec.id);
         }
         let before = self.wanted.get(group.id).into_iter().flat_map(Group::holders);
-        let others = before.map(|seat| seat.node).chain(self.reports.former(group));
+        let others = before.map(|placement| placement.node).chain(self.reports.former(group));
         self.orders.publish(group, others);
     }
 
@@ -94,7 +95,7 @@ impl State {
     pub(super) fn brief_if_former(&mut self, node: NodeId, id: GroupId) {
         let order = match self.wanted.get(id) {
             Some(group) if group.is_restored() => return,
-            Some(group) if group.holders().any(|seat| seat.node == node) => return,
+            Some(group) if group.holders().any(|placement| placement.node == node) => return,
             Some(group) => NodeOrder::Layout(group.layout()),
             None => match self.orders.deleted_volumes(id) {
                 Some(volumes) => NodeOrder::DeleteGroup(id, volumes.to_vec()),

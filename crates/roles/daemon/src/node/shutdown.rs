@@ -9,13 +9,13 @@ use twinsite_protocol::node::{Node, NodeInput};
 const GRACE: Duration = Duration::from_secs(4);
 
 /// The machine's end.
-pub(super) struct Departure {
+pub(super) struct Shutdown {
     asked: oneshot::Receiver<()>,
     done: Option<oneshot::Sender<()>>,
 }
 
 /// The future asks the node to depart, and ends when it has or has run out of time.
-pub(super) fn departure() -> (impl Future<Output = ()>, Departure) {
+pub(super) fn shutdown() -> (impl Future<Output = ()>, Shutdown) {
     let ((ask, asked), (done, departed)) = (oneshot::channel(), oneshot::channel());
     let farewell = async move {
         let _ = ask.send(());
@@ -23,15 +23,15 @@ pub(super) fn departure() -> (impl Future<Output = ()>, Departure) {
             tracing::warn!("stopping before every group has been handed over");
         }
     };
-    (farewell, Departure { asked, done: Some(done) })
+    (farewell, Shutdown { asked, done: Some(done) })
 }
 
-impl Departure {
+impl Shutdown {
     pub(super) fn poll(&mut self, node: &Node, inputs: &mut Vec<NodeInput>) {
         if self.asked.try_recv().is_ok() {
-            inputs.push(NodeInput::Depart);
+            inputs.push(NodeInput::Shutdown);
         }
-        if let Some(done) = self.done.take_if(|_| node.has_departed()) {
+        if let Some(done) = self.done.take_if(|_| node.has_handed_over()) {
             let _ = done.send(());
         }
     }

@@ -3,12 +3,12 @@
 
 mod round_trip;
 
-use twinsite_protocol::node::{Ledger, Record};
+use twinsite_protocol::node::{DurableState, Record};
 use twinsite_protocol::witness::GroupRecord;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| match input {
     [0, bytes @ ..] => round_trip::check::<Record>(bytes),
     [1, bytes @ ..] => round_trip::check::<GroupRecord>(bytes),
-    [_, bytes @ ..] => round_trip::check::<Ledger>(bytes),
+    [_, bytes @ ..] => round_trip::check::<DurableState>(bytes),
     [] => {}
 });

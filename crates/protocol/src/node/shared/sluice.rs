@@ -260,8 +260,8 @@ mod tests {
 
     /// One trip in about four is up to 15 ms late.
     fn hiccups(now: u64) -> u64 {
-        let dice = now.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        2000 + if dice.is_multiple_of(4) { dice / 16 % 15_000 } else { 0 }
+        let rng = now.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        2000 + if rng.is_multiple_of(4) { rng / 16 % 15_000 } else { 0 }
     }
 
     #[test]

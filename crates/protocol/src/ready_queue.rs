@@ -5,18 +5,18 @@ use std::hash::Hash;
 
 use rustc_hash::FxHashSet;
 
-pub(crate) struct Turns<T> {
+pub(crate) struct ReadyQueue<T> {
     order: VecDeque<T>,
     queued: FxHashSet<T>,
 }
 
-impl<T> Default for Turns<T> {
-    fn default() -> Turns<T> {
-        Turns { order: VecDeque::new(), queued: FxHashSet::default() }
+impl<T> Default for ReadyQueue<T> {
+    fn default() -> ReadyQueue<T> {
+        ReadyQueue { order: VecDeque::new(), queued: FxHashSet::default() }
     }
 }
 
-impl<T: Copy + Eq + Hash> Turns<T> {
+impl<T: Copy + Eq + Hash> ReadyQueue<T> {
     pub(crate) fn push(&mut self, item: T) {
         if self.queued.insert(item) {
             self.order.push_back(item);

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use rand::distr::uniform::SampleUniform;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::{Rng as _, SeedableRng};
 
-pub(crate) struct Dice(SmallRng);
+pub(crate) struct Rng(SmallRng);
 
-impl Dice {
-    pub(crate) fn new(seed: u64) -> Dice {
-        Dice(SmallRng::seed_from_u64(seed))
+impl Rng {
+    pub(crate) fn new(seed: u64) -> Rng {
+        Rng(SmallRng::seed_from_u64(seed))
     }
 
     pub(crate) fn seed(&mut self) -> u64 {

@@ -14,17 +14,17 @@ const UNDER_WAY_MAX: usize = 256;
 /// A handover that takes longer may never end, and makes way for the next.
 const PATIENCE: Duration = Duration::from_millis(500);
 
-pub(super) struct Departure {
+pub(super) struct Shutdown {
     waiting: Vec<GroupId>,
     under_way: Map<GroupId, Instant>,
 }
 
-impl Departure {
-    pub(super) fn of(groups: impl Iterator<Item = GroupId>) -> Departure {
+impl Shutdown {
+    pub(super) fn of(groups: impl Iterator<Item = GroupId>) -> Shutdown {
         // Nodes that stop together then offer a group at the same time, and neither takes it.
         let mut waiting: Vec<_> = groups.collect();
         waiting.sort();
-        Departure { waiting, under_way: Map::default() }
+        Shutdown { waiting, under_way: Map::default() }
     }
 
     pub(super) fn begin_next(&mut self, now: Instant) -> Option<GroupId> {
@@ -52,13 +52,13 @@ mod tests {
 
     #[test]
     fn a_group_goes_when_another_is_done_or_overdue() {
-        let mut departure = Departure::of((0..1000).map(GroupId));
-        let begin = |it: &mut Departure, now| std::iter::from_fn(|| it.begin_next(now)).count();
-        assert_eq!(begin(&mut departure, Instant(0)), UNDER_WAY_MAX);
-        departure.finish(GroupId(999));
-        assert_eq!(begin(&mut departure, Instant(1)), 1);
-        departure.pass_over_stragglers(Instant(0) + PATIENCE);
-        assert_eq!(begin(&mut departure, Instant(0) + PATIENCE), UNDER_WAY_MAX - 1);
-        assert!(!departure.has_begun_all());
+        let mut shutdown = Shutdown::of((0..1000).map(GroupId));
+        let begin = |it: &mut Shutdown, now| std::iter::from_fn(|| it.begin_next(now)).count();
+        assert_eq!(begin(&mut shutdown, Instant(0)), UNDER_WAY_MAX);
+        shutdown.finish(GroupId(999));
+        assert_eq!(begin(&mut shutdown, Instant(1)), 1);
+        shutdown.pass_over_stragglers(Instant(0) + PATIENCE);
+        assert_eq!(begin(&mut shutdown, Instant(0) + PATIENCE), UNDER_WAY_MAX - 1);
+        assert!(!shutdown.has_begun_all());
     }
 }

@@ -1,11 +1,11 @@
 //! The protocol's only randomness: nonces drawn from a seed that the driver supplies.
 
 /// SplitMix64.
-pub(crate) struct Dice(u64);
+pub(crate) struct Rng(u64);
 
-impl Dice {
-    pub(crate) fn new(seed: u64) -> Dice {
-        Dice(seed)
+impl Rng {
+    pub(crate) fn new(seed: u64) -> Rng {
+        Rng(seed)
     }
 
     pub(crate) fn wide(&mut self) -> u64 {

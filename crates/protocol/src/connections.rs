@@ -1,17 +1,17 @@
 //! Heartbeats and leases between a pair of processes.
 //!
-//! Each end of a connection sends a [`Beat`] ten times a second, with a reading of its own clock
+//! Each end of a connection sends a [`Heartbeat`] ten times a second, with a reading of its own clock
 //! and an echo of the other's. An echo of my reading `t` is a lease until `t + LEASE`: until then
 //! the peer will act on nothing that contradicts what it has told me. One lease covers every group
-//! that the pair shares. To take something back the peer says so with `Sessions::revoke`, and its
-//! later beats are void until I have received that message.
+//! that the pair shares. To take something back the peer says so with `Connections::revoke`, and its
+//! later heartbeats are void until I have received that message.
 //!
 //! Two lost packets in a row make TCP hold a stream back for most of a lease. So while echoes are
-//! late, each beat also goes as a **spare** on the data lane, which is a stream of its own.
+//! late, each heartbeat also goes as a **spare** on the data lane, which is a stream of its own.
 //!
-//! A process beats to all its peers in one **round**, and starts a round early if it hears a beat
+//! A process heartbeats to all its peers in one **round**, and starts a round early if it hears a heartbeat
 //! when one is nearly due. So processes fall into step, and an idle one wakes for a few bunches of
-//! beats instead of for each.
+//! heartbeats instead of for each.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,11 +19,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{GroupId, Peer};
-use crate::message::{Message, Note};
+use crate::message::{GroupMessage, Message};
 use crate::time::{Instant, LEASE, with_drift};
 use crate::{Effect, Event};
 
-const BEAT_PERIOD: Duration = Duration::from_millis(100);
+const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 
 /// How early a round may be. With any less, two sets of processes could stay out of step.
 const HASTE: Duration = Duration::from_millis(50);
@@ -41,12 +41,12 @@ const DATA_PATIENCE: Duration = Duration::from_secs(3);
 const LINGER: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Beat {
+pub struct Heartbeat {
     clock: Instant,
     echo: Option<Instant>,
     /// How long the sender had kept the echo. It serves only to measure the round trip.
     echo_held: Duration,
-    /// How many notes the sender has sent on this connection.
+    /// How many messages the sender has sent on this connection.
     sent: u64,
     /// How many of them must have arrived for the echo to count as a lease.
     barrier: u64,
@@ -54,7 +54,7 @@ pub struct Beat {
 
 /// What a machine hears once the heartbeats are taken out.
 pub(crate) enum Heard<Input> {
-    Note(Peer, GroupId, Note),
+    Group(Peer, GroupId, GroupMessage),
     Tick,
     Local(Input),
 }
@@ -67,40 +67,40 @@ pub(crate) enum Change {
 }
 
 #[derive(Default)]
-struct Session {
+struct Connection {
     up: bool,
     /// The peer's latest reading of its clock, and when it reached us.
     peer_clock: Option<(Instant, Instant)>,
     /// Our latest reading that came back; at first, when the connection opened.
     echoed: Instant,
     lease_until: Instant,
-    /// A lease that starts to count once this many notes have arrived.
+    /// A lease that starts to count once this many messages have arrived.
     lease_deferred: Option<(u64, Instant)>,
     round_trip: Option<Duration>,
     sent: u64,
     barrier: u64,
     received: u64,
-    /// Since when notes are known to be on their way while none arrives.
+    /// Since when messages are known to be on their way while none arrives.
     starved_since: Option<Instant>,
 }
 
-impl Session {
-    fn hear_beat(&mut self, now: Instant, beat: Beat) {
-        self.peer_clock = Some((beat.clock, now));
-        if beat.sent > self.received {
+impl Connection {
+    fn hear_heartbeat(&mut self, now: Instant, heartbeat: Heartbeat) {
+        self.peer_clock = Some((heartbeat.clock, now));
+        if heartbeat.sent > self.received {
             self.starved_since.get_or_insert(now);
         }
-        let Some(echo) = beat.echo.filter(|echo| *echo <= now) else { return };
+        let Some(echo) = heartbeat.echo.filter(|echo| *echo <= now) else { return };
         self.echoed = self.echoed.max(echo);
-        self.round_trip = Some(now.since(echo).saturating_sub(beat.echo_held));
-        if beat.barrier <= self.received {
+        self.round_trip = Some(now.since(echo).saturating_sub(heartbeat.echo_held));
+        if heartbeat.barrier <= self.received {
             self.lease_until = self.lease_until.max(echo + LEASE);
         } else {
-            self.lease_deferred.get_or_insert((beat.barrier, echo + LEASE));
+            self.lease_deferred.get_or_insert((heartbeat.barrier, echo + LEASE));
         }
     }
 
-    fn hear_note(&mut self) {
+    fn hear_message(&mut self) {
         self.received += 1;
         self.starved_since = None;
         if let Some((_, until)) = self.lease_deferred.take_if(|(due, _)| *due <= self.received) {
@@ -117,7 +117,7 @@ impl Session {
 /// What is remembered of a peer across connections.
 #[derive(Default)]
 struct Contact {
-    session: Option<Session>,
+    connection: Option<Connection>,
     dialling: Dialling,
     heard: Instant,
     /// Whether its last connection fell silent before it ended, unlike that of a process that dies.
@@ -141,7 +141,7 @@ enum Outgoing {
     Send(Peer, Message),
 }
 
-pub(crate) struct Sessions {
+pub(crate) struct Connections {
     contacts: BTreeMap<Peer, Contact>,
     last_tick: Instant,
     next_round: Instant,
@@ -151,9 +151,9 @@ pub(crate) struct Sessions {
     outgoing: Vec<Outgoing>,
 }
 
-impl Sessions {
-    pub(crate) fn new(now: Instant) -> Sessions {
-        Sessions {
+impl Connections {
+    pub(crate) fn new(now: Instant) -> Connections {
+        Connections {
             contacts: BTreeMap::new(),
             last_tick: now,
             next_round: now,
@@ -164,7 +164,7 @@ impl Sessions {
         }
     }
 
-    /// The caller deals with [`Sessions::take_changes`] first, and then with what is returned.
+    /// The caller deals with [`Connections::take_changes`] first, and then with what is returned.
     pub(crate) fn handle<I>(&mut self, now: Instant, event: Event<I>) -> Option<Heard<I>> {
         if now.since(self.last_tick) > NAP {
             self.awake_since = now;
@@ -173,14 +173,17 @@ impl Sessions {
         match event {
             Event::Connected(peer) => self.open(now, peer),
             Event::Disconnected(peer) => self.forget(peer),
-            Event::Message(peer, Message::Beat(beat) | Message::SpareBeat(beat)) => {
-                self.hear_beat(now, peer, beat);
+            Event::Message(
+                peer,
+                Message::Heartbeat(heartbeat) | Message::RedundantHeartbeat(heartbeat),
+            ) => {
+                self.hear_heartbeat(now, peer, heartbeat);
             }
-            Event::Message(peer, Message::Note(group, note)) => {
-                self.contacts.get_mut(&peer)?.session.as_mut()?.hear_note();
-                // The peer sends notes only once it has heard us.
+            Event::Message(peer, Message::Group(group, message)) => {
+                self.contacts.get_mut(&peer)?.connection.as_mut()?.hear_message();
+                // The peer sends messages only once it has heard us.
                 self.come_up(peer);
-                return Some(Heard::Note(peer, group, note));
+                return Some(Heard::Group(peer, group, message));
             }
             Event::Tick => {
                 self.tick(now);
@@ -204,7 +207,7 @@ impl Sessions {
         }));
     }
 
-    /// Keeps a connection to `peer` until each call has been matched by [`Sessions::release`].
+    /// Keeps a connection to `peer` until each call has been matched by [`Connections::release`].
     pub(crate) fn dial(&mut self, now: Instant, peer: Peer) {
         let contact = self.contacts.entry(peer).or_default();
         contact.dialling = match contact.dialling {
@@ -240,24 +243,24 @@ impl Sessions {
         self.withdrawn
     }
 
-    /// Sends a note if the peer is up. Whoever cares sends it again after [`Change::Up`].
-    pub(crate) fn send(&mut self, peer: Peer, group: GroupId, note: Note) {
-        if let Some(session) = self.session_mut(peer).filter(|session| session.up) {
-            session.sent += 1;
-            self.outgoing.push(Outgoing::Send(peer, Message::Note(group, note)));
+    /// Sends a message if the peer is up. Whoever cares sends it again after [`Change::Up`].
+    pub(crate) fn send(&mut self, peer: Peer, group: GroupId, message: GroupMessage) {
+        if let Some(connection) = self.connection_mut(peer).filter(|connection| connection.up) {
+            connection.sent += 1;
+            self.outgoing.push(Outgoing::Send(peer, Message::Group(group, message)));
         }
     }
 
-    /// Sends a note that the peer must have read before any later lease counts.
-    pub(crate) fn revoke(&mut self, peer: Peer, group: GroupId, note: Note) {
-        self.send(peer, group, note);
-        if let Some(session) = self.session_mut(peer) {
-            session.barrier = session.sent;
+    /// Sends a message that the peer must have read before any later lease counts.
+    pub(crate) fn revoke(&mut self, peer: Peer, group: GroupId, message: GroupMessage) {
+        self.send(peer, group, message);
+        if let Some(connection) = self.connection_mut(peer) {
+            connection.barrier = connection.sent;
         }
     }
 
     pub(crate) fn is_up(&self, peer: Peer) -> bool {
-        self.session(peer).is_some_and(|session| session.up)
+        self.connection(peer).is_some_and(|connection| connection.up)
     }
 
     pub(crate) fn has_faded(&self, peer: Peer) -> bool {
@@ -265,11 +268,11 @@ impl Sessions {
     }
 
     pub(crate) fn round_trip(&self, peer: Peer) -> Option<Duration> {
-        self.session(peer)?.round_trip
+        self.connection(peer)?.round_trip
     }
 
     pub(crate) fn holds_lease(&self, now: Instant, peer: Peer) -> bool {
-        self.session(peer).is_some_and(|session| now < session.lease_until)
+        self.connection(peer).is_some_and(|connection| now < connection.lease_until)
     }
 
     /// When every lease given to `peer` so far will have run out.
@@ -289,22 +292,22 @@ impl Sessions {
 
     /// A reading that the peer's clock has already passed.
     pub(crate) fn peer_clock(&self, peer: Peer) -> Instant {
-        let reading = self.session(peer).and_then(|session| session.peer_clock);
+        let reading = self.connection(peer).and_then(|connection| connection.peer_clock);
         reading.map(|(clock, _)| clock).unwrap_or_default()
     }
 
-    /// About what the peer's clock reads now. It is late by the time that a beat takes.
+    /// About what the peer's clock reads now. It is late by the time that a heartbeat takes.
     pub(crate) fn guess_peer_clock(&self, now: Instant, peer: Peer) -> Option<Instant> {
-        let (clock, arrived) = self.session(peer)?.peer_clock?;
+        let (clock, arrived) = self.connection(peer)?.peer_clock?;
         Some(clock + now.since(arrived))
     }
 
-    fn session(&self, peer: Peer) -> Option<&Session> {
-        self.contacts.get(&peer)?.session.as_ref()
+    fn connection(&self, peer: Peer) -> Option<&Connection> {
+        self.contacts.get(&peer)?.connection.as_ref()
     }
 
-    fn session_mut(&mut self, peer: Peer) -> Option<&mut Session> {
-        self.contacts.get_mut(&peer)?.session.as_mut()
+    fn connection_mut(&mut self, peer: Peer) -> Option<&mut Connection> {
+        self.contacts.get_mut(&peer)?.connection.as_mut()
     }
 
     fn open(&mut self, now: Instant, peer: Peer) {
@@ -313,8 +316,8 @@ impl Sessions {
             return self.outgoing.push(Outgoing::Close(peer));
         }
         let contact = self.contacts.entry(peer).or_default();
-        contact.session = Some(Session { echoed: now, ..Session::default() });
-        contact.beat(now, peer, &mut self.outgoing);
+        contact.connection = Some(Connection { echoed: now, ..Connection::default() });
+        contact.heartbeat(now, peer, &mut self.outgoing);
     }
 
     fn forget(&mut self, peer: Peer) {
@@ -322,37 +325,41 @@ impl Sessions {
         self.outgoing
             .retain(|it| !matches!(it, Outgoing::Send(to, _) | Outgoing::Close(to) if *to == peer));
         let Some(contact) = self.contacts.get_mut(&peer) else { return };
-        if contact.session.take().is_some_and(|session| session.up) {
+        if contact.connection.take().is_some_and(|connection| connection.up) {
             contact.faded = self.last_tick.since(contact.heard) > ECHO_LATE;
             self.changes.push(Change::Down(peer));
         }
     }
 
     fn come_up(&mut self, peer: Peer) {
-        if self.session_mut(peer).is_some_and(|session| !std::mem::replace(&mut session.up, true)) {
+        if self
+            .connection_mut(peer)
+            .is_some_and(|connection| !std::mem::replace(&mut connection.up, true))
+        {
             self.changes.push(Change::Up(peer));
         }
     }
 
-    fn hear_beat(&mut self, now: Instant, peer: Peer, beat: Beat) {
+    fn hear_heartbeat(&mut self, now: Instant, peer: Peer, heartbeat: Heartbeat) {
         let Some(contact) = self.contacts.get_mut(&peer) else { return };
-        let Some(session) = &mut contact.session else { return };
+        let Some(connection) = &mut contact.connection else { return };
         // The other lane has brought a later one.
-        if session.peer_clock.is_some_and(|(latest, _)| beat.clock < latest) {
+        if connection.peer_clock.is_some_and(|(latest, _)| heartbeat.clock < latest) {
             return;
         }
-        let first = session.peer_clock.is_none();
-        // Only a round trip counts as hearing: a peer behind a one-way cut still beats.
-        if beat.echo > Some(session.echoed) || (beat.echo.is_some() && !session.up) {
+        let first = connection.peer_clock.is_none();
+        // Only a round trip counts as hearing: a peer behind a one-way cut still heartbeats.
+        if heartbeat.echo > Some(connection.echoed) || (heartbeat.echo.is_some() && !connection.up)
+        {
             contact.heard = now;
         }
-        session.hear_beat(now, beat);
+        connection.hear_heartbeat(now, heartbeat);
         if now + HASTE >= self.next_round {
-            self.beat_round(now);
+            self.heartbeat_round(now);
         } else if first {
-            contact.beat(now, peer, &mut self.outgoing);
+            contact.heartbeat(now, peer, &mut self.outgoing);
         }
-        if beat.echo.is_some() {
+        if heartbeat.echo.is_some() {
             self.come_up(peer);
         }
     }
@@ -360,15 +367,17 @@ impl Sessions {
     fn tick(&mut self, now: Instant) {
         self.last_tick = now;
         self.hang_up_on_the_unused(now);
-        self.close_where(|session| session.has_failed(now));
+        self.close_where(|connection| connection.has_failed(now));
         if now >= self.next_round {
-            self.beat_round(now);
+            self.heartbeat_round(now);
         }
     }
 
-    fn beat_round(&mut self, now: Instant) {
-        self.next_round = now + BEAT_PERIOD;
-        self.contacts.iter_mut().for_each(|(peer, it)| it.beat(now, *peer, &mut self.outgoing));
+    fn heartbeat_round(&mut self, now: Instant) {
+        self.next_round = now + HEARTBEAT_PERIOD;
+        self.contacts
+            .iter_mut()
+            .for_each(|(peer, it)| it.heartbeat(now, *peer, &mut self.outgoing));
     }
 
     /// The contact stays, since it knows of leases that may still run.
@@ -382,9 +391,10 @@ impl Sessions {
         }
     }
 
-    fn close_where(&mut self, doomed: impl Fn(&Session) -> bool) {
+    fn close_where(&mut self, doomed: impl Fn(&Connection) -> bool) {
         let contacts = self.contacts.iter();
-        let failed = contacts.filter(|(_, contact)| contact.session.as_ref().is_some_and(&doomed));
+        let failed =
+            contacts.filter(|(_, contact)| contact.connection.as_ref().is_some_and(&doomed));
         for peer in failed.map(|(peer, _)| *peer).collect::<Vec<_>>() {
             self.forget(peer);
             self.outgoing.push(Outgoing::Close(peer));
@@ -393,18 +403,23 @@ impl Sessions {
 }
 
 impl Contact {
-    fn beat(&mut self, now: Instant, peer: Peer, outgoing: &mut Vec<Outgoing>) {
-        let Some(session) = &self.session else { return };
-        if let Some((_, arrived)) = session.peer_clock {
+    fn heartbeat(&mut self, now: Instant, peer: Peer, outgoing: &mut Vec<Outgoing>) {
+        let Some(connection) = &self.connection else { return };
+        if let Some((_, arrived)) = connection.peer_clock {
             self.granted_until = self.granted_until.max(arrived + with_drift(LEASE));
         }
-        let echo = session.peer_clock.map(|(clock, _)| clock);
-        let echo_held = session.peer_clock.map_or(Duration::ZERO, |(_, at)| now.since(at));
-        let beat =
-            Beat { clock: now, echo, echo_held, sent: session.sent, barrier: session.barrier };
-        outgoing.push(Outgoing::Send(peer, Message::Beat(beat)));
-        if now.since(session.echoed) > ECHO_LATE {
-            outgoing.push(Outgoing::Send(peer, Message::SpareBeat(beat)));
+        let echo = connection.peer_clock.map(|(clock, _)| clock);
+        let echo_held = connection.peer_clock.map_or(Duration::ZERO, |(_, at)| now.since(at));
+        let heartbeat = Heartbeat {
+            clock: now,
+            echo,
+            echo_held,
+            sent: connection.sent,
+            barrier: connection.barrier,
+        };
+        outgoing.push(Outgoing::Send(peer, Message::Heartbeat(heartbeat)));
+        if now.since(connection.echoed) > ECHO_LATE {
+            outgoing.push(Outgoing::Send(peer, Message::RedundantHeartbeat(heartbeat)));
         }
     }
 }

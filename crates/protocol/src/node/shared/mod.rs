@@ -9,42 +9,42 @@ use std::collections::{BTreeMap, VecDeque};
 pub(super) use self::clients::{Caller, Clients};
 use self::journal::Journal;
 use self::sluice::Sluice;
-use super::ledger::{Copy, Record, Step};
+use super::durable_state::{DurableReplica, Record, Step};
 use super::replica::Purpose;
 use super::resync::{Freezer, GivenUp, Room, Scheduler};
 use super::{GiveUpId, NodeOptions, NodeOutput};
-use crate::alarms::Alarms;
 use crate::class::Class;
 use crate::config::Config;
-use crate::dice::Dice;
+use crate::connections::Connections;
 use crate::ids::{GroupId, Incarnation, Lsn, NodeId, Peer, Site, WitnessId};
 use crate::layout::ResyncLimit;
-use crate::message::{Attempt, Note, Reply, Route, Ticket};
-use crate::session::Sessions;
+use crate::message::{Attempt, GroupMessage, Reply, Route, ViewNonce};
+use crate::ready_queue::ReadyQueue;
+use crate::rng::Rng;
 use crate::store::{Asker, Change, Query, QueryId};
 use crate::time::Instant;
-use crate::turns::Turns;
+use crate::timers::Timers;
 use crate::window::Window;
 
-pub(super) struct Host {
+pub(super) struct Shared {
     pub(super) id: NodeId,
     pub(super) incarnation: Incarnation,
     pub(super) witnesses: Vec<WitnessId>,
-    pub(super) dice: Dice,
-    pub(super) sessions: Sessions,
+    pub(super) rng: Rng,
+    pub(super) connections: Connections,
     /// The nodes that this run has shared a shard with.
     pub(super) partners: BTreeMap<NodeId, Site>,
     pub(super) journal: Journal,
     pub(super) clients: Clients,
-    pub(super) alarms: Alarms,
+    pub(super) timers: Timers,
     /// When the next step of the background scrub is due, for each shard that this node sequences.
-    pub(super) scrubs: Alarms,
+    pub(super) scrubs: Timers,
     /// Replicas to advance at the next poll.
-    pub(super) touched: Turns<GroupId>,
+    pub(super) touched: ReadyQueue<GroupId>,
     /// Uncommitted bytes that this node has admitted, and the replicas that want to add some.
     pub(super) write_window: Window,
     pub(super) sluice: Sluice,
-    pub(super) writers: [Turns<GroupId>; 2],
+    pub(super) writers: [ReadyQueue<GroupId>; 2],
     pub(super) resync: Scheduler,
     pub(super) freezer: Freezer,
     /// The space that staging may take.
@@ -57,32 +57,37 @@ pub(super) struct Host {
     pub(super) outputs: Vec<NodeOutput>,
     pub(super) queries: BTreeMap<QueryId, (GroupId, Purpose)>,
     last_query: QueryId,
-    tickets: u64,
+    view_nonces: u64,
     after_sync: VecDeque<(Lsn, GroupId)>,
     changes: Vec<Change>,
 }
 
-impl Host {
-    pub(super) fn new(options: &NodeOptions, limit: ResyncLimit, last: Lsn, now: Instant) -> Host {
-        let mut dice = Dice::new(options.seed);
-        let mut sessions = Sessions::new(now);
+impl Shared {
+    pub(super) fn new(
+        options: &NodeOptions,
+        limit: ResyncLimit,
+        last: Lsn,
+        now: Instant,
+    ) -> Shared {
+        let mut rng = Rng::new(options.seed);
+        let mut connections = Connections::new(now);
         let mut witnesses = options.witnesses.clone();
         witnesses.sort();
         for witness in &witnesses {
-            sessions.dial(now, Peer::Witness(*witness));
+            connections.dial(now, Peer::Witness(*witness));
         }
-        Host {
+        Shared {
             id: options.id,
-            incarnation: Incarnation(dice.narrow()),
+            incarnation: Incarnation(rng.narrow()),
             witnesses,
-            dice,
-            sessions,
+            rng,
+            connections,
             partners: BTreeMap::new(),
             journal: Journal::new(last),
             clients: Clients::default(),
-            alarms: Alarms::default(),
-            scrubs: Alarms::default(),
-            touched: Turns::default(),
+            timers: Timers::default(),
+            scrubs: Timers::default(),
+            touched: ReadyQueue::default(),
             write_window: Window::for_requests(),
             sluice: Sluice::new(),
             writers: Default::default(),
@@ -96,19 +101,19 @@ impl Host {
             outputs: Vec::new(),
             queries: BTreeMap::new(),
             last_query: QueryId(0),
-            tickets: 0,
+            view_nonces: 0,
             after_sync: VecDeque::new(),
             changes: Vec::new(),
         }
     }
 
-    pub(super) fn new_ticket(&mut self) -> Ticket {
-        self.tickets += 1;
-        Ticket { incarnation: self.incarnation, serial: self.tickets }
+    pub(super) fn new_view_nonce(&mut self) -> ViewNonce {
+        self.view_nonces += 1;
+        ViewNonce { incarnation: self.incarnation, serial: self.view_nonces }
     }
 
     pub(super) fn reaches_a_witness(&self) -> bool {
-        self.witnesses.iter().any(|witness| self.sessions.is_up(Peer::Witness(*witness)))
+        self.witnesses.iter().any(|witness| self.connections.is_up(Peer::Witness(*witness)))
     }
 
     pub(super) fn handle_synced(&mut self, lsn: Lsn) {
@@ -119,7 +124,9 @@ impl Host {
     }
 
     pub(super) fn hears_a_node_at(&self, site: Site) -> bool {
-        self.partners.iter().any(|(node, at)| *at == site && self.sessions.is_up(Peer::Node(*node)))
+        self.partners
+            .iter()
+            .any(|(node, at)| *at == site && self.connections.is_up(Peer::Node(*node)))
     }
 
     pub(super) fn has_room_for_bulk(&self, now: Instant) -> bool {
@@ -141,7 +148,7 @@ impl Host {
     /// Tells each gateway that watches `group` its route, if that has changed.
     pub(super) fn announce_routes(&mut self, group: GroupId, route: impl Fn(Site) -> Route) {
         for (gateway, route) in self.clients.reroute(group, route) {
-            self.sessions.send(Peer::Gateway(gateway), group, Note::Route(route));
+            self.connections.send(Peer::Gateway(gateway), group, GroupMessage::Route(route));
         }
     }
 }
@@ -150,49 +157,49 @@ impl Host {
 pub(super) struct Cx<'a> {
     pub(super) now: Instant,
     pub(super) group: GroupId,
-    pub(super) copy: &'a mut Copy,
-    pub(super) host: &'a mut Host,
+    pub(super) durable: &'a mut DurableReplica,
+    pub(super) shared: &'a mut Shared,
 }
 
 impl Cx<'_> {
     /// Applies a step now and queues it for the journal.
     pub(super) fn record(&mut self, step: Step) -> Lsn {
-        self.copy.apply(&step, &mut self.host.changes);
-        self.host.journal.append(Record::Step(self.group, step), &mut self.host.changes)
+        self.durable.apply(&step, &mut self.shared.changes);
+        self.shared.journal.append(Record::Step(self.group, step), &mut self.shared.changes)
     }
 
     /// Like [`Cx::record`], and advances the replica once the step is durable.
     pub(super) fn record_and_wait(&mut self, step: Step) -> Lsn {
         let lsn = self.record(step);
-        self.host.after_sync.push_back((lsn, self.group));
+        self.shared.after_sync.push_back((lsn, self.group));
         lsn
     }
 
     pub(super) fn is_synced(&self, lsn: Lsn) -> bool {
-        self.host.journal.is_synced(lsn)
+        self.shared.journal.is_synced(lsn)
     }
 
     /// Asks the store, which answers as of every step recorded so far.
     pub(super) fn query(&mut self, query: Query, purpose: Purpose) {
         let asker = if matches!(purpose, Purpose::Client(..)) { Asker::Host } else { Asker::Node };
-        self.host.last_query.0 += 1;
-        self.host.queries.insert(self.host.last_query, (self.group, purpose));
-        self.host.journal.query(self.host.last_query, query, asker);
+        self.shared.last_query.0 += 1;
+        self.shared.queries.insert(self.shared.last_query, (self.group, purpose));
+        self.shared.journal.query(self.shared.last_query, query, asker);
     }
 
-    pub(super) fn send(&mut self, node: NodeId, note: Note) {
-        self.host.sessions.send(Peer::Node(node), self.group, note);
+    pub(super) fn send(&mut self, node: NodeId, message: GroupMessage) {
+        self.shared.connections.send(Peer::Node(node), self.group, message);
     }
 
     pub(super) fn reply(&mut self, caller: Caller, reply: Reply) {
-        if self.host.clients.is_current(caller) {
-            let note = Note::Reply(caller.id, reply);
-            self.host.sessions.send(Peer::Gateway(caller.gateway), self.group, note);
+        if self.shared.clients.is_current(caller) {
+            let message = GroupMessage::Reply(caller.id, reply);
+            self.shared.connections.send(Peer::Gateway(caller.gateway), self.group, message);
         }
     }
 
     pub(super) fn wake_at(&mut self, at: Instant) {
-        self.host.alarms.set(self.group, at);
+        self.shared.timers.set(self.group, at);
     }
 
     /// Whether `deadline` has passed. If not, the replica is woken when it does.
@@ -205,6 +212,6 @@ impl Cx<'_> {
 
     /// The active configuration, if this copy is a member of it.
     pub(super) fn membership(&self) -> Option<&Config> {
-        self.copy.acceptor.membership()
+        self.durable.acceptor.membership()
     }
 }

@@ -1,0 +1,235 @@
+//! What a replica knows of the other copies of its shard, and what follows from it.
+
+use std::time::Duration;
+
+use super::shared::Cx;
+use crate::config::Config;
+use crate::ids::{Incarnation, NodeId, Peer};
+use crate::layout::Placement;
+use crate::log::View;
+use crate::message::{MemberState, PeerStatus, Reached, Readiness, ViewNonce};
+use crate::tables::SmallVec;
+use crate::time::{Instant, LEASE, with_drift};
+
+/// How long a member may be silent, or unsure of itself, before it is complained of.
+const SUSPICION: Duration = Duration::from_secs(1);
+
+/// The same for a member that cannot reach a third. It is longer, so that those two speak first.
+const SUSPICION_OF_BLOCKED: Duration = Duration::from_secs(3);
+
+/// How much longer a member is given if only the path to it seems to be at fault. Networks hold a
+/// flow up for a second now and then, and this covers the heartbeats before that and the dialling after.
+/// A lost link, which may bring a stampede, is given no longer.
+const BLIP: Duration = Duration::from_millis(400);
+
+pub(super) struct PeerReplica {
+    pub(super) placement: Placement,
+    /// What it has said on the present connection.
+    pub(super) peer_status: Option<PeerStatus>,
+    pub(super) reached: Option<(View, Reached)>,
+    /// Its view nonce to the last view that we heard of.
+    pub(super) spent: Option<ViewNonce>,
+    /// The run of it that we last heard from as a member.
+    met: Option<Incarnation>,
+    /// Whether this run has heard from it at a time when it had no proposal accepted.
+    pub(super) was_heard_unbound: bool,
+    /// When the leases that it held in our last view run out.
+    leased_until: Instant,
+    /// When we last came to be members together. It is not blamed for anything before that.
+    fellow_since: Instant,
+    troubled_since: Option<Instant>,
+    /// Since when it has been saying that its disk is full.
+    pub(super) full_since: Option<Instant>,
+}
+
+impl PeerReplica {
+    fn new(now: Instant, placement: Placement) -> PeerReplica {
+        PeerReplica {
+            placement,
+            peer_status: None,
+            reached: None,
+            spent: None,
+            met: None,
+            was_heard_unbound: false,
+            // For all we know, our last run gave a lease just before it ended.
+            leased_until: now + with_drift(LEASE),
+            fellow_since: now,
+            troubled_since: None,
+            full_since: None,
+        }
+    }
+
+    pub(super) fn id(&self) -> Peer {
+        Peer::Node(self.placement.node)
+    }
+
+    /// Its stance, if it knows the same configuration as we do.
+    pub(super) fn member_state(&self, config: &Config) -> Option<MemberState> {
+        let peer_status = self.peer_status.as_ref()?;
+        peer_status
+            .active_config
+            .as_ref()
+            .filter(|theirs| theirs.id == config.id)
+            .map(|_| peer_status.member_state)
+    }
+
+    /// Its view nonce, unless a view has used it.
+    pub(super) fn fresh_view_nonce(&self) -> Option<ViewNonce> {
+        let view_nonce = self.peer_status.as_ref()?.view_nonce;
+        self.spent.is_none_or(|spent| view_nonce.supersedes(spent)).then_some(view_nonce)
+    }
+
+    /// When it can no longer be serving in our last view. One that has sent a new view nonce has left
+    /// that view, and so has handed its leases back.
+    pub(super) fn fenced_at(&self) -> Instant {
+        if self.fresh_view_nonce().is_some() { Instant::default() } else { self.leased_until }
+    }
+
+    pub(super) fn reached_in(&self, view: View) -> Option<Reached> {
+        self.reached.filter(|(theirs, _)| *theirs == view).map(|(_, reached)| reached)
+    }
+
+    pub(super) fn hear(&mut self, now: Instant, peer_status: PeerStatus) {
+        self.full_since = peer_status.full.then(|| self.full_since.unwrap_or(now));
+        self.was_heard_unbound |= !peer_status.has_accepted;
+        if matches!(peer_status.member_state, MemberState::Member { .. }) {
+            self.met = Some(peer_status.view_nonce.incarnation);
+        }
+        self.peer_status = Some(peer_status);
+    }
+
+    pub(super) fn lose(&mut self) {
+        (self.peer_status, self.reached, self.spent) = (None, None, None);
+    }
+
+    fn is_suspect(&mut self, cx: &mut Cx, config: &Config) -> bool {
+        let grace = match self.member_state(config) {
+            Some(MemberState::Out) => return true,
+            Some(MemberState::Member { readiness: Readiness::Blocked, .. }) => SUSPICION_OF_BLOCKED,
+            Some(MemberState::Member { .. }) => {
+                self.troubled_since = None;
+                return false;
+            }
+            Some(MemberState::Unconfirmed) | None => SUSPICION,
+        };
+        let connections = &cx.shared.connections;
+        let onset = match connections.is_up(self.id()) {
+            true => cx.now,
+            false => connections.silent_since(self.id()),
+        };
+        let since = *self.troubled_since.get_or_insert(onset.max(self.fellow_since));
+        let due = since.max(connections.awake_since()) + grace;
+        cx.has_passed(due) && (!self.may_be_a_blip(cx) || cx.has_passed(due + BLIP))
+    }
+
+    fn may_be_a_blip(&self, cx: &Cx) -> bool {
+        let site = self.placement.site;
+        cx.shared.connections.has_faded(self.id())
+            && (site == cx.durable.placement.site || cx.shared.hears_a_node_at(site))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct PeerReplicas {
+    all: Vec<PeerReplica>,
+}
+
+impl PeerReplicas {
+    /// Brings the list into line with the configuration and the layout, and returns the newcomers.
+    pub(super) fn refresh(&mut self, cx: &mut Cx) -> Vec<NodeId> {
+        let (me, config) = (cx.durable.placement, cx.durable.acceptor.active_config.as_ref());
+        let members = config.into_iter().flat_map(|config| config.members_of(me.shard));
+        let wanted = cx.durable.layout.placements_in(me.shard);
+        let others =
+            wanted.filter(|placement| !config.is_some_and(|config| config.has(placement.node)));
+        let placements: Vec<_> =
+            members.chain(others).filter(|placement| placement.node != me.node).collect();
+
+        self.part_with(cx, |peer| !placements.contains(&peer.placement));
+        let known = self.all.len();
+        for placement in placements {
+            if self.get(placement.node).is_none() {
+                self.all.push(PeerReplica::new(cx.now, placement));
+                cx.shared.partners.insert(placement.node, placement.site);
+                if placement.node > me.node {
+                    cx.shared.connections.dial(cx.now, Peer::Node(placement.node));
+                }
+            }
+        }
+        self.all[known..].iter().map(|peer| peer.placement.node).collect()
+    }
+
+    pub(super) fn part_with(&mut self, cx: &mut Cx, leaves: impl Fn(&PeerReplica) -> bool) {
+        for peer in self.all.extract_if(.., |peer| leaves(peer)) {
+            if peer.placement.node > cx.durable.placement.node {
+                cx.shared.connections.release(cx.now, peer.id());
+            }
+        }
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &PeerReplica> {
+        self.all.iter()
+    }
+
+    pub(super) fn get(&self, node: NodeId) -> Option<&PeerReplica> {
+        self.all.iter().find(|peer| peer.placement.node == node)
+    }
+
+    pub(super) fn get_mut(&mut self, node: NodeId) -> Option<&mut PeerReplica> {
+        self.all.iter_mut().find(|peer| peer.placement.node == node)
+    }
+
+    pub(super) fn members<'a>(
+        &'a self,
+        config: &'a Config,
+    ) -> impl Iterator<Item = &'a PeerReplica> {
+        self.all.iter().filter(|peer| config.has(peer.placement.node))
+    }
+
+    /// Notes the leases outstanding as a view ends. Later ones do not cover that view.
+    pub(super) fn close_leases(&mut self, cx: &Cx) {
+        for peer in &mut self.all {
+            peer.leased_until =
+                peer.leased_until.max(cx.shared.connections.granted_until(peer.id()));
+        }
+    }
+
+    /// When the members that `proposal` removes from `config` can no longer serve.
+    pub(super) fn fenced_at(&self, config: &Config, proposal: &Config) -> Instant {
+        let removed = self.members(config).filter(|peer| !proposal.has(peer.placement.node));
+        removed.map(PeerReplica::fenced_at).max().unwrap_or_default()
+    }
+
+    pub(super) fn met(&self, config: &Config) -> SmallVec<(NodeId, Incarnation)> {
+        self.members(config).filter_map(|peer| Some((peer.placement.node, peer.met?))).collect()
+    }
+
+    /// The configuration is about to change. Whoever becomes a fellow member starts with a clean slate.
+    pub(super) fn turn_over(&mut self, cx: &Cx) {
+        let fellow = |peer: &PeerReplica| {
+            cx.membership().is_some_and(|config| config.has(peer.placement.node))
+        };
+        for peer in self.all.iter_mut().filter(|peer| !fellow(peer)) {
+            (peer.fellow_since, peer.troubled_since) = (cx.now, None);
+        }
+    }
+
+    pub(super) fn unreachable(&self, cx: &Cx, config: &Config) -> SmallVec<NodeId> {
+        let down = self.members(config).filter(|peer| !cx.shared.connections.is_up(peer.id()));
+        down.map(|peer| peer.placement.node).collect()
+    }
+
+    pub(super) fn suspects(&mut self, cx: &mut Cx, config: &Config) -> SmallVec<NodeId> {
+        let members = self.all.iter_mut().filter(|peer| config.has(peer.placement.node));
+        let mut suspects: SmallVec<_> = members
+            .filter_map(|peer| peer.is_suspect(cx, config).then_some(peer.placement.node))
+            .collect();
+        // Those lost in the same cut are a moment behind. One change is enough for them all.
+        if !suspects.is_empty() {
+            suspects.extend(self.unreachable(cx, config));
+            suspects.sort();
+            suspects.dedup();
+        }
+        suspects
+    }
+}
