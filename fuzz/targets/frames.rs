@@ -3,7 +3,7 @@
 
 use bytes::BufMut;
 use twinsite_net::wire::{FrameError, Inbox};
-use twinsite_protocol::message::{Lane, Message};
+use twinsite_protocol::wire::message::{Lane, Message};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let [lane, step, parts @ ..] = input else { return };

@@ -4,5 +4,5 @@
 mod round_trip;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    round_trip::check::<twinsite_protocol::message::Message>(bytes);
+    round_trip::check::<twinsite_protocol::wire::message::Message>(bytes);
 });

@@ -18,9 +18,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{GroupId, Peer};
-use crate::message::{GroupMessage, Message};
-use crate::time::{Instant, LEASE, with_drift};
+use crate::types::ids::{GroupId, Peer};
+use crate::types::time::{Instant, LEASE, with_drift};
+use crate::wire::message::{GroupMessage, Message};
 use crate::{Effect, Event};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
@@ -32,7 +32,7 @@ const HASTE: Duration = Duration::from_millis(50);
 const ECHO_LATE: Duration = Duration::from_millis(250);
 
 /// A gap between ticks this long means that we were paused, so others' silence proves nothing.
-const NAP: Duration = Duration::from_millis(400);
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(400);
 
 /// How long the data lane may deliver nothing of what the peer has sent on it.
 const DATA_PATIENCE: Duration = Duration::from_secs(3);
@@ -166,7 +166,7 @@ impl Connections {
 
     /// The caller deals with [`Connections::take_changes`] first, and then with what is returned.
     pub(crate) fn handle<I>(&mut self, now: Instant, event: Event<I>) -> Option<Heard<I>> {
-        if now.since(self.last_tick) > NAP {
+        if now.since(self.last_tick) > PAUSE_THRESHOLD {
             self.awake_since = now;
             self.last_tick = now;
         }

@@ -4,30 +4,16 @@
 //! [`gateway::Gateway`]. Each takes events and gives effects. The daemons and the simulator drive
 //! the very same code.
 
-pub mod class;
-pub mod config;
 pub mod connections;
-pub mod extent;
-pub mod fence;
 pub mod gateway;
-pub mod ids;
-pub mod layout;
-pub mod log;
 pub mod machine;
 pub mod membership;
-pub mod message;
 pub mod mutants;
 pub mod node;
-mod ready_queue;
-mod rng;
-pub mod scrub;
-mod slab;
-pub mod status;
-pub mod store;
-pub mod tables;
-pub mod time;
-mod timers;
+pub mod types;
+pub mod util;
 mod window;
+pub mod wire;
 pub mod witness;
 
 pub use machine::{Effect, Event, Machine};

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use crate::ids::Peer;
-use crate::message::Message;
-use crate::time::Instant;
+use crate::types::ids::Peer;
+use crate::types::time::Instant;
+use crate::wire::message::Message;
 
 /// The most groups that one poll advances.
 pub(crate) const GROUPS_PER_POLL: usize = 256;
@@ -15,7 +15,7 @@ pub(crate) const GROUPS_PER_POLL: usize = 256;
 /// [`poll`](Machine::poll) once, and carries out the effects in order. `now` never goes back, and
 /// is read after the event arrived: leases rely on that.
 ///
-/// A **connection** to a peer has two [lanes](crate::message::Lane). Each delivers a prefix of
+/// A **connection** to a peer has two [lanes](crate::wire::message::Lane). Each delivers a prefix of
 /// what was sent on it, in order. They open and close together, and nothing sent on one
 /// connection is delivered on the next. The two ends may learn of a close at different times.
 pub trait Machine {
@@ -47,7 +47,7 @@ pub enum Event<Input> {
     Connected(Peer),
     Disconnected(Peer),
     Message(Peer, Message),
-    /// About [`crate::time::TICK`] has passed.
+    /// About [`crate::types::time::TICK`] has passed.
     Tick,
     Local(Input),
 }

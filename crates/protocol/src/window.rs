@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-const OVERDRAFT: u64 = 4 << 20;
+const RESERVE: u64 = 4 << 20;
 
 /// A third of the time in which a write expires.
 const STALE: Duration = Duration::from_millis(500);
@@ -41,10 +41,10 @@ impl Window {
         self.in_flight < self.limit
     }
 
-    /// A `favoured` user may go a little beyond the limit, so that one which is stuck with the whole
+    /// A `use_reserve` user may go a little beyond the limit, so that one which is stuck with the whole
     /// window does not stop the others.
-    pub(crate) fn has_room_for(&self, favoured: bool) -> bool {
-        self.in_flight < self.limit + if favoured { OVERDRAFT } else { 0 }
+    pub(crate) fn has_room_for(&self, use_reserve: bool) -> bool {
+        self.in_flight < self.limit + if use_reserve { RESERVE } else { 0 }
     }
 
     pub(crate) fn take(&mut self, bytes: u64) {
@@ -83,8 +83,8 @@ mod tests {
     use std::collections::{BinaryHeap, VecDeque};
 
     use super::*;
-    use crate::class::BULK_PART;
-    use crate::time::REQUEST_LIFE;
+    use crate::types::class::BULK_PART;
+    use crate::types::time::REQUEST_LIFE;
 
     /// One volume takes whatever room there is, and has one turn in ten. A turn is a millisecond.
     /// What expires is sent again, the oldest first.

@@ -2,13 +2,13 @@
 
 mod common;
 
-use twinsite_protocol::extent::VOLUME_SIZE_MAX;
-use twinsite_protocol::ids::{GroupId, Lsn, NodeId, ShardIndex, Site, VolumeId, WitnessId};
-use twinsite_protocol::layout::{InvalidLayout, Layout, VolumeSpec};
 use twinsite_protocol::node::{
     DurableState, Node, NodeInput, NodeOptions, NodeOutput, OrderRefused,
 };
-use twinsite_protocol::time::Instant;
+use twinsite_protocol::types::extent::VOLUME_SIZE_MAX;
+use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, ShardIndex, Site, VolumeId, WitnessId};
+use twinsite_protocol::types::layout::{InvalidLayout, Layout, VolumeSpec};
+use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::{Effect, Event, Machine};
 
 use self::common::{layout, poll};

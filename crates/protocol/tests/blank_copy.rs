@@ -4,11 +4,11 @@ mod common;
 
 use std::time::Duration;
 
-use twinsite_protocol::ids::{Lsn, NodeId, Peer, WitnessId};
-use twinsite_protocol::layout::Layout;
-use twinsite_protocol::message::{GroupMessage, Message};
 use twinsite_protocol::node::{DurableState, Node, NodeInput, NodeOptions, NodeOutput};
-use twinsite_protocol::time::{Instant, TICK};
+use twinsite_protocol::types::ids::{Lsn, NodeId, Peer, WitnessId};
+use twinsite_protocol::types::layout::Layout;
+use twinsite_protocol::types::time::{Instant, TICK};
+use twinsite_protocol::wire::message::{GroupMessage, Message};
 use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 

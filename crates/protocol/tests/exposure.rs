@@ -4,19 +4,19 @@ mod common;
 
 use std::time::Duration;
 
-use twinsite_protocol::config::Config;
-use twinsite_protocol::extent::{Content, Piece};
-use twinsite_protocol::ids::{
-    GatewayId, GroupId, Incarnation, Lsn, NodeId, Peer, VolumeId, WitnessId,
-};
-use twinsite_protocol::log::{Entry, Index, Origin, RequestId, View, Write};
 use twinsite_protocol::membership::AcceptorStep;
-use twinsite_protocol::message::{GroupMessage, Message};
 use twinsite_protocol::node::{
     DurableState, Node, NodeInput, NodeOptions, NodeOutput, Record, Step,
 };
-use twinsite_protocol::status::Exposure;
-use twinsite_protocol::time::{Instant, TICK, WallTime};
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::extent::{Content, Piece};
+use twinsite_protocol::types::ids::{
+    GatewayId, GroupId, Incarnation, Lsn, NodeId, Peer, VolumeId, WitnessId,
+};
+use twinsite_protocol::types::log::{Entry, Index, Origin, RequestId, View, Write};
+use twinsite_protocol::types::status::Exposure;
+use twinsite_protocol::types::time::{Instant, TICK, WallTime};
+use twinsite_protocol::wire::message::{GroupMessage, Message};
 use twinsite_protocol::witness::{SaveId, Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 

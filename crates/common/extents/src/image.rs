@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use twinsite_protocol::extent::{Content, Extent, Piece};
+use twinsite_protocol::types::extent::{Content, Extent, Piece};
 
 use crate::Place;
 

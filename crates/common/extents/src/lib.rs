@@ -16,7 +16,7 @@ use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use twinsite_protocol::extent::{Content, Piece};
+use twinsite_protocol::types::extent::{Content, Piece};
 
 use self::list::{Entry, Kind};
 pub use self::writer::{Totals, Writer};

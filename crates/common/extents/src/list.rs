@@ -4,7 +4,7 @@ use std::fmt;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
 
-use twinsite_protocol::extent::{Content, Extent, Piece, VOLUME_SIZE_MAX};
+use twinsite_protocol::types::extent::{Content, Extent, Piece, VOLUME_SIZE_MAX};
 
 /// Far more than any piece carries. It keeps a damaged line from exhausting memory.
 pub(crate) const DATA_MAX: u64 = 64 << 20;

@@ -1,7 +1,7 @@
 use std::fs;
 
 use tempfile::TempDir;
-use twinsite_protocol::extent::VOLUME_SIZE_MAX;
+use twinsite_protocol::types::extent::VOLUME_SIZE_MAX;
 
 use super::*;
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use roaring::RoaringTreemap;
-use twinsite_protocol::extent::{Extent, Piece, SECTOR};
+use twinsite_protocol::types::extent::{Extent, Piece, SECTOR};
 
 use crate::list::{self, Entry};
 use crate::{Place, image, sync_folder};

@@ -1,7 +1,7 @@
 //! Checks a node's claim to have been given a placement in a group. See journal/group-keys.md.
 
 use ring::digest::{SHA256, digest};
-use twinsite_protocol::ids::{GroupId, GroupKey};
+use twinsite_protocol::types::ids::{GroupId, GroupKey};
 
 /// The id of the group that has this key: the first eight bytes of the key's SHA-256.
 pub fn group_id_of(key: GroupKey) -> GroupId {

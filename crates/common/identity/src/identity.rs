@@ -6,7 +6,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use twinsite_protocol::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
+use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
 use x509_parser::prelude::{GeneralName, X509Certificate, parse_x509_certificate};
 
 use crate::Error;

@@ -1,7 +1,7 @@
 //! The files by which a lab stages faults in a running process.
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::ids::Peer;
+use twinsite_protocol::types::ids::Peer;
 
 /// What a `cuts_file` holds, as JSON. The lab uses it to cut two processes of one site apart,
 /// because their traffic does not pass through its link. A missing file means no cuts.

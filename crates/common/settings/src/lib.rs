@@ -15,7 +15,7 @@ pub use check::{Check, Problem};
 pub use faults::{Cuts, DiskFaults};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::ids::{GatewayId, NodeId, Site, WitnessId};
+use twinsite_protocol::types::ids::{GatewayId, NodeId, Site, WitnessId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

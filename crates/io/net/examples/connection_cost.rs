@@ -14,8 +14,8 @@ use tokio::net::TcpListener;
 use twinsite_identity::{Authority, Identity, Role, Terms};
 use twinsite_net::wire::Payload;
 use twinsite_net::{Arrival, Compression, Network, Options};
-use twinsite_protocol::ids::{NodeId, Peer, Site};
-use twinsite_protocol::message::Lane;
+use twinsite_protocol::types::ids::{NodeId, Peer, Site};
+use twinsite_protocol::wire::message::Lane;
 
 const SENDER: NodeId = NodeId(1);
 const RECEIVER: NodeId = NodeId(2);

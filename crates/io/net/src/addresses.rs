@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use twinsite_protocol::ids::Peer;
+use twinsite_protocol::types::ids::Peer;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 

@@ -3,7 +3,7 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustix::time::{ClockId, clock_gettime};
-use twinsite_protocol::time::{Instant, WallTime};
+use twinsite_protocol::types::time::{Instant, WallTime};
 
 /// The time on a clock that counts while the computer is suspended, so that a lease cannot be
 /// slept through.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use tokio::sync::watch;
-use twinsite_protocol::ids::Peer;
+use twinsite_protocol::types::ids::Peer;
 use twinsite_settings::Cuts;
 
 /// For when the kernel will not watch the file's folder. It allows each user only so many watchers.

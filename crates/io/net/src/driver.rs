@@ -6,8 +6,8 @@ use std::task::{Context, Poll};
 
 use tokio::task::coop::unconstrained;
 use tokio::time::{Interval, MissedTickBehavior};
-use twinsite_protocol::message::Message;
-use twinsite_protocol::time::{Instant, TICK};
+use twinsite_protocol::types::time::{Instant, TICK};
+use twinsite_protocol::wire::message::Message;
 use twinsite_protocol::{Effect, Event, Machine};
 
 use crate::{Arrival, Network, clock};

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 
 use twinsite_identity::Identity;
-use twinsite_protocol::ids::{GroupId, Peer, Site};
+use twinsite_protocol::types::ids::{GroupId, Peer, Site};
 
 use crate::wire::{FrameError, HelloError};
 

@@ -11,8 +11,8 @@ use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use twinsite_identity::Credential;
-use twinsite_protocol::ids::{Peer, Site};
-use twinsite_protocol::message::Lane;
+use twinsite_protocol::types::ids::{Peer, Site};
+use twinsite_protocol::wire::message::Lane;
 
 use crate::addresses::{AddressBook, Destination};
 use crate::cuts::Mutes;

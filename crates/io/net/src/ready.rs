@@ -3,8 +3,8 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Wake, Waker};
 
-use twinsite_protocol::ids::Peer;
-use twinsite_protocol::message::Lane;
+use twinsite_protocol::types::ids::Peer;
+use twinsite_protocol::wire::message::Lane;
 
 #[derive(Clone, Default)]
 pub(crate) struct Ready(Arc<Mutex<Woken>>);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tokio::sync::watch;
-use twinsite_protocol::ids::Peer;
+use twinsite_protocol::types::ids::Peer;
 
 /// Clones share one set, which any thread may change. A [`Network`](crate::Network) neither accepts
 /// nor dials a peer in the set, and closes any connection to it in its next turn.

@@ -6,8 +6,8 @@ use std::task::{Context, Poll, Waker};
 
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use twinsite_identity::group_id_of;
-use twinsite_protocol::ids::Site;
-use twinsite_protocol::message::Lane;
+use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::wire::message::Lane;
 
 use crate::Error;
 use crate::open::Socket;

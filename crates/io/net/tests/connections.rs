@@ -21,8 +21,8 @@ use tokio_rustls::rustls::ClientConfig;
 use twinsite_identity::{Anonymous, Authority, Identity, Role, Terms, server_name};
 use twinsite_net::wire::{ConnectionId, Hello, Outbox, Payload};
 use twinsite_net::{Arrival, Compression, Network, Options, Revocations};
-use twinsite_protocol::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
-use twinsite_protocol::message::Lane;
+use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
+use twinsite_protocol::wire::message::Lane;
 use twinsite_settings::Cuts;
 
 const DIALLER: Peer = Peer::Node(NodeId(1));

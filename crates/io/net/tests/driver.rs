@@ -5,9 +5,9 @@ mod common;
 use std::task::Context;
 
 use twinsite_net::{Compression, Host, Network, Options, clock, drive};
-use twinsite_protocol::ids::{NodeId, Peer};
-use twinsite_protocol::message::Message;
-use twinsite_protocol::time::Instant;
+use twinsite_protocol::types::ids::{NodeId, Peer};
+use twinsite_protocol::types::time::Instant;
+use twinsite_protocol::wire::message::Message;
 use twinsite_protocol::{Effect, Event, Machine};
 
 const SERVER: Peer = Peer::Node(NodeId(1));

@@ -5,8 +5,8 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use serde::{Deserialize, Serialize};
 use twinsite_net::wire::{ConnectionId, FrameError, Hello, HelloError, Inbox, Outbox, Payload};
-use twinsite_protocol::ids::{GatewayId, NodeId, Peer, WitnessId};
-use twinsite_protocol::message::{Lane, Message};
+use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, WitnessId};
+use twinsite_protocol::wire::message::{Lane, Message};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Blob(Bytes);

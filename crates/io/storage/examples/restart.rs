@@ -13,9 +13,9 @@ use std::time::Instant;
 use bytes::Bytes;
 use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::extent::{BLOCK, Content, Piece};
-use twinsite_protocol::ids::{Lsn, NodeId, VolumeId};
-use twinsite_protocol::store::Change;
+use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
+use twinsite_protocol::types::ids::{Lsn, NodeId, VolumeId};
+use twinsite_protocol::types::store::Change;
 use twinsite_storage::{FileDisk, Fold, Geometry, Journal, Recovered, recover_as};
 
 const GEOMETRY: Geometry = Geometry::PRODUCTION;

@@ -5,7 +5,7 @@
 //! crash leaves beyond that does not matter. A chain that has grown too long is begun afresh.
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::extent::BLOCK;
+use twinsite_protocol::types::extent::BLOCK;
 
 use crate::checksum;
 use crate::disk::{Disk, DiskError, FileId, STEP, read_in_steps, write_in_steps};

@@ -9,8 +9,8 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::ids::{Lsn, NodeId};
 use twinsite_protocol::mutants::{self, Mutant};
+use twinsite_protocol::types::ids::{Lsn, NodeId};
 
 use crate::chain::Chain;
 use crate::checksum;

@@ -3,8 +3,8 @@
 //! A checksum has to tell a block from the one that was in its place before, and hosts choose both.
 //! A CRC cannot do that: it is linear, so all blocks that end in their own CRC have the same one.
 
-use twinsite_protocol::extent::BLOCK;
 use twinsite_protocol::mutants::{self, Mutant};
+use twinsite_protocol::types::extent::BLOCK;
 use twox_hash::XxHash3_64;
 
 /// The width of a block's checksum, which is all the room that an entry of the index has for it.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::extent::{BLOCK, Piece, SECTOR};
+use twinsite_protocol::types::extent::{BLOCK, Piece, SECTOR};
 
 /// The journal's sizes may change at any start. The store's are fixed when a folder is formatted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

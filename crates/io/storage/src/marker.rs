@@ -6,7 +6,7 @@
 
 use std::fmt;
 
-use twinsite_protocol::ids::{GatewayId, NodeId, WitnessId};
+use twinsite_protocol::types::ids::{GatewayId, NodeId, WitnessId};
 
 use crate::disk::{Disk, DiskError, FileId};
 use crate::recovery::OpenError;

@@ -12,11 +12,11 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinsite_protocol::extent::BLOCK;
-use twinsite_protocol::ids::{Lsn, NodeId};
 use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::node::{DurableState, Record};
-use twinsite_protocol::store::Change;
+use twinsite_protocol::types::extent::BLOCK;
+use twinsite_protocol::types::ids::{Lsn, NodeId};
+use twinsite_protocol::types::store::Change;
 
 use crate::checkpoint::{Checkpoint, Saved};
 use crate::disk::{Disk, DiskError, FileId};

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::{Command, Failure, GatewayOutput, Outcome, Tag};
-use crate::class::BULK_PART;
-use crate::extent::{Content, Extent, Piece};
-use crate::message::PART_MAX;
+use crate::types::class::BULK_PART;
+use crate::types::extent::{Content, Extent, Piece};
+use crate::wire::message::PART_MAX;
 
 pub(super) struct Part {
     pub(super) tag: Tag,

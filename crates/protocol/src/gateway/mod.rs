@@ -9,11 +9,11 @@
 //! time to find out which hosts have left.
 
 mod job;
-mod rounds;
 mod shard;
 mod shards;
 #[cfg(test)]
 mod tests;
+mod timeout_scan;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,26 +21,26 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use self::job::Jobs;
-use self::rounds::Rounds;
-pub use self::shard::LAST_CALL;
-use self::shard::{Links, Shard, Shortage, Turn};
+pub use self::shard::SEND_DEADLINE;
+use self::shard::{Links, Shard, Turn, WindowWait};
 use self::shards::Shards;
-use crate::class::Class;
+use self::timeout_scan::TimeoutScan;
 use crate::connections::{Change, Connections, Heard};
-use crate::extent::{Extent, Piece, Run};
-use crate::fence::{Fenced, FencingToken, SessionChange, SessionNumber};
-use crate::ids::{
+use crate::types::class::Class;
+use crate::types::extent::{Extent, Piece, Run};
+use crate::types::fence::{Fenced, FencingToken, SessionChange, SessionNumber};
+use crate::types::ids::{
     GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId, newtype,
 };
-use crate::layout::Placement;
-use crate::message::GroupMessage;
-use crate::ready_queue::ReadyQueue;
-use crate::rng::Rng;
-use crate::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
+use crate::types::layout::Placement;
+use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
+use crate::util::ready_queue::ReadyQueue;
+use crate::util::rng::Rng;
+use crate::wire::message::GroupMessage;
 use crate::{Effect, Event, Machine};
 
 /// Ample for reading what the kernel holds of a socket, behind which its close may be stuck.
-const WAKING: Duration = Duration::from_millis(250);
+const RESUME_DELAY: Duration = Duration::from_millis(250);
 
 newtype! {
     /// The driver's name for a request, unique among those not yet answered.
@@ -131,15 +131,15 @@ fn placements_in(placements: &[Placement], shard: ShardIndex) -> Vec<Placement> 
 pub struct Gateway {
     links: Links,
     last_event: Instant,
-    waking_until: Instant,
+    resuming_until: Instant,
     jobs: Jobs,
     placements: BTreeMap<GroupId, Vec<Placement>>,
     shards: Shards,
     /// Those with requests outstanding, and those that may have something to send.
-    busy: Rounds<ShardId>,
+    busy: TimeoutScan<ShardId>,
     senders: ReadyQueue<Sender>,
     /// Those that are not looked at again until a window has room for them.
-    crowded_out: BTreeMap<Shortage, ReadyQueue<Sender>>,
+    blocked: BTreeMap<WindowWait, ReadyQueue<Sender>>,
 }
 
 impl Gateway {
@@ -157,22 +157,22 @@ impl Gateway {
         Gateway {
             links,
             last_event: now,
-            waking_until: now,
+            resuming_until: now,
             jobs: Jobs::default(),
             placements: BTreeMap::new(),
             shards: Shards::default(),
-            busy: Rounds::default(),
+            busy: TimeoutScan::default(),
             senders: ReadyQueue::default(),
-            crowded_out: BTreeMap::new(),
+            blocked: BTreeMap::new(),
         }
     }
 
     /// Whether it has just been paused. The driver should abandon all that departed hosts have left.
-    pub fn is_waking(&self, now: Instant) -> bool {
-        self.has_overslept(now) || now < self.waking_until
+    pub fn is_resuming(&self, now: Instant) -> bool {
+        self.was_paused(now) || now < self.resuming_until
     }
 
-    fn has_overslept(&self, now: Instant) -> bool {
+    fn was_paused(&self, now: Instant) -> bool {
         now.since(self.last_event) > LEASE
     }
 
@@ -248,11 +248,11 @@ impl Gateway {
 
     /// Shards take turns, so that a busy one cannot keep a node's window to itself.
     fn next_sender(&mut self) -> Option<Sender> {
-        let mut relieved = self.crowded_out.iter_mut().filter(|(it, _)| it.is_over(&self.links));
-        let Some((&shortage, waiting)) = relieved.next() else { return self.senders.pop() };
+        let mut relieved = self.blocked.iter_mut().filter(|(it, _)| it.is_over(&self.links));
+        let Some((&wait, waiting)) = relieved.next() else { return self.senders.pop() };
         let id = waiting.pop();
         if waiting.is_empty() {
-            self.crowded_out.remove(&shortage);
+            self.blocked.remove(&wait);
         }
         id
     }
@@ -263,9 +263,9 @@ impl Machine for Gateway {
     type Output = GatewayOutput;
 
     fn handle(&mut self, now: Instant, event: Event<GatewayInput>) {
-        if self.has_overslept(now) {
-            self.waking_until = now + WAKING;
-            self.links.writes_from = self.links.writes_from.max(self.waking_until);
+        if self.was_paused(now) {
+            self.resuming_until = now + RESUME_DELAY;
+            self.links.writes_from = self.links.writes_from.max(self.resuming_until);
         }
         self.last_event = now;
         let heard = self.links.connections.handle(now, event);
@@ -288,9 +288,7 @@ impl Machine for Gateway {
             match shard.take_turn(now, class, &mut self.links, &mut self.jobs) {
                 Turn::Done => {}
                 Turn::More => self.senders.push(sender),
-                Turn::NoRoom(shortage) => {
-                    self.crowded_out.entry(shortage).or_default().push(sender)
-                }
+                Turn::NoRoom(wait) => self.blocked.entry(wait).or_default().push(sender),
             }
         }
         self.links.connections.flush(effects);

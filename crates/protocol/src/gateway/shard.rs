@@ -5,17 +5,17 @@ use std::time::Duration;
 
 use super::job::{Jobs, Part};
 use super::{Command, Failure};
-use crate::class::Class;
 use crate::connections::Connections;
-use crate::ids::{GatewayId, GroupId, Incarnation, NodeId, Peer, Site, VolumeId};
-use crate::layout::Placement;
-use crate::log::{Origin, RequestId, SessionUpdate, Write};
-use crate::message::{GroupMessage, PART_MAX, Reply, Request, Route};
-use crate::time::{Instant, REQUEST_LIFE, with_drift};
+use crate::types::class::Class;
+use crate::types::ids::{GatewayId, GroupId, Incarnation, NodeId, Peer, Site, VolumeId};
+use crate::types::layout::Placement;
+use crate::types::log::{Origin, RequestId, SessionUpdate, Write};
+use crate::types::time::{Instant, REQUEST_LIFE, with_drift};
 use crate::window::{Window, cost};
+use crate::wire::message::{GroupMessage, PART_MAX, Reply, Request, Route};
 
 /// A request is not sent later than this after it came, so that it can fail within ten seconds.
-pub const LAST_CALL: Duration = Duration::from_millis(8700);
+pub const SEND_DEADLINE: Duration = Duration::from_millis(8700);
 const DEADLINE: Duration = Duration::from_millis(9200);
 
 /// A shard with a request that has waited this long goes before those without. Equal turns could
@@ -31,7 +31,7 @@ const SILENCE: Duration = REQUEST_LIFE;
 
 /// How long refusals are sat out if every copy is in touch, once none is open any more. A moment's
 /// silence between two nodes is enough to put one out, and then it is back at once.
-const REPRIEVE: Duration = Duration::from_secs(2);
+const FENCE_GRACE: Duration = Duration::from_secs(2);
 
 /// What a gateway's shards share.
 pub(super) struct Links {
@@ -53,25 +53,25 @@ impl Links {
 pub(super) enum Turn {
     Done,
     More,
-    NoRoom(Shortage),
+    NoRoom(WindowWait),
 }
 
 /// Of room in a node's window. A shard with nothing in flight is favoured.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Shortage {
+pub(super) struct WindowWait {
     node: NodeId,
     class: Class,
     /// The urgent ones sort first, and so are relieved first.
     can_wait: bool,
-    favoured: bool,
+    use_reserve: bool,
 }
 
-impl Shortage {
+impl WindowWait {
     pub(super) fn is_over(self, links: &Links) -> bool {
         links
             .windows
             .get(&(self.node, self.class))
-            .is_none_or(|window| window.has_room_for(self.favoured))
+            .is_none_or(|window| window.has_room_for(self.use_reserve))
     }
 }
 
@@ -112,7 +112,7 @@ pub(super) struct Shard {
     /// How many of the copies are in our own site.
     local_copies: usize,
     routed_until: Instant,
-    reprieved_until: Instant,
+    grace_until: Instant,
     last_id: RequestId,
     pending: BTreeMap<RequestId, Pending>,
     unsent: [BTreeSet<RequestId>; 2],
@@ -125,7 +125,7 @@ impl Shard {
             routes: Vec::new(),
             local_copies: 0,
             routed_until: now,
-            reprieved_until: now,
+            grace_until: now,
             last_id: RequestId(0),
             pending: BTreeMap::new(),
             unsent: Default::default(),
@@ -181,7 +181,7 @@ impl Shard {
 
     pub(super) fn reroute(&mut self, now: Instant, node: NodeId, route: Option<Route>) {
         if self.target().is_some() {
-            (self.routed_until, self.reprieved_until) = (now, now + REPRIEVE);
+            (self.routed_until, self.grace_until) = (now, now + FENCE_GRACE);
         }
         self.routes.iter_mut().filter(|(copy, _)| *copy == node).for_each(|entry| entry.1 = route);
     }
@@ -222,9 +222,8 @@ impl Shard {
             |peer| !connections.is_up(peer) && now.since(connections.silent_since(peer)) > SILENCE;
         let refused = self.routes.iter().any(|(_, route)| closed(route))
             && self.routes.iter().all(|(node, route)| closed(route) || gone(Peer::Node(*node)));
-        let reprieved =
-            now < self.reprieved_until && self.routes.iter().all(|(_, route)| closed(route));
-        (refused && !reprieved)
+        let in_grace = now < self.grace_until && self.routes.iter().all(|(_, route)| closed(route));
+        (refused && !in_grace)
             || now.since(self.routed_until.max(connections.awake_since())) > NO_ROUTE
     }
 
@@ -252,13 +251,13 @@ impl Shard {
         let mut sent = 0;
         while let Some(id) = self.next_to_send(now, class, links) {
             let pending = &self.pending[&id];
-            let favoured =
+            let use_reserve =
                 self.unsent.iter().map(BTreeSet::len).sum::<usize>() == self.pending.len();
-            if now.since(pending.arrived) > LAST_CALL || !jobs.is_wanted(pending.part.tag) {
+            if now.since(pending.arrived) > SEND_DEADLINE || !jobs.is_wanted(pending.part.tag) {
                 self.fail(now, jobs, id, Failure::Unavailable);
-            } else if !links.window(target, class).has_room_for(favoured) {
+            } else if !links.window(target, class).has_room_for(use_reserve) {
                 let can_wait = now.since(pending.arrived) < URGENT_AFTER;
-                return Turn::NoRoom(Shortage { node: target, class, can_wait, favoured });
+                return Turn::NoRoom(WindowWait { node: target, class, can_wait, use_reserve });
             } else if sent >= PART_MAX {
                 return Turn::More;
             } else {

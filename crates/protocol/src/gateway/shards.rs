@@ -2,8 +2,8 @@
 
 use super::ShardId;
 use super::shard::Shard;
-use crate::ids::{GroupId, ShardIndex};
-use crate::tables::{Map, SmallMap};
+use crate::types::ids::{GroupId, ShardIndex};
+use crate::util::tables::{Map, SmallMap};
 
 #[derive(Default)]
 pub(super) struct Shards(Map<GroupId, SmallMap<ShardIndex, Shard, 1>>);

@@ -1,8 +1,8 @@
 //! When a read fails, at a gateway whose two nodes are played by hand.
 
 use super::*;
-use crate::message::{Preference, Reply, Route};
-use crate::time::TICK;
+use crate::types::time::TICK;
+use crate::wire::message::{Preference, Reply, Route};
 
 const GROUP: GroupId = GroupId(0);
 const GATEWAY: Peer = Peer::Gateway(GatewayId(0));

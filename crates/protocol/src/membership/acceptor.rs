@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::Announcement;
-use crate::config::{Config, Seal, Term};
-use crate::ids::NodeId;
+use crate::types::config::{Config, Seal, Term};
+use crate::types::ids::NodeId;
 
 /// What a copy durably knows and has promised.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -13,7 +13,7 @@
 //! connections, so that `tests/membership_model` can explore them exhaustively.
 
 mod acceptor;
-mod convoy;
+mod group_backlog;
 mod proposer;
 mod quorum;
 mod rearrange;
@@ -21,15 +21,15 @@ mod rearrange;
 use serde::{Deserialize, Serialize};
 
 pub use self::acceptor::{Acceptor, AcceptorStep, Image};
-pub use self::convoy::{Backlog, Convoy};
+pub use self::group_backlog::{Backlog, GroupBacklog};
 pub use self::proposer::{Promotion, PromotionRefused, Proposer, StepContext, Timeout, Watermarks};
 pub use self::quorum::Omissions;
 pub use self::rearrange::TargetLayout;
-use crate::config::{Config, ConfigId, LogPoint, Seal, Term};
-use crate::ids::{Incarnation, NodeId, newtype};
-use crate::layout::Placement;
-use crate::log::Index;
-use crate::tables::SmallVec;
+use crate::types::config::{Config, ConfigId, LogPoint, Seal, Term};
+use crate::types::ids::{Incarnation, NodeId, newtype};
+use crate::types::layout::Placement;
+use crate::types::log::Index;
+use crate::util::tables::SmallVec;
 
 newtype! {
     /// Counts a term's roll calls. A copy answers one after a write to its disk.
@@ -102,7 +102,7 @@ pub struct Announcement {
     /// Joiners whose sources should stand still and seal them.
     pub sealing: Vec<NodeId>,
     /// For a member, while any shard reports a backlog.
-    pub convoy: Option<Convoy>,
+    pub group_backlog: Option<GroupBacklog>,
     /// How far the shard's log is known to have reached, if the witness has been told.
     pub watermark: Option<Index>,
 }

@@ -7,11 +7,11 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Fitness, Report};
-use crate::config::Config;
-use crate::ids::{NodeId, ShardIndex, Site};
-use crate::layout::Placement;
 use crate::mutants::{self, Mutant};
-use crate::tables::SmallVec;
+use crate::types::config::Config;
+use crate::types::ids::{NodeId, ShardIndex, Site};
+use crate::types::layout::Placement;
+use crate::util::tables::SmallVec;
 
 /// What a member knows about writes that were committed without every member of its shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -3,10 +3,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::config::Config;
-use crate::ids::Site;
-use crate::layout::{Layout, Placement};
-use crate::status::Rule;
+use crate::types::config::Config;
+use crate::types::ids::Site;
+use crate::types::layout::{Layout, Placement};
+use crate::types::status::Rule;
 
 /// A layout, as far as membership is concerned.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -8,21 +8,21 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::damage::LogDamage;
-use super::resync::{Missed, MissedStep, Staging, StagingStep};
-use crate::config::{Config, Timeline};
-use crate::extent::Piece;
-use crate::fence::{FencePolicy, WantedFences};
+use super::resync::{DirtyLog, DirtyLogStep, Staging, StagingStep};
 use crate::gateway::Failure;
-use crate::ids::{GroupId, NodeId, VolumeId};
-use crate::layout::{Layout, Placement, ResyncLimit};
-use crate::log::{Applied, Entry, Index, Log, Tail, View, Write};
 use crate::membership::{Acceptor, AcceptorStep, Image};
-use crate::message::Basis;
-use crate::message::QuorumState;
-use crate::scrub::Rescrub;
-use crate::status::Exposure;
-use crate::store::{Change, Unencoded};
-use crate::tables::{Map, SmallVec};
+use crate::types::config::{Config, Timeline};
+use crate::types::extent::Piece;
+use crate::types::fence::{FencePolicy, WantedFences};
+use crate::types::ids::{GroupId, NodeId, VolumeId};
+use crate::types::layout::{Layout, Placement, ResyncLimit};
+use crate::types::log::{Applied, Entry, Index, Log, Tail, View, Write};
+use crate::types::scrub::Rescrub;
+use crate::types::status::Exposure;
+use crate::types::store::{Change, Unencoded};
+use crate::util::tables::{Map, SmallVec};
+use crate::wire::message::Basis;
+use crate::wire::message::QuorumState;
 
 /// One record of the journal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ pub enum Step {
     Vouched,
     /// Good sectors from another member, in place of ones that failed their checksum.
     Repair(VolumeId, Vec<Piece>),
-    Missed(NodeId, MissedStep),
+    DirtyLog(NodeId, DirtyLogStep),
     /// These members, and no others, have been omitted from a view and may not have caught up.
     Omit(SmallVec<NodeId>),
     /// It will offer no view nonce for a view with this number again, nor for a lower one.
@@ -67,7 +67,7 @@ impl Record {
     pub fn is_lazy(&self) -> bool {
         match self {
             Record::Step(_, Step::Commit(_)) => true,
-            Record::Step(_, Step::Missed(_, step)) => step.is_lazy(),
+            Record::Step(_, Step::DirtyLog(_, step)) => step.is_lazy(),
             _ => false,
         }
     }
@@ -107,7 +107,7 @@ impl DurableState {
                 Some(durable) => {
                     durable.layout.clone_from(layout);
                     durable.wanted_fences.follow(layout);
-                    durable.missed.retain(|node, _| {
+                    durable.dirty_logs.retain(|node, _| {
                         layout
                             .placements_in(durable.placement.shard)
                             .any(|placement| placement.node == *node)
@@ -211,7 +211,7 @@ pub(super) struct DurableReplica {
     /// Whether it was a member until a promotion left it out.
     pub(super) deposed: bool,
     /// What each absent copy has missed. Boxed, since a tree makes room for eleven at once.
-    pub(super) missed: BTreeMap<NodeId, Box<Missed>>,
+    pub(super) dirty_logs: BTreeMap<NodeId, Box<DirtyLog>>,
     /// The members that are known to have been omitted from a view. Each has a dirty map too.
     pub(super) omitted: SmallVec<NodeId>,
     /// The last [`Step::PromiseView`].
@@ -272,7 +272,7 @@ impl DurableReplica {
             rescrub: Rescrub::NotNeeded,
             at_risk: AtRisk::default(),
             deposed: false,
-            missed: BTreeMap::new(),
+            dirty_logs: BTreeMap::new(),
             omitted: SmallVec::new(),
             promised_view: 0,
             staging: None,
@@ -303,17 +303,19 @@ impl DurableReplica {
             Step::FellShort => self.damage = self.damage.max(LogDamage::BeforeAcceptance),
             Step::Vouched => self.damage = LogDamage::None,
             Step::Repair(volume, pieces) => {
-                self.missed.values_mut().for_each(|missed| missed.note_repaired(*volume, pieces));
+                self.dirty_logs
+                    .values_mut()
+                    .for_each(|dirty_log| dirty_log.note_repaired(*volume, pieces));
                 let write = |piece| Change::Write { volume: *volume, piece };
                 changes.extend(pieces.iter().cloned().map(write));
             }
-            Step::Missed(node, step) => {
-                self.missed.entry(*node).or_default().apply(step, &self.log)
+            Step::DirtyLog(node, step) => {
+                self.dirty_logs.entry(*node).or_default().apply(step, &self.log)
             }
             Step::PromiseView(number) => self.promised_view = *number,
             Step::Omit(members) => {
                 let before = std::mem::replace(&mut self.omitted, members.clone());
-                self.missed.retain(|node, _| members.contains(node) || !before.contains(node));
+                self.dirty_logs.retain(|node, _| members.contains(node) || !before.contains(node));
                 members.iter().for_each(|node| self.track_writes_missed_by(*node));
             }
             Step::Staging(step) => self.stage(step, changes),
@@ -325,7 +327,7 @@ impl DurableReplica {
     fn track_writes_missed_by(&mut self, node: NodeId) {
         if self.layout.wants(node) {
             let basis = Basis::Log(self.timeline, self.log.committed());
-            self.missed.entry(node).or_insert_with(|| Box::new(Missed::since(basis)));
+            self.dirty_logs.entry(node).or_insert_with(|| Box::new(DirtyLog::since(basis)));
         }
     }
 
@@ -333,7 +335,7 @@ impl DurableReplica {
         self.refused.clear();
         while self.log.committed().index < index {
             let Some(applied) = self.log.apply_next() else { continue };
-            self.missed.values_mut().for_each(|missed| missed.note(&applied));
+            self.dirty_logs.values_mut().for_each(|dirty_log| dirty_log.note(&applied));
             match applied {
                 Applied::Write(view, write) => {
                     self.at_risk.count(view, &write);
@@ -368,7 +370,7 @@ impl DurableReplica {
         // It accepts no configuration that keeps a member which it knows to have been omitted.
         self.omitted.clear();
         if !current {
-            return self.missed.clear();
+            return self.dirty_logs.clear();
         }
 
         if std::mem::replace(&mut self.timeline, config.id.timeline) != config.id.timeline {
@@ -381,7 +383,7 @@ impl DurableReplica {
             let after = config.exposure_of(shard).map(|_| self.log.end().view);
             self.at_risk = AtRisk { after, total: Exposure::default() };
         }
-        self.missed.retain(|node, _| before.is_some() && !config.has(*node));
+        self.dirty_logs.retain(|node, _| before.is_some() && !config.has(*node));
         let former = before.iter().flat_map(|before| before.members_of(shard));
         for removed in former.filter(|placement| !config.has(placement.node)) {
             self.track_writes_missed_by(removed.node);
@@ -392,10 +394,10 @@ impl DurableReplica {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::config::Seal;
-    use crate::ids::{ShardIndex, Site};
-    use crate::layout::{Resume, WhenStale};
-    use crate::message::StagingId;
+    use crate::types::config::Seal;
+    use crate::types::ids::{ShardIndex, Site};
+    use crate::types::layout::{Resume, WhenStale};
+    use crate::wire::message::StagingId;
 
     const GROUP: GroupId = GroupId(0);
     const ME: NodeId = NodeId(0);
@@ -416,7 +418,7 @@ mod tests {
             deleted_volumes: Vec::new(),
             fences: Vec::new(),
             verify: 0,
-            scrub_period: crate::scrub::DEFAULT_PERIOD,
+            scrub_period: crate::types::scrub::DEFAULT_PERIOD,
             resync: Default::default(),
         }
     }
@@ -449,10 +451,10 @@ mod tests {
         let mut proposal = Config::first(&layout());
         proposal.id.epoch += 1;
         proposal.admissions.push((ME, Seal(1)));
-        let handover = DurableReplica::new(NodeId(1), &layout()).unwrap().handover(ME);
+        let snapshot = DurableReplica::new(NodeId(1), &layout()).unwrap().snapshot(ME);
         let steps = [
             StagingStep::Begin { id: StagingId(1), committed: Index(0) },
-            StagingStep::Seal(Seal(1), Box::new(handover)),
+            StagingStep::Seal(Seal(1), Box::new(snapshot)),
         ];
         check_fresh_start(&steps.map(|step| Record::Step(GROUP, Step::Staging(step))), proposal);
     }

@@ -1,9 +1,9 @@
 //! What passes between a node and the process that drives it.
 
-use super::{GivenUp, Record};
-use crate::ids::{GroupId, Lsn, NodeId, VolumeId, WitnessId, newtype};
-use crate::layout::{InvalidLayout, Layout, ResyncLimit};
-use crate::store::{Answer, QueryId, StoreOp};
+use super::{Diverged, Record};
+use crate::types::ids::{GroupId, Lsn, NodeId, VolumeId, WitnessId, newtype};
+use crate::types::layout::{InvalidLayout, Layout, ResyncLimit};
+use crate::types::store::{Answer, QueryId, StoreOp};
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -29,7 +29,7 @@ pub enum NodeInput {
     Answer(QueryId, Answer),
     /// The journal is filling up. The node replies with one [`StoreOp::Checkpoint`].
     CheckpointDue,
-    /// Whether the disk is full or has been stuck for [`crate::time::DISK_TIMEOUT`].
+    /// Whether the disk is full or has been stuck for [`crate::types::time::DISK_TIMEOUT`].
     DiskStalled(bool),
     /// The process is about to stop. The other copies take over without waiting out any lease:
     /// see [`Node::has_handed_over`](super::Node::has_handed_over).
@@ -45,7 +45,7 @@ pub enum NodeInput {
     /// that a deletion or a restart needs. It leaves the groups that can go on without it.
     Full(bool),
     /// What was given up, up to this one, is durable.
-    GivenUpSaved(GiveUpId),
+    DivergedSaved(GiveUpId),
 }
 
 #[derive(Debug)]
@@ -54,7 +54,7 @@ pub enum NodeOutput {
     Journal(Lsn, Record),
     Store(StoreOp),
     /// Keep these blocks for the operator. The same block may come twice.
-    GiveUp(GiveUpId, GivenUp),
+    GiveUp(GiveUpId, Diverged),
     /// The order to delete this group was accepted, so the blocks kept from it can go too.
     GroupDeleted(GroupId),
     /// An order about this group has been ignored.

@@ -22,18 +22,18 @@ use std::time::Duration;
 pub use self::durable_state::{DurableState, Record, Step};
 pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
 use self::replica::Replica;
-pub use self::resync::{DirtyMap, GivenUp, Handover, MissedStep, StagingStep};
+pub use self::resync::{DirtyLogStep, DirtyMap, Diverged, ReplicaSnapshot, StagingStep};
 use self::shared::{Cx, Shared};
 use self::shutdown::Shutdown;
 use crate::connections::{Change, Heard};
-use crate::ids::{GroupId, Lsn, Peer, VolumeId};
-use crate::layout::{Layout, ResyncLimit};
 use crate::machine::GROUPS_PER_POLL;
-use crate::message::{GroupMessage, Reply, ResyncMessage, Route};
 use crate::mutants::{self, Mutant};
-use crate::status::{Changes, ReplicaState, ReplicaStatus, ResyncState};
-use crate::tables::{Map, Set};
-use crate::time::Instant;
+use crate::types::ids::{GroupId, Lsn, Peer, VolumeId};
+use crate::types::layout::{Layout, ResyncLimit};
+use crate::types::status::{Changes, ReplicaState, ReplicaStatus, ResyncState};
+use crate::types::time::Instant;
+use crate::util::tables::{Map, Set};
+use crate::wire::message::{GroupMessage, Reply, ResyncMessage, Route};
 use crate::{Effect, Event, Machine};
 
 /// After a cut every group's timer rings at once. Woken a wave at a time, the first groups are
@@ -203,7 +203,7 @@ impl Node {
             let Some(group) = self.shared.timers.pop_due(now) else { break };
             self.wake(now, group);
         }
-        for group in self.shared.freezer.call() {
+        for group in self.shared.quiesce_limiter.call() {
             self.wake(now, group);
         }
         if let Some(shutdown) = &mut self.shutdown {
@@ -256,11 +256,11 @@ impl Node {
                     self.wake_all(now);
                 }
             }
-            NodeInput::GivenUpSaved(saved) => {
+            NodeInput::DivergedSaved(saved) => {
                 while let Some((_, group, attempt)) =
                     self.shared.giving_up.pop_front_if(|it| it.0 <= saved)
                 {
-                    self.touch(now, group, |replica, _| replica.handle_given_up_saved(attempt));
+                    self.touch(now, group, |replica, _| replica.handle_diverged_saved(attempt));
                 }
             }
         }

@@ -4,9 +4,9 @@
 //! connections are opened only when they are needed.
 
 use super::shared::Cx;
-use crate::ids::{NodeId, Peer};
-use crate::layout::Placement;
-use crate::tables::SmallVec;
+use crate::types::ids::{NodeId, Peer};
+use crate::types::layout::Placement;
+use crate::util::tables::SmallVec;
 
 #[derive(Default)]
 pub(super) struct OtherShards {

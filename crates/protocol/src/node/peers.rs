@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use super::shared::Cx;
-use crate::config::Config;
-use crate::ids::{Incarnation, NodeId, Peer};
-use crate::layout::Placement;
-use crate::log::View;
-use crate::message::{MemberState, PeerStatus, Reached, Readiness, ViewNonce};
-use crate::tables::SmallVec;
-use crate::time::{Instant, LEASE, with_drift};
+use crate::types::config::Config;
+use crate::types::ids::{Incarnation, NodeId, Peer};
+use crate::types::layout::Placement;
+use crate::types::log::View;
+use crate::types::time::{Instant, LEASE, with_drift};
+use crate::util::tables::SmallVec;
+use crate::wire::message::{MemberState, PeerStatus, Reached, Readiness, ViewNonce};
 
 /// How long a member may be silent, or unsure of itself, before it is complained of.
 const SUSPICION: Duration = Duration::from_secs(1);

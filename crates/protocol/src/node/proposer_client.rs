@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use super::durable_state::Step;
 use super::shared::Cx;
-use crate::config::{Config, LogPoint, Term, Timeline};
-use crate::ids::{Lsn, NodeId, Peer, WitnessId};
-use crate::log::Index;
 use crate::membership::{AcceptorStep, Announcement, HealthCheck, Report};
-use crate::message::{GroupMessage, Progress};
-use crate::status::Exposure;
-use crate::tables::{SmallMap, SmallVec};
-use crate::time::Instant;
+use crate::types::config::{Config, LogPoint, Term, Timeline};
+use crate::types::ids::{Lsn, NodeId, Peer, WitnessId};
+use crate::types::log::Index;
+use crate::types::status::Exposure;
+use crate::types::time::Instant;
+use crate::util::tables::{SmallMap, SmallVec};
+use crate::wire::message::{GroupMessage, Progress};
 
 /// How long our witness may be silent before we also turn to the others.
 const SILENCE: Duration = Duration::from_secs(1);

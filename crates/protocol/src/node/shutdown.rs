@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use crate::ids::GroupId;
-use crate::tables::Map;
-use crate::time::Instant;
+use crate::types::ids::GroupId;
+use crate::types::time::Instant;
+use crate::util::tables::Map;
 
 const UNDER_WAY_MAX: usize = 256;
 

@@ -2,13 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::config::{Config, LogPoint};
-use crate::ids::{NodeId, ShardIndex};
-use crate::log::Index;
 use crate::membership::Proposer;
-use crate::message::Progress;
-use crate::status::Exposure;
-use crate::tables::SmallMap;
+use crate::types::config::{Config, LogPoint};
+use crate::types::ids::{NodeId, ShardIndex};
+use crate::types::log::Index;
+use crate::types::status::Exposure;
+use crate::util::tables::SmallMap;
+use crate::wire::message::Progress;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GroupRecord {

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use super::{GroupRecord, SaveId, WitnessOutput};
-use crate::ids::GroupId;
-use crate::status::Arbitration;
-use crate::time::Instant;
+use crate::types::ids::GroupId;
+use crate::types::status::Arbitration;
+use crate::types::time::Instant;
 
 /// A save that a group's announcements wait for.
 struct Held {

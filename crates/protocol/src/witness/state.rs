@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use super::{GroupRecord, SaveId};
-use crate::config::Term;
 use crate::connections::Connections;
-use crate::ids::{GroupId, NodeId, Peer};
 use crate::membership::{Announcement, HealthCheck, Proposer, Timeout};
-use crate::message::{GroupMessage, Progress};
-use crate::tables::SmallMap;
-use crate::time::Instant;
+use crate::types::config::Term;
+use crate::types::ids::{GroupId, NodeId, Peer};
+use crate::types::time::Instant;
+use crate::util::tables::SmallMap;
+use crate::wire::message::{GroupMessage, Progress};
 
 /// How long the preferred site has to answer a health check once the other has complained of it.
 const HEAD_START: Duration = Duration::from_millis(700);

@@ -1,8 +1,8 @@
 //! For the tests that drive machines by hand.
 
-use twinsite_protocol::ids::{GroupId, NodeId, ShardIndex, Site};
-use twinsite_protocol::layout::{Layout, Placement, Resume, WhenStale};
-use twinsite_protocol::time::Instant;
+use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, Site};
+use twinsite_protocol::types::layout::{Layout, Placement, Resume, WhenStale};
+use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::{Effect, Event, Machine};
 
 /// Gives the machine a tick, and returns all that it then wants done.
@@ -30,7 +30,7 @@ pub(crate) fn layout() -> Layout {
         deleted_volumes: Vec::new(),
         fences: Vec::new(),
         verify: 0,
-        scrub_period: twinsite_protocol::scrub::DEFAULT_PERIOD,
+        scrub_period: twinsite_protocol::types::scrub::DEFAULT_PERIOD,
         resync: Default::default(),
     }
 }

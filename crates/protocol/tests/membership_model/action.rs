@@ -4,7 +4,7 @@
 //! present one. It may come at any moment or never, which loses and postpones messages for free.
 //! Only a message that arrives after its sender has moved on has to be held in the world.
 
-use twinsite_protocol::ids::{NodeId, WitnessId};
+use twinsite_protocol::types::ids::{NodeId, WitnessId};
 
 use crate::node::NodeDisk;
 use crate::scenario::{NODES_MAX, Scenario};

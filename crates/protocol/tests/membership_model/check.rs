@@ -1,9 +1,9 @@
 //! What must hold in every state, and what should happen in some.
 
-use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::NodeId;
 use twinsite_protocol::membership::Image;
-use twinsite_protocol::status::Rule;
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::types::status::Rule;
 
 use crate::action::Action;
 use crate::node::Node;

@@ -1,7 +1,7 @@
 //! The reports and announcements that have been delayed.
 
-use twinsite_protocol::ids::{NodeId, WitnessId};
 use twinsite_protocol::membership::{Announcement, Report};
+use twinsite_protocol::types::ids::{NodeId, WitnessId};
 
 use crate::scenario::NODES_MAX;
 use crate::shared::Shared;

@@ -28,8 +28,8 @@ mod walk;
 mod witness;
 mod world;
 
-use twinsite_protocol::ids::Site::{self, A, B};
-use twinsite_protocol::status::Rule::*;
+use twinsite_protocol::types::ids::Site::{self, A, B};
+use twinsite_protocol::types::status::Rule::*;
 
 use crate::check::Landmark::{self, *};
 use crate::check::Violation;

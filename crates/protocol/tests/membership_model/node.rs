@@ -4,13 +4,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use twinsite_protocol::config::{Config, Seal};
-use twinsite_protocol::ids::{Incarnation, NodeId};
-use twinsite_protocol::layout::Placement;
 use twinsite_protocol::membership::{
     Acceptor, AcceptorStep, Announcement, Fitness, HealthCheck, Image, Omissions, Report,
 };
 use twinsite_protocol::mutants::Mutant;
+use twinsite_protocol::types::config::{Config, Seal};
+use twinsite_protocol::types::ids::{Incarnation, NodeId};
+use twinsite_protocol::types::layout::Placement;
 
 use crate::scenario::{Flaw, Scenario};
 use crate::shared::{Shared, memo};

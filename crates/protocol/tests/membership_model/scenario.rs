@@ -1,8 +1,8 @@
 //! What is explored: a group, where it starts, and how much may happen to it.
 
-use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
-use twinsite_protocol::layout::Placement;
 use twinsite_protocol::mutants::Mutant;
+use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
+use twinsite_protocol::types::layout::Placement;
 
 use crate::script::Script;
 

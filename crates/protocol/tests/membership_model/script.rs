@@ -1,7 +1,7 @@
 //! Histories that are written by hand, in the model's own actions. They lead to the states at which
 //! searches start, and replay counterexamples that lie too deep for a quick search.
 
-use twinsite_protocol::ids::{NodeId, WitnessId};
+use twinsite_protocol::types::ids::{NodeId, WitnessId};
 
 use crate::action::{Action, Pace, Sequel, WitnessDisk};
 use crate::check::{self, Violation};

@@ -2,8 +2,8 @@
 
 use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashSet};
-use twinsite_protocol::ids::NodeId;
-use twinsite_protocol::status::Rule;
+use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::types::status::Rule;
 
 use crate::action::{self, Action, Pace};
 use crate::check::{self, Landmark, Violation};

@@ -1,8 +1,8 @@
 //! Shows an action, with the state after it.
 
-use twinsite_protocol::config::{Config, Term};
-use twinsite_protocol::ids::NodeId;
 use twinsite_protocol::membership::Image;
+use twinsite_protocol::types::config::{Config, Term};
+use twinsite_protocol::types::ids::NodeId;
 
 use crate::action::Action;
 use crate::world::World;

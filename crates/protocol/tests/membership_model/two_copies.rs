@@ -1,8 +1,8 @@
 //! Two copies a site: nodes 0 and 1 are in site a, and 2 and 3 in site b. journal/two-faults.md
 //! explains the rules and names the counterexamples.
 
-use twinsite_protocol::ids::NodeId;
 use twinsite_protocol::mutants::Mutant;
+use twinsite_protocol::types::ids::NodeId;
 
 use super::*;
 use crate::action::{Sequel, WitnessDisk};

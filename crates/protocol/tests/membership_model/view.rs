@@ -1,8 +1,8 @@
 //! The sets of members that could work together in a given state.
 
-use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::NodeId;
 use twinsite_protocol::mutants::Mutant;
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::NodeId;
 
 use crate::node::Node;
 use crate::scenario::Flaw;

@@ -15,10 +15,10 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rustc_hash::{FxBuildHasher, FxHashSet};
-use twinsite_protocol::config::{Config, Term};
-use twinsite_protocol::ids::{NodeId, WitnessId};
-use twinsite_protocol::layout::Placement;
 use twinsite_protocol::membership::Acceptor;
+use twinsite_protocol::types::config::{Config, Term};
+use twinsite_protocol::types::ids::{NodeId, WitnessId};
+use twinsite_protocol::types::layout::Placement;
 
 use crate::action::{self, Action, Pace, Sequel};
 use crate::check::{self, Violation};

@@ -1,10 +1,10 @@
 //! A witness: the real [`Proposer`], and its connections.
 
-use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::{NodeId, WitnessId};
 use twinsite_protocol::membership::{Announcement, Proposer, Report, StepContext, Timeout};
-use twinsite_protocol::status::Rule;
-use twinsite_protocol::time::WallTime;
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::{NodeId, WitnessId};
+use twinsite_protocol::types::status::Rule;
+use twinsite_protocol::types::time::WallTime;
 
 use crate::scenario::NODES_MAX;
 use crate::shared::{Shared, memo};

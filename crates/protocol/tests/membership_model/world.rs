@@ -1,11 +1,11 @@
 //! One state of the model, and the steps out of it.
 
-use twinsite_protocol::config::{Config, Seal};
-use twinsite_protocol::ids::{GroupId, NodeId, Site, WitnessId};
-use twinsite_protocol::layout::{Layout, Resume, WhenStale};
 use twinsite_protocol::membership::{Announcement, Proposer};
 use twinsite_protocol::mutants::Mutant;
-use twinsite_protocol::status::Rule;
+use twinsite_protocol::types::config::{Config, Seal};
+use twinsite_protocol::types::ids::{GroupId, NodeId, Site, WitnessId};
+use twinsite_protocol::types::layout::{Layout, Resume, WhenStale};
+use twinsite_protocol::types::status::Rule;
 
 use crate::action::{Action, Pace, Sequel, WitnessDisk};
 use crate::check::History;
@@ -48,7 +48,7 @@ impl World {
             deleted_volumes: Vec::new(),
             verify: 0,
             fences: Vec::new(),
-            scrub_period: twinsite_protocol::scrub::DEFAULT_PERIOD,
+            scrub_period: twinsite_protocol::types::scrub::DEFAULT_PERIOD,
             vacating: Vec::new(),
             resync: Default::default(),
         });

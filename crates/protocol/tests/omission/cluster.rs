@@ -3,16 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::{Lsn, NodeId, Peer, ShardIndex, Site, WitnessId};
-use twinsite_protocol::layout::{Layout, Placement};
 use twinsite_protocol::membership::AcceptorStep;
-use twinsite_protocol::message::{GroupMessage, Message, Opening};
 use twinsite_protocol::node::{
     DurableState, Node, NodeInput, NodeOptions, NodeOutput, Record, Step,
 };
-use twinsite_protocol::status::ReplicaState;
-use twinsite_protocol::time::{Instant, TICK};
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::{Lsn, NodeId, Peer, ShardIndex, Site, WitnessId};
+use twinsite_protocol::types::layout::{Layout, Placement};
+use twinsite_protocol::types::status::ReplicaState;
+use twinsite_protocol::types::time::{Instant, TICK};
+use twinsite_protocol::wire::message::{GroupMessage, Message, Opening};
 use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 

@@ -6,9 +6,9 @@ mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
 
-use twinsite_protocol::ids::{Peer, WitnessId};
 use twinsite_protocol::membership::AcceptorStep;
 use twinsite_protocol::mutants::Mutant;
+use twinsite_protocol::types::ids::{Peer, WitnessId};
 
 use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
 
@@ -129,8 +129,8 @@ fn a_change_keeps_two_members_of_each_shard() {
 /// Whole tails can fill a narrow link faster than it drains, and no view then ever opens.
 #[test]
 fn an_opening_carries_no_entry_that_its_recipient_has() {
-    use twinsite_protocol::log::Entry;
     use twinsite_protocol::node::{Record, Step};
+    use twinsite_protocol::types::log::Entry;
 
     let mut cluster = Cluster::serving(1);
     cluster.run_for(1000);

@@ -105,8 +105,8 @@ fn rows(rows: &[Row]) -> String {
 
 #[cfg(test)]
 mod tests {
-    use twinsite_protocol::ids::Site;
-    use twinsite_protocol::status::Rule;
+    use twinsite_protocol::types::ids::Site;
+    use twinsite_protocol::types::status::Rule;
 
     use super::*;
 

@@ -41,7 +41,7 @@ fn parse_row(record: &StringRecord, places: [usize; 4]) -> anyhow::Result<Import
 
 #[cfg(test)]
 mod tests {
-    use twinsite_protocol::ids::Site;
+    use twinsite_protocol::types::ids::Site;
 
     use super::*;
 

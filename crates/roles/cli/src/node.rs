@@ -2,7 +2,7 @@
 
 use twinsite_api::Name;
 use twinsite_api::admin::{AddNode, Client, Duty, NodeView, Nodes, Presence};
-use twinsite_protocol::ids::{NodeId, Site};
+use twinsite_protocol::types::ids::{NodeId, Site};
 
 use crate::confirm::Consent;
 use crate::output::{Format, table};

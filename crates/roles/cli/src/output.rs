@@ -6,7 +6,7 @@ use std::time::Duration;
 use comfy_table::Table;
 use serde::Serialize;
 pub(crate) use twinsite_api::words::{count, some_of};
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 const JSON_BUFFER: usize = 64 << 10;
 

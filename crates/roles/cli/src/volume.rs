@@ -9,7 +9,7 @@ use indicatif::ProgressBar;
 use serde_json::json;
 use twinsite_api::Name;
 use twinsite_api::admin::{Client, CreateVolume, Import, Imported, SetVolume, VolumeView};
-use twinsite_protocol::fence::Access;
+use twinsite_protocol::types::fence::Access;
 
 use crate::confirm::Consent;
 use crate::output::{Format, count, some_of, table};

@@ -10,7 +10,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::signal::unix::{SignalKind, signal};
 use twinsite_net::{Compression, Destination};
-use twinsite_protocol::ids::{Peer, Site};
+use twinsite_protocol::types::ids::{Peer, Site};
 use twinsite_settings::NodeEntry;
 use twinsite_vigil::Vigil;
 

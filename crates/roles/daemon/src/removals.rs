@@ -4,7 +4,7 @@ use std::path::Path;
 
 use twinsite_api::sync::{KnownRemovals, Removals};
 use twinsite_net::Revocations;
-use twinsite_protocol::ids::Peer;
+use twinsite_protocol::types::ids::Peer;
 
 use crate::sealed;
 

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use twinsite_protocol::time::WallTime;
+use twinsite_protocol::types::time::WallTime;
 
 /// The end of the year 9999, which is the last moment that RFC 3339 can express.
 const WALL_TIME_MAX: WallTime = WallTime(253_402_300_799_999);

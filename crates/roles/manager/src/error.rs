@@ -1,8 +1,8 @@
 //! Why a command was not carried out. Each message names the next step.
 
 use twinsite_api::Name;
-use twinsite_protocol::extent::{SECTOR, VOLUME_SIZE_MAX};
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::extent::{SECTOR, VOLUME_SIZE_MAX};
+use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::witness::PromotionRefused;
 
 use crate::catalog::CatalogError;
@@ -95,9 +95,9 @@ pub(crate) enum Error {
     NodeNotEmpty { node: Name, copies: usize },
     #[error(
         "{node} keeps extents that group {group} gave up; export and discard them first, with \
-         `twinsite group given-up {group}`"
+         `twinsite group diverged {group}`"
     )]
-    NodeKeepsGivenUp { node: Name, group: Name },
+    NodeKeepsDiverged { node: Name, group: Name },
     #[error("group {0} resumes by itself; only one created with --resume manual is ever held")]
     ResumesByItself(Name),
     #[error("group {0} is already being promoted or deleted; see `twinsite status`")]
@@ -114,7 +114,7 @@ pub(crate) enum Error {
          disk that has one, or add --give-up-lost-volumes to delete the lost volumes and recover \
          the others"
     )]
-    LostVolumesNotGivenUp { group: Name, consequences: String },
+    LostVolumesNotDiverged { group: Name, consequences: String },
     #[error(
         "nothing was changed: site {site} has no image of some shards of group {group}, and cannot \
          reach the site that has; mend the link, and the group goes on with nothing lost"
@@ -201,10 +201,10 @@ pub(crate) enum Error {
          `twinsite status` says what to do"
     )]
     NotInSync { count: usize, total: usize, group: Name, reason: String },
-    #[error("{0} keeps the given-up extents, and does not answer; try again once it does")]
+    #[error("{0} keeps the diverged extents, and does not answer; try again once it does")]
     KeeperSilent(String),
     #[error("{node} cannot read the extents that it gave up: {reason}; check its disk")]
-    GivenUpUnreadable { node: String, reason: String },
+    DivergedUnreadable { node: String, reason: String },
 
     #[error("nothing was restored: another {kind} is now called {name}; delete it and try again")]
     NameTaken { kind: &'static str, name: Name },

@@ -16,9 +16,9 @@ use clap::{Parser, ValueEnum, value_parser};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
-use twinsite_protocol::extent::{BLOCK, Extent};
-use twinsite_protocol::ids::VolumeId;
 use twinsite_protocol::node::DirtyMap;
+use twinsite_protocol::types::extent::{BLOCK, Extent};
+use twinsite_protocol::types::ids::VolumeId;
 
 const WRITES: f64 = 2.7e9;
 const VOLUMES: u64 = 12_000;

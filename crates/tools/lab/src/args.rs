@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::{Subcommand, value_parser};
 use twinsite_link::Bandwidth;
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 use crate::plan::Catalog;
 

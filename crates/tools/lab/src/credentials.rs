@@ -2,7 +2,7 @@
 
 use twinsite_identity::{Authority, Identity, Role, Terms, secret};
 use twinsite_link::Place;
-use twinsite_protocol::ids::Peer;
+use twinsite_protocol::types::ids::Peer;
 
 use crate::folder::Folder;
 use crate::plan::{self, Member, Plan};

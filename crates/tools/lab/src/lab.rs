@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use twinsite_link::Shape;
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 use twinsite_settings::DiskFaults;
 
 use crate::folder::{Folder, replace, replace_json};

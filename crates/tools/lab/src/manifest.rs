@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use serde::Serialize;
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 use crate::plan::Role;
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 /// The configuration file of `twinsite link`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use twinsite_protocol::config::Config;
 use twinsite_protocol::gateway::{Failure, Outcome, Tag};
-use twinsite_protocol::ids::{GroupId, NodeId, Peer, WitnessId};
-use twinsite_protocol::layout::Placement;
-use twinsite_protocol::status::{GroupStatus, ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, WitnessId};
+use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus};
 
 use crate::agenda::Time;
 use crate::check::{

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::ids::{GroupId, NodeId, ShardIndex, Site};
-use twinsite_protocol::layout::{Layout, Placement, Resume, WhenStale};
+use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, Site};
+use twinsite_protocol::types::layout::{Layout, Placement, Resume, WhenStale};
 
 use crate::actors::draw_first_placements;
 use crate::agenda::{Time, ms};
@@ -395,7 +395,7 @@ pub(crate) fn plain_layout(group: GroupId) -> Layout {
         deleted_volumes: Vec::new(),
         fences: Vec::new(),
         verify: 0,
-        scrub_period: twinsite_protocol::scrub::DEFAULT_PERIOD,
+        scrub_period: twinsite_protocol::types::scrub::DEFAULT_PERIOD,
         vacating: Vec::new(),
         resync: Default::default(),
     }

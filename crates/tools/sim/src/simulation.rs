@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::config::Config;
-use twinsite_protocol::extent::{Extent, SECTOR};
-use twinsite_protocol::fence::FencingToken;
-use twinsite_protocol::ids::{GroupId, NodeId, Peer, WitnessId};
-use twinsite_protocol::status::{GroupStatus, ReplicaStatus};
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::extent::{Extent, SECTOR};
+use twinsite_protocol::types::fence::FencingToken;
+use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, WitnessId};
+use twinsite_protocol::types::status::{GroupStatus, ReplicaStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
 use crate::actors::{Clients, Hosts, Manager};

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use twinsite_protocol::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
+use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
 
 /// Both sites are alike. Even numbers are in site a and odd ones in site b.
 #[derive(Clone, Copy, Debug)]

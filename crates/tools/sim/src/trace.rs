@@ -90,8 +90,8 @@ fn replace<'a>(text: &'a str, long: &str, short: &str) -> Option<(String, &'a st
 
 #[cfg(test)]
 mod tests {
-    use twinsite_protocol::config::ConfigId;
-    use twinsite_protocol::ids::NodeId;
+    use twinsite_protocol::types::config::ConfigId;
+    use twinsite_protocol::types::ids::NodeId;
 
     #[test]
     fn names_are_shortened() {

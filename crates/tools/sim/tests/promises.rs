@@ -30,7 +30,7 @@ fn every_promise_holds() {
         "rule new-shard",
         "record DropReplica",
         "record DeleteGroup",
-        "record Step.Missed.Unsent",
+        "record Step.DirtyLog.Unsent",
         "record Step.Staging.Delete",
         "answer NoSpace",
         "fate BadFile",

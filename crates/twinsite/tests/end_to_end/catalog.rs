@@ -231,8 +231,8 @@ fn an_ex_survivor_keeps_a_volume_that_the_site_promoted_after_a_restore_never_ha
     lab.control("heal").succeeds();
     lab.control("start a-node-0").succeeds();
     wait_until_settled(&lab);
-    eventually("the volume is kept", || lab.group("g")["given_up_bytes"] == MIB);
-    let kept = lab.report("group given-up g");
+    eventually("the volume is kept", || lab.group("g")["diverged_bytes"] == MIB);
+    let kept = lab.report("group diverged g");
     let list = Path::new(kept["volumes"][0]["path"].as_str().unwrap());
     assert!(fs::read(list.with_extension("raw")).unwrap() == data);
 }

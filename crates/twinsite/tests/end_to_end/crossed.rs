@@ -153,11 +153,11 @@ fn a_promotion_that_borrows_an_image_says_which_volumes_go_back() {
 
     scene.control("start", &[("a", 0), ("b", 1)]);
     lab.expect_mirrored("g", "w", &scene.w);
-    assert_eq!(lab.report("group given-up g")["volumes"][0]["volume"], "w");
+    assert_eq!(lab.report("group diverged g")["volumes"][0]["volume"], "w");
 }
 
 #[test]
-fn a_shard_whose_disks_were_both_replaced_is_given_up_only_on_request() {
+fn a_shard_whose_disks_were_both_replaced_is_diverged_only_on_request() {
     let scene = Scene::start("--nodes-per-site 2");
     let lab = &scene.lab;
     for verb in ["kill", "wipe", "start"] {
@@ -194,17 +194,17 @@ fn a_lost_shard_starts_again_on_a_new_node_and_disks_that_turn_up_keep_its_volum
         Vec::from_iter(volumes.filter(|it| it["volume"].as_str().unwrap().ends_with("-v")).cloned())
     };
     eventually("both have kept all of the volume", || {
-        let kept = of_v(lab.report("group given-up g"));
+        let kept = of_v(lab.report("group diverged g"));
         kept.len() == 2 && kept.iter().all(|it| it["bytes"] == 8 * MIB)
     });
-    for kept in of_v(lab.report("group given-up g --export out")) {
+    for kept in of_v(lab.report("group diverged g --export out")) {
         let raw = fs::read(Path::new(kept["path"].as_str().unwrap()).with_extension("raw"));
         assert!(raw.unwrap().starts_with(&scene.v), "{kept}");
     }
 }
 
 #[test]
-fn a_lost_shard_is_given_up_after_its_nodes_have_been_removed() {
+fn a_lost_shard_is_diverged_after_its_nodes_have_been_removed() {
     let scene = Scene::start("--nodes-per-site 3 --repair-after 2s");
     let lab = &scene.lab;
     scene.control("kill", &[("a", 0), ("b", 0)]);

@@ -146,7 +146,7 @@ fn a_person_is_asked_before_a_deletion() {
         terminal.type_in(answer);
         assert_eq!((terminal.succeeded(), volumes()), (deletes, usize::from(!deletes)));
     }
-    for args in ["group delete g", "group given-up g --discard", "node remove a-node-0"] {
+    for args in ["group delete g", "group diverged g --discard", "node remove a-node-0"] {
         lab.at_terminal(args).expect("to go on: ");
     }
     assert!(lab.at_terminal("group delete g --yes").succeeded());

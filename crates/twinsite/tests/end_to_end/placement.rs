@@ -349,9 +349,9 @@ fn an_ex_survivor_that_has_been_replaced_keeps_its_whole_image_for_export() {
 
     lab.control(&format!("start {survivor}")).succeeds();
     eventually("its image is kept", || {
-        lab.report("group given-up g")["volumes"][0]["bytes"] == 1u64 << 40
+        lab.report("group diverged g")["volumes"][0]["bytes"] == 1u64 << 40
     });
-    let exported = lab.report("group given-up g --export out");
+    let exported = lab.report("group diverged g --export out");
     let list = std::path::Path::new(exported["volumes"][0]["path"].as_str().unwrap());
     let mut kept = vec![0; diverged.len()];
     std::fs::File::open(list.with_extension("raw")).unwrap().read_exact(&mut kept).unwrap();

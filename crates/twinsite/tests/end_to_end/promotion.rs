@@ -53,7 +53,7 @@ impl Scene {
     }
 
     /// The files must hold exactly the blocks in which the two images differ, as `node` had them.
-    fn expect_given_up(&self, volume: &Value, node: &str) {
+    fn expect_diverged(&self, volume: &Value, node: &str) {
         let list = Path::new(volume["path"].as_str().unwrap());
         let (raw, list) = (fs::read(list.with_extension("raw")), fs::read_to_string(list));
         let (raw, list, mut restored) = (raw.unwrap(), list.unwrap(), self.promoted.clone());
@@ -84,30 +84,30 @@ fn overwrite(lab: &Lab, site: &str, image: &mut [u8], offset: u64, len: u64) {
 fn an_ex_survivor_never_serves_what_it_gave_up_and_keeps_it_for_export() {
     let scene = Scene::start();
     let lab = &scene.lab;
-    lab.admin("group given-up g --export out").fails_saying("nothing was exported");
+    lab.admin("group diverged g --export out").fails_saying("nothing was exported");
     lab.control("start a-node-0").succeeds();
     lab.expect_contents("a", "v", &scene.promoted[..4 << 20]);
-    eventually("something is given up", || lab.group("g")["given_up_bytes"].as_u64() > Some(0));
+    eventually("something is given up", || lab.group("g")["diverged_bytes"].as_u64() > Some(0));
     let at_risk = || lab.group("g")["at_risk"]["writes"].as_u64();
     eventually("the write since the promotion is counted", || at_risk().is_some());
     assert_eq!(at_risk(), Some(1), "what was given up is no longer at risk");
-    assert_eq!(lab.report("group given-up g")["complete"], false);
-    lab.admin("group given-up g --discard").fails_saying("may give up more");
+    assert_eq!(lab.report("group diverged g")["complete"], false);
+    lab.admin("group diverged g --discard").fails_saying("may give up more");
 
     lab.admin("resync cap none").succeeds();
     lab.expect_mirrored("g", "v", &scene.promoted);
-    let kept = lab.report("group given-up g");
+    let kept = lab.report("group diverged g");
     assert_eq!(kept["complete"], true);
-    scene.expect_given_up(&kept["volumes"][0], "a-node-0");
-    lab.expect_status_says(&["33.0 MiB given up, see `group given-up g`"]);
+    scene.expect_diverged(&kept["volumes"][0], "a-node-0");
+    lab.expect_status_says(&["33.0 MiB given up, see `group diverged g`"]);
 
-    let exported = lab.report("group given-up g --export out");
+    let exported = lab.report("group diverged g --export out");
     assert!(exported["volumes"][0]["path"].as_str().unwrap().contains("/out/a-node-0/"));
-    lab.admin("group given-up g --export out").fails_saying("not empty");
-    lab.admin("group given-up g --discard").succeeds();
-    scene.expect_given_up(&exported["volumes"][0], "a-node-0");
-    assert_eq!(lab.group("g")["given_up_bytes"], 0);
-    assert_eq!(fs::read_dir(lab.path("lab/a-node-0/given-up")).unwrap().count(), 0);
+    lab.admin("group diverged g --export out").fails_saying("not empty");
+    lab.admin("group diverged g --discard").succeeds();
+    scene.expect_diverged(&exported["volumes"][0], "a-node-0");
+    assert_eq!(lab.group("g")["diverged_bytes"], 0);
+    assert_eq!(fs::read_dir(lab.path("lab/a-node-0/diverged")).unwrap().count(), 0);
     assert_eq!(
         lab.admin("events").succeeds().matches("keeps the extents that it gives up").count(),
         1
@@ -115,25 +115,25 @@ fn an_ex_survivor_never_serves_what_it_gave_up_and_keeps_it_for_export() {
 }
 
 #[test]
-fn what_is_given_up_outlives_power_losses_on_the_way() {
+fn what_is_diverged_outlives_power_losses_on_the_way() {
     let scene = Scene::start();
     let lab = &scene.lab;
     lab.admin("resync cap 2MiB/s").succeeds();
     for least in [MIB, 4 * MIB, 8 * MIB] {
         lab.control("start a-node-0").succeeds();
-        eventually("more is given up", || lab.group("g")["given_up_bytes"].as_u64() > Some(least));
+        eventually("more is given up", || lab.group("g")["diverged_bytes"].as_u64() > Some(least));
         lab.control("power-loss a-node-0").succeeds();
     }
     eventually("the node is missed", || lab.group("g")["state"] == "single-site");
-    lab.admin("group given-up g --export early").fails_saying("a-node-0 keeps");
+    lab.admin("group diverged g --export early").fails_saying("a-node-0 keeps");
     lab.control("start a-node-0").succeeds();
     lab.admin("resync cap none").succeeds();
     lab.expect_mirrored("g", "v", &scene.promoted);
-    scene.expect_given_up(&lab.report("group given-up g --export out")["volumes"][0], "a-node-0");
+    scene.expect_diverged(&lab.report("group diverged g --export out")["volumes"][0], "a-node-0");
 }
 
 #[test]
-fn what_is_given_up_stays_listed_after_the_copy_has_moved() {
+fn what_is_diverged_stays_listed_after_the_copy_has_moved() {
     let scene = Scene::start();
     let lab = &scene.lab;
     lab.control("start a-node-0").succeeds();
@@ -147,10 +147,10 @@ fn what_is_given_up_stays_listed_after_the_copy_has_moved() {
     for step in ["kill manager", "kill a-node-0", "start a-node-0", "start manager"] {
         lab.control(step).succeeds();
     }
-    eventually("it is listed", || lab.group("g")["given_up_bytes"].as_u64() > Some(0));
-    lab.admin("node remove a-node-0").fails_saying("given-up");
-    scene.expect_given_up(&lab.report("group given-up g --export out")["volumes"][0], "a-node-0");
-    lab.admin("group given-up g --discard").succeeds();
+    eventually("it is listed", || lab.group("g")["diverged_bytes"].as_u64() > Some(0));
+    lab.admin("node remove a-node-0").fails_saying("diverged");
+    scene.expect_diverged(&lab.report("group diverged g --export out")["volumes"][0], "a-node-0");
+    lab.admin("group diverged g --discard").succeeds();
     lab.admin("node remove a-node-0").succeeds();
     lab.expect_mirrored("g", "v", &scene.promoted);
 }
@@ -179,8 +179,8 @@ fn an_ex_survivor_keeps_its_writes_though_its_sibling_was_admitted_first() {
     eventually("the sibling is admitted", || lab.group("g")["state"] == "degraded");
     lab.control("start a-node-0").succeeds();
     lab.expect_mirrored("g", "v", &promoted);
-    let exported = lab.report("group given-up g --export out");
-    Scene { lab, diverged, promoted }.expect_given_up(&exported["volumes"][0], "a-node-0");
+    let exported = lab.report("group diverged g --export out");
+    Scene { lab, diverged, promoted }.expect_diverged(&exported["volumes"][0], "a-node-0");
 }
 
 /// Status and the preview both have the `complaint`, and promotion waits for a further flag.
@@ -216,8 +216,8 @@ fn a_copy_that_left_early_can_be_promoted_and_its_sibling_keeps_the_rest() {
         lab.control(&format!("start {node}")).succeeds();
     }
     lab.expect_mirrored("g", "v", &promoted);
-    let exported = lab.report("group given-up g --export out");
-    Scene { lab, diverged, promoted }.expect_given_up(&exported["volumes"][0], "b-node-0");
+    let exported = lab.report("group diverged g --export out");
+    Scene { lab, diverged, promoted }.expect_diverged(&exported["volumes"][0], "b-node-0");
 }
 
 #[test]

@@ -12,10 +12,10 @@ use serde_json::Value;
 use twinsite_api::sync::wire::{self, Call, NodeNews, Run};
 use twinsite_identity::{Credential, server_name};
 use twinsite_net::wire::{ConnectionId, Hello, Outbox};
-use twinsite_protocol::config::{Config, ConfigInner};
-use twinsite_protocol::ids::{GroupId, GroupKey, NodeId, Peer, ShardIndex, Site, WitnessId};
-use twinsite_protocol::layout::Placement;
-use twinsite_protocol::message::{GroupMessage, Lane, Message};
+use twinsite_protocol::types::config::{Config, ConfigInner};
+use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, Peer, ShardIndex, Site, WitnessId};
+use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::wire::message::{GroupMessage, Lane, Message};
 
 use crate::harness::*;
 

@@ -2,9 +2,9 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::fence::Access;
-use twinsite_protocol::ids::Site;
-use twinsite_protocol::layout::WhenStale;
+use twinsite_protocol::types::fence::Access;
+use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::layout::WhenStale;
 
 use crate::Name;
 

@@ -2,7 +2,7 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::ids::{NodeId, Site};
+use twinsite_protocol::types::ids::{NodeId, Site};
 
 use crate::Name;
 use crate::sync::Parcel;
@@ -107,16 +107,16 @@ pub struct GroupResync {
 
 /// The old contents of the blocks in which an ex-survivor differed from the promoted image.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct GivenUp {
+pub struct Diverged {
     /// What two nodes both keep counts once.
     pub bytes: u64,
     /// Every copy is in sync, so nothing more will be added.
     pub complete: bool,
-    pub volumes: Vec<GivenUpVolume>,
+    pub volumes: Vec<DivergedVolume>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct GivenUpVolume {
+pub struct DivergedVolume {
     pub volume: Name,
     pub node: String,
     /// Tells one promotion from another.
@@ -138,7 +138,7 @@ pub struct ParcelHandle {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
-pub struct ReadGivenUp {
+pub struct ReadDiverged {
     pub handle: ParcelHandle,
     /// 0, or where the last excerpt said to go on.
     pub from: u64,

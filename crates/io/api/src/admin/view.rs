@@ -2,9 +2,9 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::fence::Access;
-use twinsite_protocol::ids::Site;
-use twinsite_protocol::status::Rule;
+use twinsite_protocol::types::fence::Access;
+use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::status::Rule;
 
 use super::{GroupOptions, PromotionPlan, Resync, ResyncControl};
 use crate::Name;
@@ -94,7 +94,7 @@ pub struct GroupView {
     /// What needs attention even if the group is in sync, in words.
     pub warnings: Vec<String>,
     /// What ex-survivors keep from before a promotion.
-    pub given_up_bytes: u64,
+    pub diverged_bytes: u64,
     /// Higher resyncs first.
     pub priority: i32,
     /// On its own account, whether or not all resync is.

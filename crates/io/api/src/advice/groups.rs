@@ -1,6 +1,6 @@
 //! What is wrong with a group, and the remedy for all those that share the trouble.
 
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 use super::Advice;
 use crate::Name;
@@ -39,7 +39,7 @@ pub(super) enum Trouble {
     Held(Site),
     Warned,
     NoWitness,
-    GivenUp,
+    Diverged,
 }
 
 /// What other groups say of a group's trouble.
@@ -78,7 +78,7 @@ pub(super) fn troubles(group: &GroupView, around: Surroundings) -> impl Iterator
         (!group.warnings.is_empty()).then_some(Trouble::Warned),
         (around.a_witness_reports && !group.witness_ready && !is_down)
             .then_some(Trouble::NoWitness),
-        (group.given_up_bytes > 0).then_some(Trouble::GivenUp),
+        (group.diverged_bytes > 0).then_some(Trouble::Diverged),
     ];
     all.into_iter().flatten().chain(group.held_sites.iter().copied().map(Trouble::Held))
 }
@@ -146,7 +146,7 @@ pub(super) fn advise(trouble: Trouble, groups: &[&GroupView]) -> Advice {
         Trouble::Held(_) => Advice::lesser("Hosts are kept out", text),
         Trouble::Warned => Advice::urgent("Data may have been lost", text),
         Trouble::NoWitness => Advice::lesser("The witness is not ready", text),
-        Trouble::GivenUp => Advice::lesser("Writes were given up", text),
+        Trouble::Diverged => Advice::lesser("Writes were given up", text),
     }
 }
 
@@ -260,8 +260,8 @@ fn remedy(trouble: Trouble, groups: &[&GroupView]) -> String {
             "Restart nothing until `twinsite wait witness` returns: the witness has yet to hear \
              from enough members of {them}."
         ),
-        Trouble::GivenUp => {
-            format!("Export or discard what {them} gave up: `twinsite group given-up {name}`.")
+        Trouble::Diverged => {
+            format!("Export or discard what {them} gave up: `twinsite group diverged {name}`.")
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Advice about processes and sites, whatever has become of their groups.
 
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 use super::Advice;
 use crate::admin::{Condition, CopyView, GroupState, GroupView, RoleView, Status};

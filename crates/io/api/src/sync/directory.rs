@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::fence::{AccessEpoch, AttachmentEpoch};
 use twinsite_protocol::gateway::VolumeAddress;
-use twinsite_protocol::ids::VolumeId;
-use twinsite_protocol::layout::Placement;
+use twinsite_protocol::types::fence::{AccessEpoch, AttachmentEpoch};
+use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::layout::Placement;
 
 use super::wire::GatewayOrder;
 use crate::Name;

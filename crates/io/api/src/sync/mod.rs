@@ -8,8 +8,8 @@
 mod compass;
 mod contact;
 mod directory;
+mod diverged;
 mod exchange;
-mod given_up;
 mod removals;
 mod roles;
 mod tracker;
@@ -18,8 +18,8 @@ pub mod wire;
 
 pub use contact::Contact;
 pub use directory::{Directory, Listing};
+pub use diverged::{Delivery, DivergedStatus, Errand, Excerpt, Parcel, ParcelStatus, Porter};
 pub use exchange::SyncThread;
-pub use given_up::{Delivery, Errand, Excerpt, GivenUpStatus, Parcel, ParcelStatus, Porter};
 pub use removals::{KnownRemovals, Removal, Removals};
 pub use roles::{NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::ids::NodeId;
+use twinsite_protocol::types::ids::NodeId;
 
 /// The latest word on each node that has ever been removed. Lists are merged and never replaced, so
 /// a manager with an old or empty catalog cannot let a removed node back in.

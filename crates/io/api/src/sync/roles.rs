@@ -3,15 +3,15 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, WitnessId};
-use twinsite_protocol::status::{Arbitration, GroupStatus, ReplicaStatus};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, WitnessId};
+use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
 use super::Contact;
 use super::exchange::{self, Role, SyncThread};
 use super::tracker::{Tracker, Update};
 use super::wire::{self, GatewayOrder, NodeNews, NodeOrder, Notice, WitnessNews, WitnessOrder};
-use super::{Directory, DiskUse, GivenUpStatus};
+use super::{Directory, DiskUse, DivergedStatus};
 
 /// How many notices a witness keeps for a manager that is away: a few stampedes' worth.
 const NOTICES_MAX: usize = 65_536;
@@ -20,7 +20,7 @@ const NOTICES_MAX: usize = 65_536;
 #[derive(Clone, Debug)]
 pub struct NodeStatus {
     pub copies: Update<ReplicaStatus>,
-    pub given_up: Vec<GivenUpStatus>,
+    pub diverged: Vec<DivergedStatus>,
     pub disk: Option<DiskUse>,
 }
 
@@ -39,7 +39,7 @@ pub fn node(
         status: Box::new(status),
         obey: Box::new(obey),
         copies: Tracker::new(|status: &ReplicaStatus| status.group),
-        given_up: Tracker::new(|status: &GivenUpStatus| status.group),
+        diverged: Tracker::new(|status: &DivergedStatus| status.group),
     };
     exchange::spawn(manager, id, role)
 }
@@ -124,7 +124,7 @@ struct Node {
     status: Gather<NodeStatus>,
     obey: Obey<NodeOrder>,
     copies: Tracker<ReplicaStatus>,
-    given_up: Tracker<GivenUpStatus>,
+    diverged: Tracker<DivergedStatus>,
 }
 
 impl Role for Node {
@@ -134,17 +134,17 @@ impl Role for Node {
     type Order = NodeOrder;
 
     fn news(&mut self, whole: bool) -> Option<Self::News> {
-        let NodeStatus { copies, given_up, disk } = (self.status)()?;
+        let NodeStatus { copies, diverged, disk } = (self.status)()?;
         Some(NodeNews {
             copies: self.copies.changes(copies, whole),
-            given_up: self.given_up.changes(given_up, whole),
+            diverged: self.diverged.changes(diverged, whole),
             disk,
         })
     }
 
     fn confirm(&mut self) {
         self.copies.confirm();
-        self.given_up.confirm();
+        self.diverged.confirm();
     }
 
     fn obey(&mut self, orders: Vec<NodeOrder>) {

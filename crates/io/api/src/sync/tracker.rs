@@ -1,7 +1,7 @@
 //! Works out which statuses the manager may not have.
 
-use twinsite_protocol::ids::GroupId;
-use twinsite_protocol::tables::{Map, Set};
+use twinsite_protocol::types::ids::GroupId;
+use twinsite_protocol::util::tables::{Map, Set};
 
 use super::wire::Changes;
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twinsite_metrics::Histogram;
-use twinsite_protocol::ids::Site;
-use twinsite_protocol::time::Instant;
+use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::time::Instant;
 
 /// Counts run from the start of the process. What a role does not do stays at zero.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,13 +4,13 @@
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::ids::{GroupId, VolumeId};
-use twinsite_protocol::layout::{Layout, ResyncLimit};
-pub use twinsite_protocol::status::Changes;
-use twinsite_protocol::status::{Arbitration, GroupStatus, ReplicaStatus};
+use twinsite_protocol::types::ids::{GroupId, VolumeId};
+use twinsite_protocol::types::layout::{Layout, ResyncLimit};
+pub use twinsite_protocol::types::status::Changes;
+use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
-use super::{Errand, GivenUpStatus, Listing, Parcel, Removals, Vitals};
+use super::{DivergedStatus, Errand, Listing, Parcel, Removals, Vitals};
 use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
@@ -77,7 +77,7 @@ pub struct Reply<Order> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeNews {
     pub copies: Changes<ReplicaStatus>,
-    pub given_up: Changes<GivenUpStatus>,
+    pub diverged: Changes<DivergedStatus>,
     pub disk: Option<DiskUse>,
 }
 
@@ -111,12 +111,12 @@ pub enum NodeOrder {
     DeleteGroup(GroupId, Vec<VolumeId>),
     ResyncLimit(ResyncLimit),
     /// To be answered through a [`super::Porter`].
-    ReadGivenUp {
+    ReadDiverged {
         errand: Errand,
         parcel: Parcel,
         from: u64,
     },
-    DiscardGivenUp(GroupId),
+    DiscardDiverged(GroupId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

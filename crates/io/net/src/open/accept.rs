@@ -8,8 +8,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use twinsite_handshakes::{Handshakes, Slot};
-use twinsite_protocol::ids::Peer;
-use twinsite_protocol::message::Lane;
+use twinsite_protocol::types::ids::Peer;
+use twinsite_protocol::wire::message::Lane;
 
 use super::{
     CONFIRMATION, Endpoint, HANDSHAKE_PATIENCE, LastFailure, Opened, Proven, Socket, read_hello,

@@ -6,8 +6,8 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use twinsite_protocol::ids::Peer;
-use twinsite_protocol::message::Lane;
+use twinsite_protocol::types::ids::Peer;
+use twinsite_protocol::wire::message::Lane;
 
 use super::{
     CONFIRMATION, Endpoint, HANDSHAKE_PATIENCE, LastFailure, Opened, Proven, Socket, read_hello,

@@ -17,7 +17,7 @@ pub(crate) use dial::dial_forever;
 pub(crate) use tls::{Proven, Socket, Tls};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
-use twinsite_protocol::ids::Peer;
+use twinsite_protocol::types::ids::Peer;
 
 use crate::cuts::Mutes;
 use crate::wire::Hello;

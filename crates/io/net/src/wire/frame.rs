@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, BytesMut};
 use postcard::ser_flavors::Flavor;
-use twinsite_protocol::message::{Lane, Message};
+use twinsite_protocol::wire::message::{Lane, Message};
 use twox_hash::XxHash3_64;
 
 use super::Payload;

@@ -2,8 +2,8 @@
 
 use bytes::{Buf, BufMut};
 use crc_fast::crc32_iscsi as crc32c;
-use twinsite_protocol::ids::{GatewayId, NodeId, Peer, WitnessId};
-use twinsite_protocol::message::Lane;
+use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, WitnessId};
+use twinsite_protocol::wire::message::Lane;
 
 const MAGIC: [u8; 8] = *b"twinsite";
 

@@ -9,8 +9,8 @@ pub use frame::{FrameError, Inbox, Outbox};
 pub use hello::{ConnectionId, Hello, HelloError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinsite_protocol::ids::{GroupId, GroupKey, Site};
-use twinsite_protocol::message::{GroupMessage, Lane, Message};
+use twinsite_protocol::types::ids::{GroupId, GroupKey, Site};
+use twinsite_protocol::wire::message::{GroupMessage, Lane, Message};
 
 /// What frames are made of.
 pub trait Payload: Serialize + DeserializeOwned {

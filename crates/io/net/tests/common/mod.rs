@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use twinsite_identity::{Authority, Credential, Identity, Role, Terms};
-use twinsite_protocol::ids::{Peer, Site};
+use twinsite_protocol::types::ids::{Peer, Site};
 
 static AUTHORITY: LazyLock<Authority> = LazyLock::new(|| Authority::generate().unwrap());
 

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use rustix::fs::{Advice, FallocateFlags, Mode, OFlags};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
-use twinsite_protocol::extent::BLOCK;
+use twinsite_protocol::types::extent::BLOCK;
 
 use super::health::Access;
 use super::{Disk, DiskError, FileId, FileKind, Health, ReadDisk};

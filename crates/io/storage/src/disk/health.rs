@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use rustix::io::Errno;
-use twinsite_protocol::time::DISK_TIMEOUT;
+use twinsite_protocol::types::time::DISK_TIMEOUT;
 use twinsite_settings::DiskFaults;
 
 /// Every operation on a [`super::FileDisk`] runs through [`Health::watch`].

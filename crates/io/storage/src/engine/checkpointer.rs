@@ -4,7 +4,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use twinsite_protocol::store::Unencoded;
+use twinsite_protocol::types::store::Unencoded;
 
 use super::ballast::Ballast;
 use super::journaler::JournalJob;
@@ -109,9 +109,9 @@ mod tests {
     use std::sync::mpsc::channel;
 
     use bytes::Bytes;
-    use twinsite_protocol::extent::{Content, Extent, Piece};
-    use twinsite_protocol::ids::{NodeId, VolumeId};
-    use twinsite_protocol::store::{Answer, Change, Query};
+    use twinsite_protocol::types::extent::{Content, Extent, Piece};
+    use twinsite_protocol::types::ids::{NodeId, VolumeId};
+    use twinsite_protocol::types::store::{Answer, Change, Query};
 
     use super::super::threads::Threads;
     use super::*;

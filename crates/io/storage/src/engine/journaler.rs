@@ -3,8 +3,8 @@
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
 
-use twinsite_protocol::ids::Lsn;
 use twinsite_protocol::node::{NodeInput, Record};
+use twinsite_protocol::types::ids::Lsn;
 use twinsite_vigil::Vigil;
 
 use super::gauge::Pressure;

@@ -28,9 +28,9 @@ use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use twinsite_protocol::ids::{Lsn, NodeId};
 use twinsite_protocol::node::{DurableState, NodeInput, Record};
-use twinsite_protocol::store::{StoreOp, Unencoded};
+use twinsite_protocol::types::ids::{Lsn, NodeId};
+use twinsite_protocol::types::store::{StoreOp, Unencoded};
 use twinsite_vigil::Vigil;
 
 use self::ballast::Ballast;

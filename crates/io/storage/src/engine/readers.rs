@@ -4,7 +4,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 
 use twinsite_protocol::node::NodeInput;
-use twinsite_protocol::store::{Asker, QueryId};
+use twinsite_protocol::types::store::{Asker, QueryId};
 
 use super::lock;
 use super::threads::{Context, Threads};

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::extent::BLOCK;
+use twinsite_protocol::types::extent::BLOCK;
 
 use super::gauge::Gauge;
 use crate::disk::{Disk, DiskError, FileDisk, FileId, FileKind, ReadDisk};

@@ -11,8 +11,8 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::ids::{Lsn, NodeId};
 use twinsite_protocol::mutants::{self, Mutant};
+use twinsite_protocol::types::ids::{Lsn, NodeId};
 
 use super::superblock::{SUPERBLOCK_LEN, Stamp};
 use crate::checksum;

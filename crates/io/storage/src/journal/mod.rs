@@ -19,9 +19,9 @@ use std::collections::VecDeque;
 use aligned_vec::{AVec, ConstAlign};
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
-use twinsite_protocol::extent::Piece;
-use twinsite_protocol::ids::Lsn;
 use twinsite_protocol::node::Record;
+use twinsite_protocol::types::extent::Piece;
+use twinsite_protocol::types::ids::Lsn;
 
 pub(crate) use self::format::Mark;
 use self::format::{Cursor, HEADER_LEN, Header, LENGTH_LEN, Place, Run};

@@ -6,8 +6,8 @@
 //! [sealed](super::Journal::seal).
 
 use bytes::{Buf, Bytes};
-use twinsite_protocol::ids::Lsn;
 use twinsite_protocol::mutants::{self, Mutant};
+use twinsite_protocol::types::ids::Lsn;
 
 use super::format::{Cursor, HEADER_LEN, Header, Mark, Place, Run};
 use super::superblock::{SUPERBLOCK_LEN, Superblock};

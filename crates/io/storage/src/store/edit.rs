@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use twinsite_protocol::extent::{BLOCK, Content};
-use twinsite_protocol::ids::VolumeId;
+use twinsite_protocol::types::extent::{BLOCK, Content};
+use twinsite_protocol::types::ids::VolumeId;
 
 use super::Sealed;
 use super::heap::{Cause, READS_AT_ONCE, Scribe, Unwanted};

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::extent::BLOCK;
+use twinsite_protocol::types::extent::BLOCK;
 
 use super::heap::{Address, Heap, Scribe};
 use crate::checksum;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use twinsite_protocol::extent::{BLOCK, Content, Piece, SECTOR};
+use twinsite_protocol::types::extent::{BLOCK, Content, Piece, SECTOR};
 
 use super::Generation;
 use super::layer::Layer;

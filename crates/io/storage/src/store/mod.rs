@@ -28,8 +28,8 @@ mod steps;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use twinsite_protocol::extent::Piece;
-use twinsite_protocol::store::{Change, Query};
+use twinsite_protocol::types::extent::Piece;
+use twinsite_protocol::types::store::{Change, Query};
 
 pub(crate) use self::edit::Edition;
 pub use self::heap::Hole;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use twinsite_protocol::extent::{BLOCK, Content, Piece};
+use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
 
 /// Whole sectors, by offset. None overlaps another.
 #[derive(Default)]

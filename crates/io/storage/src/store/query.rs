@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use twinsite_protocol::extent::{BLOCK, Content, Extent, Piece, Run, SECTOR, VOLUME_SIZE_MAX};
-use twinsite_protocol::message::PART_MAX;
-use twinsite_protocol::store::{Answer, Digests, Fingerprint, Query};
+use twinsite_protocol::types::extent::{
+    BLOCK, Content, Extent, Piece, Run, SECTOR, VOLUME_SIZE_MAX,
+};
+use twinsite_protocol::types::store::{Answer, Digests, Fingerprint, Query};
+use twinsite_protocol::wire::message::PART_MAX;
 
 use super::lookup::Lookup;
 use super::patches::Patches;

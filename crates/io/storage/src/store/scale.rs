@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use twinsite_protocol::extent::BLOCK;
-use twinsite_protocol::ids::VolumeId;
+use twinsite_protocol::types::extent::BLOCK;
+use twinsite_protocol::types::ids::VolumeId;
 
 use super::Snapshot;
 use super::heap::{Address, Cause, Scribe, Unwanted};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::extent::BLOCK;
+use twinsite_protocol::types::extent::BLOCK;
 
 use super::heap::{Heap, HeapKind, Unwanted};
 use super::layer::{self, Layer};

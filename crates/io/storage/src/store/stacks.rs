@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::ids::{GroupId, VolumeId};
+use twinsite_protocol::types::ids::{GroupId, VolumeId};
 
 /// Never reused, so a volume that is dropped and comes back does not find its old contents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

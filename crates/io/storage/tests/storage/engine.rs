@@ -5,10 +5,10 @@ use std::path::Path;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
-use twinsite_protocol::extent::{Extent, SECTOR};
-use twinsite_protocol::ids::{Lsn, NodeId, VolumeId};
 use twinsite_protocol::node::{DurableState, NodeInput, Record};
-use twinsite_protocol::store::{Answer, Asker, Query, QueryId, StoreOp, Unencoded};
+use twinsite_protocol::types::extent::{Extent, SECTOR};
+use twinsite_protocol::types::ids::{Lsn, NodeId, VolumeId};
+use twinsite_protocol::types::store::{Answer, Asker, Query, QueryId, StoreOp, Unencoded};
 use twinsite_settings::DiskFaults;
 use twinsite_storage::{DiskError, Engine, EngineOptions};
 use twinsite_vigil::Vigil;

@@ -3,9 +3,9 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
-use twinsite_protocol::extent::{BLOCK, Content, Extent, Piece};
-use twinsite_protocol::ids::{NodeId, VolumeId};
-use twinsite_protocol::store::Change;
+use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece};
+use twinsite_protocol::types::ids::{NodeId, VolumeId};
+use twinsite_protocol::types::store::Change;
 use twinsite_storage::{
     Disk, FileFault, FileId, FileKind, Geometry, OpenError, SimDisk, recover_as,
 };

@@ -1,6 +1,6 @@
 //! Claiming a folder.
 
-use twinsite_protocol::ids::WitnessId;
+use twinsite_protocol::types::ids::WitnessId;
 use twinsite_storage::{Folder, OpenError, Owner};
 
 const WITNESS: Owner = Owner::Witness(WitnessId(0));

@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use proptest::prelude::*;
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::extent::{BLOCK, Content, Extent, Piece, SECTOR};
-use twinsite_protocol::ids::{GroupId, VolumeId};
-use twinsite_protocol::store::{Answer, Change, Query};
+use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
+use twinsite_protocol::types::ids::{GroupId, VolumeId};
+use twinsite_protocol::types::store::{Answer, Change, Query};
 use twinsite_storage::{Disk, Store};
 
 pub(crate) const VOLUMES: u64 = 3;

@@ -1,8 +1,8 @@
 //! A stand-in for the node, which drives the core one step at a time.
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::ids::{Lsn, NodeId};
-use twinsite_protocol::store::Change;
+use twinsite_protocol::types::ids::{Lsn, NodeId};
+use twinsite_protocol::types::store::Change;
 use twinsite_storage::{
     Checkpoint, DiskError, Fold, Geometry, Journal, OpenError, Recovered, SimDisk, Store,
     recover_as,

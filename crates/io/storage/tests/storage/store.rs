@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use twinsite_protocol::extent::{BLOCK, Extent, Piece, Run, SECTOR, VOLUME_SIZE_MAX};
-use twinsite_protocol::ids::VolumeId;
-use twinsite_protocol::store::{Answer, Digests, Fingerprint, Query};
+use twinsite_protocol::types::extent::{BLOCK, Extent, Piece, Run, SECTOR, VOLUME_SIZE_MAX};
+use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::store::{Answer, Digests, Fingerprint, Query};
 use twinsite_storage::{Disk, FileId, FileKind, Geometry, ReadDisk, Shape};
 
 use crate::model::*;

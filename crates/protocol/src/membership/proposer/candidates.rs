@@ -11,13 +11,13 @@
 use std::cmp::Reverse;
 
 use super::{Proposer, StepContext, Watermarks};
-use crate::config::{Config, LogPoint, RemovedReplica};
-use crate::ids::{NodeId, ShardIndex, Site};
-use crate::layout::Placement;
 use crate::membership::{Fitness, Report};
 use crate::mutants::{self, Mutant};
-use crate::status::{ImageAge, OlderImage, PromotedImage};
-use crate::time::WallTime;
+use crate::types::config::{Config, LogPoint, RemovedReplica};
+use crate::types::ids::{NodeId, ShardIndex, Site};
+use crate::types::layout::Placement;
+use crate::types::status::{ImageAge, OlderImage, PromotedImage};
+use crate::types::time::WallTime;
 
 /// An image within the witness's reach.
 pub(super) struct Candidate {

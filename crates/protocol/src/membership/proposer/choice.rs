@@ -1,12 +1,12 @@
 //! Which copies a new configuration should name. Any choice made here is safe, provided that each
 //! shard keeps a trusted member, and that the members kept are a quorum.
 
-use crate::config::{Config, Seal};
-use crate::ids::{NodeId, Site};
-use crate::layout::Placement;
 use crate::membership::{Fitness, Report};
 use crate::mutants::{self, Mutant};
-use crate::status::Rule;
+use crate::types::config::{Config, Seal};
+use crate::types::ids::{NodeId, Site};
+use crate::types::layout::Placement;
+use crate::types::status::Rule;
 
 pub(super) struct Choice {
     pub(super) members: Vec<Placement>,

@@ -6,12 +6,12 @@
 
 use super::choice::{self, Choice};
 use super::{Phase, Proposer, StepContext, Timeout};
-use crate::config::Config;
-use crate::ids::Site;
-use crate::layout::Placement;
 use crate::membership::Report;
 use crate::mutants::{self, Mutant};
-use crate::status::Rule;
+use crate::types::config::Config;
+use crate::types::ids::Site;
+use crate::types::layout::Placement;
+use crate::types::status::Rule;
 
 impl Proposer {
     pub(super) fn start_health_check(&mut self) {

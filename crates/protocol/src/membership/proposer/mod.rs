@@ -26,11 +26,11 @@ mod term;
 
 pub use self::promotion::{Promotion, PromotionRefused};
 use super::{Announcement, HealthCheck, Report};
-use crate::config::{Config, LogPoint, Term};
-use crate::ids::{Incarnation, NodeId, WitnessId};
-use crate::status::Rule;
-use crate::tables::{SmallMap, SmallVec};
-use crate::time::WallTime;
+use crate::types::config::{Config, LogPoint, Term};
+use crate::types::ids::{Incarnation, NodeId, WitnessId};
+use crate::types::status::Rule;
+use crate::types::time::WallTime;
+use crate::util::tables::{SmallMap, SmallVec};
 
 /// How many of a node's runs a term remembers the promises of.
 const PROMISES_KEPT: usize = 8;
@@ -225,7 +225,7 @@ impl Proposer {
             decides: self.decides() && self.present(node).is_some(),
             health_check: self.health_check,
             sealing: self.sealing().into_iter().map(|(joiner, _)| joiner.node).collect(),
-            convoy: self.convoy(node),
+            group_backlog: self.group_backlog(node),
             watermark: None,
             proposal,
         })

@@ -1,10 +1,10 @@
 //! A configuration between its proposal and its coming into force.
 
 use super::{Phase, Proposer, StepContext, Timeout};
-use crate::config::{Config, ConfigId};
-use crate::ids::NodeId;
 use crate::membership::Report;
-use crate::status::Rule;
+use crate::types::config::{Config, ConfigId};
+use crate::types::ids::NodeId;
+use crate::types::status::Rule;
 
 impl Proposer {
     pub(super) fn propose(&mut self, mut config: Config, rule: Rule, context: &StepContext) {

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use super::{Phase, Proposer, StepContext, choice};
-use crate::config::{Config, Seal};
-use crate::ids::NodeId;
-use crate::layout::Placement;
-use crate::membership::{Convoy, Fitness, Report};
+use crate::membership::{Fitness, GroupBacklog, Report};
 use crate::mutants::{self, Mutant};
-use crate::status::Rule;
+use crate::types::config::{Config, Seal};
+use crate::types::ids::NodeId;
+use crate::types::layout::Placement;
+use crate::types::status::Rule;
 
 impl Proposer {
     pub(super) fn look_for_change(&mut self, context: &StepContext) {
@@ -73,7 +73,7 @@ impl Proposer {
     }
 
     /// A shard needs only one copy at the absent site, so its best counts.
-    pub(super) fn convoy(&self, member: NodeId) -> Option<Convoy> {
+    pub(super) fn group_backlog(&self, member: NodeId) -> Option<GroupBacklog> {
         let active_config = self
             .active_config
             .as_ref()
@@ -83,7 +83,7 @@ impl Proposer {
         let shards: BTreeSet<_> =
             active_config.members.iter().map(|placement| placement.shard).collect();
         let best = |shard| active_config.members_of(shard).filter_map(backlog).min();
-        Some(Convoy::of(shards.into_iter().map(best)))
+        Some(GroupBacklog::of(shards.into_iter().map(best)))
     }
 
     /// A step towards the layout, if every member is well and has the same one.

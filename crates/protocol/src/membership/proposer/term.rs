@@ -5,12 +5,12 @@
 //! themselves, their reports show every proposal that such a term could still have put in force.
 
 use super::{Phase, Proposer, StepContext};
-use crate::config::{Config, Term};
-use crate::ids::NodeId;
-use crate::layout::Placement;
 use crate::membership::{Fitness, HealthCheck, Report};
 use crate::mutants::{self, Mutant};
-use crate::status::Rule;
+use crate::types::config::{Config, Term};
+use crate::types::ids::NodeId;
+use crate::types::layout::Placement;
+use crate::types::status::Rule;
 
 impl Proposer {
     /// A term that can decide is not given up for one that cannot.

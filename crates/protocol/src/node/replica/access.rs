@@ -3,17 +3,17 @@
 use std::time::Duration;
 
 use super::Replica;
-use crate::config::{Config, ExposedShard};
-use crate::ids::{Peer, ShardIndex, Site};
-use crate::layout::WhenStale;
 use crate::membership::Fitness;
-use crate::message::{MemberState, Preference, QuorumState, Route};
 use crate::mutants::{self, Mutant};
 use crate::node::durable_state::DurableReplica;
 use crate::node::shared::{Cx, Shared};
 use crate::node::view::OpenView;
-use crate::status::{ReplicaState, ReplicaStatus, ScrubStatus, Wait};
-use crate::time::Instant;
+use crate::types::config::{Config, ExposedShard};
+use crate::types::ids::{Peer, ShardIndex, Site};
+use crate::types::layout::WhenStale;
+use crate::types::status::{ReplicaState, ReplicaStatus, ScrubStatus, Wait};
+use crate::types::time::Instant;
+use crate::wire::message::{MemberState, Preference, QuorumState, Route};
 
 /// How long hosts are kept waiting by a copy that has nobody to turn to.
 const ISOLATION: Duration = Duration::from_secs(1);

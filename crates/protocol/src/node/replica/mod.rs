@@ -16,19 +16,19 @@ use super::proposer_client::ProposerClient;
 use super::resync::{Joiner, SourceQuery, Sources};
 use super::shared::{Caller, Cx, Shared};
 use super::view::{Damage, OpenView, ViewQuery};
-use crate::class::Class;
-use crate::config::{Config, ConfigId};
 use crate::connections::Change;
-use crate::ids::{Lsn, NodeId, Peer, VolumeId};
-use crate::log::View;
 use crate::membership::Fitness;
-use crate::message::{
+use crate::types::class::Class;
+use crate::types::config::{Config, ConfigId};
+use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
+use crate::types::log::View;
+use crate::types::status::Exposure;
+use crate::types::store::Answer;
+use crate::types::time::{Instant, TICK};
+use crate::wire::message::{
     Attempt, GroupMessage, MemberState, PeerStatus, Reply, ResyncMessage, Route, ViewMessage,
     ViewNonce,
 };
-use crate::status::Exposure;
-use crate::store::Answer;
-use crate::time::{Instant, TICK};
 
 /// Why the store was asked something.
 pub(super) enum Purpose {
@@ -36,7 +36,7 @@ pub(super) enum Purpose {
     View(View, ViewQuery),
     Source(NodeId, Attempt, SourceQuery),
     Survey(Attempt),
-    Farewell(Attempt),
+    DivergedExport(Attempt),
 }
 
 pub(super) struct Replica {
@@ -201,7 +201,7 @@ impl Replica {
         }
     }
 
-    /// Takes this shard's turn at the node's write window, or at its sluice.
+    /// Takes this shard's turn at the node's write window, or at its bulk window.
     pub(super) fn admit_writes(&mut self, cx: &mut Cx, class: Class) {
         if !self.may_serve(cx) {
             return cx.wake_at(cx.now + TICK);
@@ -223,8 +223,8 @@ impl Replica {
         self.sources.take_turn(cx);
     }
 
-    pub(super) fn handle_given_up_saved(&mut self, attempt: Attempt) {
-        self.joiner.handle_given_up_saved(attempt);
+    pub(super) fn handle_diverged_saved(&mut self, attempt: Attempt) {
+        self.joiner.handle_diverged_saved(attempt);
     }
 
     /// Takes the step of the background scrub that has come due.
@@ -399,7 +399,7 @@ impl Replica {
             Purpose::Source(joiner, attempt, query) => {
                 self.sources.handle_answer(cx, joiner, attempt, query, answer);
             }
-            Purpose::Survey(attempt) | Purpose::Farewell(attempt) => {
+            Purpose::Survey(attempt) | Purpose::DivergedExport(attempt) => {
                 self.joiner.handle_answer(cx, attempt, answer)
             }
         }

@@ -24,17 +24,17 @@
 //! since it only gives a member a newer image.
 
 use super::Replica;
-use crate::config::{Config, Seal};
-use crate::ids::{Lsn, NodeId};
-use crate::log::Quorum;
 use crate::membership::{AcceptorStep, Fitness, Image, Omissions};
-use crate::message::{MemberState, QuorumState, Readiness};
 use crate::mutants::{self, Mutant};
 use crate::node::Step;
 use crate::node::durable_state::DurableReplica;
 use crate::node::peers::PeerReplica;
 use crate::node::shared::Cx;
 use crate::node::view::OpenView;
+use crate::types::config::{Config, Seal};
+use crate::types::ids::{Lsn, NodeId};
+use crate::types::log::Quorum;
+use crate::wire::message::{MemberState, QuorumState, Readiness};
 
 /// One member's part in choosing whom to omit.
 #[derive(Clone, Copy, Default)]

@@ -9,15 +9,15 @@
 //! a row could fill a narrow link, so that each later one arrived too late and caused another.
 
 use super::Replica;
-use crate::config::Config;
-use crate::ids::NodeId;
-use crate::log::{Position, View};
 use crate::membership::AcceptorStep;
-use crate::message::{GroupMessage, MemberState, Opening, Readiness};
 use crate::node::Step;
 use crate::node::peers::PeerReplica;
 use crate::node::shared::Cx;
 use crate::node::view::OpenView;
+use crate::types::config::Config;
+use crate::types::ids::NodeId;
+use crate::types::log::{Position, View};
+use crate::wire::message::{GroupMessage, MemberState, Opening, Readiness};
 
 /// The end of a member's log, if it is ready for a view that omits just `omitted`.
 fn ready_log(member_state: MemberState, omitted: Option<NodeId>) -> Option<Position> {

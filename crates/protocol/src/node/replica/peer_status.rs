@@ -3,14 +3,14 @@
 use super::Replica;
 use super::access::may_exit_cleanly;
 use super::omission::Omission;
-use crate::config::{Config, LogPoint};
-use crate::ids::{NodeId, Peer, Site};
 use crate::membership::{AcceptorStep, Fitness, Image, Report, TargetLayout};
-use crate::message::{Credit, GroupMessage, MemberState, PeerStatus, QuorumState, Readiness};
 use crate::mutants::{self, Mutant};
 use crate::node::shared::Cx;
-use crate::tables::SmallVec;
-use crate::time::{LEASE, with_drift};
+use crate::types::config::{Config, LogPoint};
+use crate::types::ids::{NodeId, Peer, Site};
+use crate::types::time::{LEASE, with_drift};
+use crate::util::tables::SmallVec;
+use crate::wire::message::{Credit, GroupMessage, MemberState, PeerStatus, QuorumState, Readiness};
 
 impl Replica {
     /// Takes in that `config` has become active.

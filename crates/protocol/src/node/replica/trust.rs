@@ -29,15 +29,15 @@
 //! An unvouched member waits for the others, and a doubtful one for the operator.
 
 use super::Replica;
-use crate::config::Config;
-use crate::ids::Site;
-use crate::log::Index;
 use crate::membership::Fitness;
-use crate::message::{Credit, MemberState, QuorumState};
 use crate::mutants::{self, Mutant};
 use crate::node::Step;
 use crate::node::shared::Cx;
-use crate::tables::SmallVec;
+use crate::types::config::Config;
+use crate::types::ids::Site;
+use crate::types::log::Index;
+use crate::util::tables::SmallVec;
+use crate::wire::message::{Credit, MemberState, QuorumState};
 
 /// What the other members' logs say about the log of a node that has restarted.
 #[derive(Clone, Copy, PartialEq, Eq)]

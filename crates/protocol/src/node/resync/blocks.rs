@@ -7,8 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::dirty::DirtyMap;
-use crate::extent::{BLOCK, Content, Extent, Piece};
-use crate::ids::VolumeId;
+use crate::types::extent::{BLOCK, Content, Extent, Piece};
+use crate::types::ids::VolumeId;
 
 /// In the order in which a pass sends them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

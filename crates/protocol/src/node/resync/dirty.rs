@@ -7,8 +7,8 @@ use std::sync::Arc;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::extent::{BLOCK, Extent};
-use crate::ids::VolumeId;
+use crate::types::extent::{BLOCK, Extent};
+use crate::types::ids::VolumeId;
 
 /// A volume and a block in it.
 pub(super) type Address = (VolumeId, u64);

@@ -2,17 +2,19 @@
 
 use std::collections::VecDeque;
 
-use super::farewell::{Farewell, has_lost_volumes};
+use super::diverged_export::{DivergedExport, has_lost_volumes};
 use super::{StagingStep, survey};
-use crate::config::Timeline;
-use crate::ids::{Lsn, NodeId};
-use crate::log::Index;
 use crate::membership::Image;
-use crate::message::{Attempt, Basis, ChunkId, GroupMessage, Milestone, ResyncMessage, StagingId};
 use crate::node::Step;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
-use crate::store::Answer;
+use crate::types::config::Timeline;
+use crate::types::ids::{Lsn, NodeId};
+use crate::types::log::Index;
+use crate::types::store::Answer;
+use crate::wire::message::{
+    Attempt, Basis, ChunkId, GroupMessage, ResumePoint, ResyncMessage, StagingId,
+};
 
 /// The joiner's end of an attempt.
 struct Intake {
@@ -20,7 +22,7 @@ struct Intake {
     attempt: Attempt,
     /// Answers that wait for a record to be durable. The source's window bounds them.
     answers: VecDeque<(Lsn, ResyncMessage)>,
-    farewell: Option<Farewell>,
+    diverged_export: Option<DivergedExport>,
 }
 
 #[derive(Default)]
@@ -28,7 +30,7 @@ pub(in crate::node) struct Joiner {
     intake: Option<Intake>,
     /// Of a copy that is to be dropped instead. A parting may be called off and begun again while
     /// the disk is still busy with the first, so each has a name of its own.
-    parting: Option<(Attempt, Farewell)>,
+    parting: Option<(Attempt, DivergedExport)>,
     /// A source's request to begin, which waits until an image of lost volumes has been handed over.
     postponed: Option<(NodeId, Attempt, ResyncMessage)>,
     /// The timeline of the last such image that this run has handed over.
@@ -50,17 +52,17 @@ impl Joiner {
 
     /// Hands over whatever only this copy has, and says whether it may now be dropped.
     pub(in crate::node) fn part(&mut self, cx: &mut Cx) -> bool {
-        let (attempt, farewell) = self
-            .parting
-            .get_or_insert_with(|| (Attempt(cx.shared.rng.narrow()), Farewell::of_whole_image(cx)));
-        farewell.advance(cx, *attempt);
-        farewell.is_over()
+        let (attempt, diverged_export) = self.parting.get_or_insert_with(|| {
+            (Attempt(cx.shared.rng.narrow()), DivergedExport::of_whole_image(cx))
+        });
+        diverged_export.advance(cx, *attempt);
+        diverged_export.is_over()
     }
 
-    fn farewell(&mut self, attempt: Attempt) -> Option<&mut Farewell> {
+    fn diverged_export(&mut self, attempt: Attempt) -> Option<&mut DivergedExport> {
         match (&mut self.parting, &mut self.intake) {
-            (Some((ours, farewell)), _) if *ours == attempt => Some(farewell),
-            (_, Some(intake)) if intake.attempt == attempt => intake.farewell.as_mut(),
+            (Some((ours, diverged_export)), _) if *ours == attempt => Some(diverged_export),
+            (_, Some(intake)) if intake.attempt == attempt => intake.diverged_export.as_mut(),
             _ => None,
         }
     }
@@ -71,13 +73,17 @@ impl Joiner {
             let (source, attempt, begin) = self.postponed.take().expect("it was just seen");
             self.handle_message(cx, source, attempt, begin);
         }
-        let Some(Intake { source, attempt, answers, farewell }) = &mut self.intake else { return };
-        if let Some(farewell) = farewell {
-            farewell.advance(cx, *attempt);
+        let Some(Intake { source, attempt, answers, diverged_export }) = &mut self.intake else {
+            return;
+        };
+        if let Some(diverged_export) = diverged_export {
+            diverged_export.advance(cx, *attempt);
         }
-        let kept = |answer: &ResyncMessage| match (answer, &farewell) {
-            (ResyncMessage::Begun { .. }, Some(farewell)) => farewell.is_over(),
-            (ResyncMessage::Staged { id, .. }, Some(farewell)) => farewell.has_kept(*id),
+        let kept = |answer: &ResyncMessage| match (answer, &diverged_export) {
+            (ResyncMessage::Begun { .. }, Some(diverged_export)) => diverged_export.is_over(),
+            (ResyncMessage::Staged { id, .. }, Some(diverged_export)) => {
+                diverged_export.has_kept(*id)
+            }
             _ => true,
         };
         while let Some((_, it)) = answers.pop_front_if(|(lsn, it)| cx.is_synced(*lsn) && kept(it)) {
@@ -98,13 +104,13 @@ impl Joiner {
                 cx.durable.acceptor.active_config.as_ref().is_some_and(|it| it.id == config);
             if known && has_lost_volumes(cx) && self.handed_over != Some(cx.durable.timeline) {
                 // A parting from before the promotion was known has nothing to hand over.
-                self.parting.take_if(|(_, farewell)| farewell.is_over());
+                self.parting.take_if(|(_, diverged_export)| diverged_export.is_over());
                 self.postponed = Some((from, attempt, message));
             } else if known && cx.membership().is_none() {
                 self.parting = None;
                 self.intake = Intake::begin(cx, from, attempt, staging, staged, basis);
-                if let Some(farewell) = self.farewell(attempt) {
-                    farewell.add_volumes_other_than(cx, volumes);
+                if let Some(diverged_export) = self.diverged_export(attempt) {
+                    diverged_export.add_volumes_other_than(cx, volumes);
                 }
                 if self.intake.is_none() {
                     send(cx, from, attempt, ResyncMessage::Unrelated);
@@ -136,16 +142,16 @@ impl Joiner {
                 return cx.query(survey::query(volume, from), Purpose::Survey(attempt));
             }
             ResyncMessage::Chunk { id, volume, pieces, needs } => {
-                if let Some(farewell) = &mut intake.farewell {
-                    farewell.add(id, volume, &pieces);
+                if let Some(diverged_export) = &mut intake.diverged_export {
+                    diverged_export.add(id, volume, &pieces);
                 }
                 cx.shared.room.claim(cx.now, from, needs);
                 let room = cx.shared.room.offer(cx.now, from);
-                let at = Milestone { attempt, chunk: id };
+                let at = ResumePoint { attempt, chunk: id };
                 (StagingStep::Chunk { at, volume, pieces }, ResyncMessage::Staged { id, room })
             }
-            ResyncMessage::Seal(seal, handover) => {
-                (StagingStep::Seal(seal, handover), ResyncMessage::Sealed(seal))
+            ResyncMessage::Seal(seal, snapshot) => {
+                (StagingStep::Seal(seal, snapshot), ResyncMessage::Sealed(seal))
             }
             _ => return,
         };
@@ -160,17 +166,17 @@ impl Joiner {
                 }
             }
             Answer::Read(pieces) => {
-                if let Some(farewell) = self.farewell(attempt) {
-                    farewell.handle_read(cx, attempt, pieces);
+                if let Some(diverged_export) = self.diverged_export(attempt) {
+                    diverged_export.handle_read(cx, attempt, pieces);
                 }
             }
             Answer::Map(_) => unreachable!("the store answered another question"),
         }
     }
 
-    pub(in crate::node) fn handle_given_up_saved(&mut self, attempt: Attempt) {
-        if let Some(farewell) = self.farewell(attempt) {
-            farewell.handle_saved();
+    pub(in crate::node) fn handle_diverged_saved(&mut self, attempt: Attempt) {
+        if let Some(diverged_export) = self.diverged_export(attempt) {
+            diverged_export.handle_saved();
         }
     }
 }
@@ -182,16 +188,18 @@ impl Intake {
         source: NodeId,
         attempt: Attempt,
         id: StagingId,
-        staged: Option<Milestone>,
+        staged: Option<ResumePoint>,
         basis: Option<Basis>,
     ) -> Option<Intake> {
-        let (durable, farewell) = (&*cx.durable, Farewell::if_due(cx));
+        let (durable, diverged_export) = (&*cx.durable, DivergedExport::if_due(cx));
         let resumable = durable.staging.as_ref().filter(|it| it.can_resume(id, staged));
         let start = |committed| (Step::Staging(StagingStep::Begin { id, committed }), ChunkId(0));
         let (step, reached) = match (resumable, basis) {
             (Some(staging), _) => (Step::Probe, staging.reached()),
             // The tail may hold acknowledged writes, and only what is in the store is handed over.
-            (None, Some(Basis::Store)) if farewell.is_some() => start(durable.log.end().index),
+            (None, Some(Basis::Store)) if diverged_export.is_some() => {
+                start(durable.log.end().index)
+            }
             (None, Some(Basis::Store)) => start(Index(0)),
             (None, Some(Basis::Log(timeline, position))) => {
                 let related =
@@ -201,8 +209,8 @@ impl Intake {
             (None, None) => return None,
         };
         let room = cx.shared.room.offer(cx.now, source);
-        let begun = ResyncMessage::Begun { reached, room, gives_up: farewell.is_some() };
+        let begun = ResyncMessage::Begun { reached, room, gives_up: diverged_export.is_some() };
         let answers = VecDeque::from([(cx.record_and_wait(step), begun)]);
-        Some(Intake { source, attempt, answers, farewell })
+        Some(Intake { source, attempt, answers, diverged_export })
     }
 }

@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 
 use super::throttle::{Throttle, Urgency};
 use crate::connections::Connections;
-use crate::ids::{GroupId, Peer};
-use crate::message::GroupMessage;
-use crate::time::Instant;
+use crate::types::ids::{GroupId, Peer};
+use crate::types::time::Instant;
+use crate::wire::message::GroupMessage;
 
-pub(super) struct Parcel {
+pub(super) struct QueuedChunk {
     pub(super) group: GroupId,
     pub(super) message: GroupMessage,
     pub(super) bytes: u64,
@@ -17,7 +17,7 @@ pub(super) struct Parcel {
 
 pub(super) struct Path {
     /// Those of frozen shards come first. The node's resync window bounds it.
-    waiting: VecDeque<Parcel>,
+    waiting: VecDeque<QueuedChunk>,
     pub(super) throttle: Throttle,
     pub(super) crosses_link: bool,
     /// The space that the joiner last said it has for staging.
@@ -36,26 +36,26 @@ impl Default for Path {
 }
 
 impl Path {
-    pub(super) fn enqueue(&mut self, parcel: Parcel) {
-        let place = match parcel.urgency {
+    pub(super) fn enqueue(&mut self, chunk: QueuedChunk) {
+        let lockstep = match chunk.urgency {
             Urgency::Frozen => self.waiting.partition_point(|it| it.urgency == Urgency::Frozen),
             _ => self.waiting.len(),
         };
-        self.waiting.insert(place, parcel);
+        self.waiting.insert(lockstep, chunk);
     }
 
     /// The shard has frozen, so hosts now wait for the chunks that it read before.
     pub(super) fn hasten(&mut self, group: GroupId) {
         let parcels = self.waiting.make_contiguous();
-        for parcel in parcels.iter_mut().filter(|parcel| parcel.group == group) {
-            parcel.urgency = Urgency::Frozen;
+        for chunk in parcels.iter_mut().filter(|chunk| chunk.group == group) {
+            chunk.urgency = Urgency::Frozen;
         }
-        parcels.sort_by_key(|parcel| parcel.urgency != Urgency::Frozen);
+        parcels.sort_by_key(|chunk| chunk.urgency != Urgency::Frozen);
     }
 
     /// The attempt has ended, so the joiner would ignore them, and the window no longer counts them.
     pub(super) fn recall(&mut self, group: GroupId) {
-        self.waiting.retain(|parcel| parcel.group != group);
+        self.waiting.retain(|chunk| chunk.group != group);
     }
 
     #[cfg(test)]
@@ -68,17 +68,17 @@ impl Path {
     }
 
     pub(super) fn send(&mut self, now: Instant, to: Peer, connections: &mut Connections) {
-        let Some(urgency) = self.waiting.iter().map(|parcel| parcel.urgency).max() else { return };
-        while let Some(parcel) =
-            self.waiting.pop_front_if(|parcel| self.throttle.admit(now, parcel.bytes, urgency))
+        let Some(urgency) = self.waiting.iter().map(|chunk| chunk.urgency).max() else { return };
+        while let Some(chunk) =
+            self.waiting.pop_front_if(|chunk| self.throttle.admit(now, chunk.bytes, urgency))
         {
-            connections.send(to, parcel.group, parcel.message);
+            connections.send(to, chunk.group, chunk.message);
         }
-        if let Some(parcel) = self.waiting.front()
+        if let Some(chunk) = self.waiting.front()
             && urgency != Urgency::Frozen
             && self.throttle.admit_probe(now)
         {
-            connections.send(to, parcel.group, GroupMessage::Probe);
+            connections.send(to, chunk.group, GroupMessage::Probe);
         }
     }
 }
@@ -90,15 +90,15 @@ mod tests {
     #[test]
     fn a_frozen_shard_passes_the_others_and_each_keeps_its_own_order() {
         let mut path = Path::default();
-        let parcel = |bytes, urgency| {
+        let chunk = |bytes, urgency| {
             let group = GroupId(bytes / 10);
-            Parcel { group, message: GroupMessage::Receipt, bytes, urgency }
+            QueuedChunk { group, message: GroupMessage::Receipt, bytes, urgency }
         };
         for bytes in [10, 20, 11, 21, 12] {
-            path.enqueue(parcel(bytes, Urgency::Background));
+            path.enqueue(chunk(bytes, Urgency::Background));
         }
         path.hasten(GroupId(2));
-        path.enqueue(parcel(22, Urgency::Frozen));
-        assert!(path.waiting.iter().map(|parcel| parcel.bytes).eq([20, 21, 22, 10, 11, 12]));
+        path.enqueue(chunk(22, Urgency::Frozen));
+        assert!(path.waiting.iter().map(|chunk| chunk.bytes).eq([20, 21, 22, 10, 11, 12]));
     }
 }

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use crate::ids::NodeId;
-use crate::time::Instant;
+use crate::types::ids::NodeId;
+use crate::types::time::Instant;
 
 /// A source that has sent nothing for this long has finished, or is waiting itself.
 const CLAIM_LIFE: Duration = Duration::from_secs(2);

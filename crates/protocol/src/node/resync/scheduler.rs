@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::lull::Lulls;
 use super::path::Path;
+use super::probe_rtt::ProbeRtt;
 use crate::connections::Connections;
-use crate::ids::{GroupId, NodeId, Peer};
-use crate::layout::ResyncLimit;
-use crate::time::Instant;
+use crate::types::ids::{GroupId, NodeId, Peer};
+use crate::types::layout::ResyncLimit;
+use crate::types::time::Instant;
 use crate::window::Window;
 
 /// The most that a cap lets build up while nothing is copied.
@@ -40,7 +40,7 @@ pub(in crate::node) struct Scheduler {
     last_mirrored_write: Option<Instant>,
     /// What hosts' writes have sent over the link since the paths were last told.
     live_bytes: u64,
-    lulls: Lulls,
+    probe_rtt: ProbeRtt,
     /// Bytes read and not yet staged. It follows the disks, as each throttle follows the link.
     pub(super) window: Window,
     queue: BTreeSet<(Rank, GroupId)>,
@@ -56,7 +56,7 @@ impl Scheduler {
             last_held_by_cap: None,
             last_mirrored_write: None,
             live_bytes: 0,
-            lulls: Lulls::default(),
+            probe_rtt: ProbeRtt::default(),
             window: Window::new(512 << 10..=16 << 20, Duration::from_millis(25)),
             queue: BTreeSet::new(),
             ranks: BTreeMap::new(),
@@ -129,7 +129,7 @@ impl Scheduler {
     }
 
     pub(in crate::node) fn keep_time(&mut self, now: Instant, witness_time: Option<Instant>) {
-        self.lulls.follow(now, witness_time);
+        self.probe_rtt.follow(now, witness_time);
     }
 
     pub(in crate::node) fn lose(&mut self, node: NodeId) {
@@ -144,7 +144,7 @@ impl Scheduler {
             if path.is_on_link() {
                 path.throttle.note_live(now, live_bytes / on_link);
             }
-            path.throttle.lulls = self.lulls;
+            path.throttle.probe_rtt = self.probe_rtt;
             path.throttle.unopposed = !(path.crosses_link && in_company);
             path.send(now, Peer::Node(*joiner), connections);
         }

@@ -4,30 +4,30 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::auto_converge::AutoConverge;
 use super::blocks::BlockKind;
 use super::dirty::Address;
-use super::pace::Pace;
-use super::path::Parcel;
-use super::place::Place;
+use super::lockstep::ShardLockstep;
+use super::path::QueuedChunk;
 use super::scheduler::Rank;
 use super::survey::{self, Survey};
 use super::throttle::Urgency;
-use super::{Missed, MissedStep, beyond};
-use crate::config::Seal;
-use crate::extent::{BLOCK, Extent, Piece};
-use crate::ids::{NodeId, VolumeId};
-use crate::membership::{Backlog, Convoy};
-use crate::message::{
-    Attempt, ChunkId, GroupMessage, Milestone, PART_MAX, ResyncMessage, StagingId, ViewNonce,
-};
+use super::{DirtyLog, DirtyLogStep, beyond};
+use crate::membership::{Backlog, GroupBacklog};
 use crate::mutants::{self, Mutant};
 use crate::node::Step;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
-use crate::status::ResyncState;
-use crate::store::{Answer, Query};
-use crate::time::Instant;
+use crate::types::config::Seal;
+use crate::types::extent::{BLOCK, Extent, Piece};
+use crate::types::ids::{NodeId, VolumeId};
+use crate::types::status::ResyncState;
+use crate::types::store::{Answer, Query};
+use crate::types::time::Instant;
 use crate::window::cost;
+use crate::wire::message::{
+    Attempt, ChunkId, GroupMessage, PART_MAX, ResumePoint, ResyncMessage, StagingId, ViewNonce,
+};
 
 /// Zeros cross as addresses, so a chunk of them takes this many blocks, and this many runs for each
 /// block that a chunk of data would take.
@@ -91,14 +91,14 @@ pub(super) struct Source {
     deletions_sent: usize,
     last_turn: Option<Instant>,
     /// Set if the joiner can be admitted only together with copies of other shards.
-    pub(super) place: Option<Place>,
+    pub(super) lockstep: Option<ShardLockstep>,
     last_chunk: ChunkId,
     /// A pass sends all the zeros and then all the data, so that no data waits among zeros.
     cursor: (BlockKind, Address),
     reading: VecDeque<Flight>,
     sent: VecDeque<Flight>,
     survey: Option<Survey>,
-    pub(super) pace: Pace,
+    pub(super) auto_converge: AutoConverge,
 }
 
 impl Source {
@@ -117,19 +117,19 @@ impl Source {
             joiner_is_full: false,
             deletions_sent: 0,
             last_turn: None,
-            place: None,
+            lockstep: None,
             last_chunk: ChunkId(0),
             cursor: Default::default(),
             reading: VecDeque::new(),
             sent: VecDeque::new(),
             survey: None,
-            pace: Pace::default(),
+            auto_converge: AutoConverge::default(),
         };
         let staging = StagingId(cx.shared.rng.wide());
-        let step = match cx.durable.missed.get(&joiner) {
-            None => MissedStep::Compare(staging),
-            Some(missed) if missed.staging.is_none() => MissedStep::Name(staging),
-            Some(_) => MissedStep::Recall,
+        let step = match cx.durable.dirty_logs.get(&joiner) {
+            None => DirtyLogStep::Compare(staging),
+            Some(dirty_log) if dirty_log.staging.is_none() => DirtyLogStep::Name(staging),
+            Some(_) => DirtyLogStep::Recall,
         };
         source.record(cx, step);
         source.greet(cx);
@@ -157,13 +157,13 @@ impl Source {
     }
 
     pub(super) fn is_near(&self) -> bool {
-        self.pace.is_near() && self.obstacle.is_none() && !self.in_doubt
+        self.auto_converge.is_near() && self.obstacle.is_none() && !self.in_doubt
     }
 
-    pub(super) fn state(&self, now: Instant, missed: &Missed) -> ResyncState {
+    pub(super) fn state(&self, now: Instant, dirty_log: &DirtyLog) -> ResyncState {
         let neglected = self.last_turn.is_none_or(|turn| now.since(turn) > QUEUED_AFTER);
-        let only_freeze_is_left = self.pace.is_near() && !self.is_resting();
-        self.obstacle.unwrap_or(match missed.next_to_compare() {
+        let only_freeze_is_left = self.auto_converge.is_near() && !self.is_resting();
+        self.obstacle.unwrap_or(match dirty_log.next_to_compare() {
             _ if self.is_idle() && neglected && !only_freeze_is_left => ResyncState::Queued,
             Some(_) => ResyncState::Comparing,
             None => ResyncState::Copying,
@@ -175,35 +175,35 @@ impl Source {
     }
 
     fn is_resting(&self) -> bool {
-        self.place.as_ref().is_some_and(|place| place.resting)
+        self.lockstep.as_ref().is_some_and(|lockstep| lockstep.resting)
     }
 
-    fn convoy(&self) -> Option<Convoy> {
-        self.place.as_ref()?.convoy
+    fn group_backlog(&self) -> Option<GroupBacklog> {
+        self.lockstep.as_ref()?.group_backlog
     }
 
-    /// What the other shards need to know, if there is a convoy.
+    /// What the other shards need to know, if there is a group backlog.
     pub(super) fn backlog(&self, cx: &mut Cx) -> Option<Backlog> {
-        let place = self.place.as_ref()?;
-        let wants_turn = self.is_idle() && !self.pace.is_near() && !place.resting;
-        let since = self.last_turn.max(place.last_rest);
+        let lockstep = self.lockstep.as_ref()?;
+        let wants_turn = self.is_idle() && !self.auto_converge.is_near() && !lockstep.resting;
+        let since = self.last_turn.max(lockstep.last_rest);
         let queued = wants_turn && since.is_none_or(|since| cx.has_passed(since + QUEUED_AFTER));
-        let pressing = place.presses_until.is_some_and(|until| !cx.has_passed(until));
+        let pressing = lockstep.presses_until.is_some_and(|until| !cx.has_passed(until));
         Some(Backlog { waiting: queued || self.obstacle.is_some(), pressing, ..self.work(cx) })
     }
 
     fn work(&self, cx: &Cx) -> Backlog {
-        let missed = self.missed(cx);
-        let (left, comparing) = (missed.data_bytes(), missed.next_to_compare().is_some());
+        let dirty_log = self.dirty_log(cx);
+        let (left, comparing) = (dirty_log.data_bytes(), dirty_log.next_to_compare().is_some());
         Backlog { comparing, left, protects: self.protects, ..Backlog::default() }
     }
 
-    pub(super) fn missed<'a>(&self, cx: &'a Cx) -> &'a Missed {
-        &cx.durable.missed[&self.joiner]
+    pub(super) fn dirty_log<'a>(&self, cx: &'a Cx) -> &'a DirtyLog {
+        &cx.durable.dirty_logs[&self.joiner]
     }
 
-    fn record(&self, cx: &mut Cx, step: MissedStep) {
-        cx.record(Step::Missed(self.joiner, step));
+    fn record(&self, cx: &mut Cx, step: DirtyLogStep) {
+        cx.record(Step::DirtyLog(self.joiner, step));
     }
 
     fn note(&self, message: ResyncMessage) -> GroupMessage {
@@ -219,7 +219,7 @@ impl Source {
     }
 
     fn greet(&self, cx: &mut Cx) {
-        let &Missed { staging, staged, basis, .. } = self.missed(cx);
+        let &DirtyLog { staging, staged, basis, .. } = self.dirty_log(cx);
         if let (Some(config), Some(staging)) = (cx.membership(), staging) {
             let (config, log) = (config.id, &cx.durable.log);
             let volumes = log.volumes().keys().chain(log.deleted()).copied().collect();
@@ -235,22 +235,25 @@ impl Source {
         self.send_deletions(cx);
         self.finish_survey(cx);
         let little = cx.shared.resync.path(self.joiner).throttle.short_burst();
-        let missed = self.missed(cx);
-        let (remaining, comparing) = (missed.remaining_bytes(), missed.next_to_compare().is_some());
+        let dirty_log = self.dirty_log(cx);
+        let (remaining, comparing) =
+            (dirty_log.remaining_bytes(), dirty_log.next_to_compare().is_some());
         let comparing = comparing || self.survey.is_some();
-        self.in_doubt = missed.losses.has_doubts() && !mutants::active(Mutant::SealInDoubt);
-        if missed.dirty.bytes() == 0 && !comparing {
-            self.end_pass(missed.data_bytes());
+        self.in_doubt = dirty_log.bad_sectors.has_doubts() && !mutants::active(Mutant::SealInDoubt);
+        if dirty_log.dirty.bytes() == 0 && !comparing {
+            self.end_pass(dirty_log.data_bytes());
         }
-        self.pace.update(remaining, little, comparing);
+        self.auto_converge.update(remaining, little, comparing);
         self.obstacle = self.find_obstacle(cx);
         self.keep_place(cx, frozen);
         if self.obstacle.is_some() || self.is_resting() || cx.shared.resync.is_held_by_cap(cx.now) {
-            self.pace.relent();
+            self.auto_converge.relent();
         }
         let was_frozen = self.urgency == Urgency::Frozen;
-        let pressing = self.pace.is_pressing(self.missed(cx).data_bytes());
-        self.urgency = match pressing || self.convoy().is_some_and(|convoy| convoy.pressing) {
+        let pressing = self.auto_converge.is_pressing(self.dirty_log(cx).data_bytes());
+        self.urgency = match pressing
+            || self.group_backlog().is_some_and(|group_backlog| group_backlog.pressing)
+        {
             _ if frozen && self.is_near() => Urgency::Frozen,
             true => Urgency::Pressing,
             false => Urgency::Background,
@@ -262,7 +265,7 @@ impl Source {
         if self.urgency == Urgency::Frozen && remaining == 0 && self.sent.is_empty() {
             let seal = Seal(cx.shared.rng.wide());
             self.phase = Phase::Sealing(seal);
-            self.send(cx, ResyncMessage::Seal(seal, Box::new(cx.durable.handover(self.joiner))));
+            self.send(cx, ResyncMessage::Seal(seal, Box::new(cx.durable.snapshot(self.joiner))));
         }
         self.rank(cx)
     }
@@ -278,14 +281,18 @@ impl Source {
     fn keep_place(&mut self, cx: &mut Cx, frozen: bool) {
         let Some(backlog) = self.backlog(cx) else { return };
         let sealing = frozen && self.is_near();
-        if let Some(place) = &mut self.place {
-            place.keep(cx.now, !sealing && (place.resting || self.pace.has_had_a_pass()), backlog);
-            place.note_pressure(cx.now, self.pace.is_pressing(backlog.left));
+        if let Some(lockstep) = &mut self.lockstep {
+            lockstep.keep(
+                cx.now,
+                !sealing && (lockstep.resting || self.auto_converge.has_had_a_pass()),
+                backlog,
+            );
+            lockstep.note_pressure(cx.now, self.auto_converge.is_pressing(backlog.left));
         }
     }
 
     fn room_needed(&self, cx: &Cx) -> u64 {
-        self.missed(cx).data_bytes().saturating_mul(1 + u64::from(self.gives_up))
+        self.dirty_log(cx).data_bytes().saturating_mul(1 + u64::from(self.gives_up))
     }
 
     fn find_obstacle(&mut self, cx: &mut Cx) -> Option<ResyncState> {
@@ -309,11 +316,11 @@ impl Source {
 
     /// Its place in the queue, if it has something to read.
     pub(super) fn rank(&self, cx: &Cx) -> Option<Rank> {
-        let missed = self.missed(cx);
-        let comparing = missed.next_to_compare().is_some();
-        let has_work = missed.dirty.bytes() > 0 || (comparing && self.survey.is_none());
-        let own = Convoy::of([Some(self.work(cx))]);
-        let group = self.convoy().unwrap_or(own);
+        let dirty_log = self.dirty_log(cx);
+        let comparing = dirty_log.next_to_compare().is_some();
+        let has_work = dirty_log.dirty.bytes() > 0 || (comparing && self.survey.is_none());
+        let own = GroupBacklog::of([Some(self.work(cx))]);
+        let group = self.group_backlog().unwrap_or(own);
         let rank = match self.urgency {
             Urgency::Frozen => Rank::Frozen,
             _ => Rank::Live(Reverse(cx.durable.layout.resync.priority), group.share, own.share),
@@ -325,7 +332,7 @@ impl Source {
     /// Starts on one step of the comparison or one chunk.
     pub(super) fn take_turn(&mut self, cx: &mut Cx) {
         self.last_turn = Some(cx.now);
-        match self.missed(cx).next_to_compare().filter(|_| self.survey.is_none()) {
+        match self.dirty_log(cx).next_to_compare().filter(|_| self.survey.is_none()) {
             Some((volume, from)) => {
                 cx.shared.resync.window.take(SURVEY_COST);
                 self.survey = Some(Survey { volume, began: cx.now, ours: None, theirs: None });
@@ -348,32 +355,32 @@ impl Source {
     }
 
     fn end_pass(&mut self, remaining: u64) {
-        self.pace.end_pass(remaining);
+        self.auto_converge.end_pass(remaining);
         self.cursor = Default::default();
     }
 
     fn read_chunk(&mut self, cx: &mut Cx) {
         let blocks = cx.shared.resync.path(self.joiner).throttle.chunk_blocks(self.urgency);
         let budget = Extent::of_blocks(0..blocks).len;
-        let missed = self.missed(cx);
+        let dirty_log = self.dirty_log(cx);
         let zeros = |from| {
             let runs = blocks * ZERO_RUNS_PER_BLOCK;
             Some((
                 BlockKind::Zeros,
-                missed.dirty.of(BlockKind::Zeros).next(from, ZERO_CHUNK_BLOCKS, runs)?,
+                dirty_log.dirty.of(BlockKind::Zeros).next(from, ZERO_CHUNK_BLOCKS, runs)?,
             ))
         };
         let data = |from| {
-            Some((BlockKind::Data, missed.dirty.of(BlockKind::Data).next(from, blocks, blocks)?))
+            Some((BlockKind::Data, dirty_log.dirty.of(BlockKind::Data).next(from, blocks, blocks)?))
         };
         let next = match self.cursor {
             (BlockKind::Zeros, from) => zeros(from).or_else(|| data(Address::default())),
             (BlockKind::Data, from) => data(from),
         };
         let Some((kind, (volume, extents))) = next else {
-            match missed.next_to_compare() {
+            match dirty_log.next_to_compare() {
                 Some(_) => self.cursor = Default::default(),
-                None => self.end_pass(missed.data_bytes()),
+                None => self.end_pass(dirty_log.data_bytes()),
             }
             return;
         };
@@ -383,7 +390,7 @@ impl Source {
         let cost = cost(extents.iter().map(|extent| extent.len).sum::<u64>().min(budget));
         cx.shared.resync.window.take(cost);
         cx.shared.resync.charge(cost as i64);
-        self.record(cx, MissedStep::Sent { id, kind, volume, extents: extents.clone() });
+        self.record(cx, DirtyLogStep::Sent { id, kind, volume, extents: extents.clone() });
         self.query(
             cx,
             Query::Read { volume, extents: extents.clone(), budget },
@@ -423,22 +430,22 @@ impl Source {
         let extents = beyond(&std::mem::take(&mut flight.extents), &pieces);
         if let Some(first) = extents.first() {
             self.cursor = self.cursor.min((flight.kind, (volume, first.blocks().start)));
-            self.record(cx, MissedStep::Unsent { id, volume, extents });
+            self.record(cx, DirtyLogStep::Unsent { id, volume, extents });
         }
         let lost: Vec<_> = pieces.iter().filter(|it| it.is_lost()).map(Piece::extent).collect();
         if !lost.is_empty() {
-            self.record(cx, MissedStep::SentLost(volume, lost));
+            self.record(cx, DirtyLogStep::SentLost(volume, lost));
         }
         flight.payload = pieces.iter().map(Piece::payload).sum();
         let bytes = flight.payload + 16 * (1 + pieces.len() as u64);
         cx.shared.resync.charge(bytes as i64 - flight.cost as i64);
         let message =
             self.note(ResyncMessage::Chunk { id, volume, pieces, needs: self.room_needed(cx) });
-        let parcel = Parcel { group: cx.group, message, bytes, urgency: self.urgency };
+        let chunk = QueuedChunk { group: cx.group, message, bytes, urgency: self.urgency };
         let site = cx.durable.layout.placement_of(self.joiner).map(|placement| placement.site);
         let path = cx.shared.resync.path(self.joiner);
         path.crosses_link = site != Some(cx.durable.placement.site);
-        path.enqueue(parcel);
+        path.enqueue(chunk);
         self.sent.push_back(flight);
     }
 
@@ -446,14 +453,14 @@ impl Source {
         match (self.phase, message) {
             (Phase::Greeting, ResyncMessage::Begun { reached, room, gives_up }) => {
                 (self.phase, self.last_chunk, self.gives_up) = (Phase::Copying, reached, gives_up);
-                let remaining = self.missed(cx).data_bytes();
+                let remaining = self.dirty_log(cx).data_bytes();
                 let path = cx.shared.resync.path(self.joiner);
                 path.room = room;
-                self.pace = Pace::begin(remaining, path.throttle.short_burst());
+                self.auto_converge = AutoConverge::begin(remaining, path.throttle.short_burst());
             }
             (Phase::Greeting, ResyncMessage::Unrelated) => {
                 let staging = StagingId(cx.shared.rng.wide());
-                self.record(cx, MissedStep::Compare(staging));
+                self.record(cx, DirtyLogStep::Compare(staging));
                 self.greet(cx);
             }
             (_, ResyncMessage::Room(room)) => cx.shared.resync.path(self.joiner).room = room,
@@ -468,10 +475,14 @@ impl Source {
                 path.room = room;
                 let took = cx.now.since(flight.began).saturating_sub(path.throttle.round_trip());
                 cx.shared.resync.window.complete(flight.cost, took);
-                let upto = Milestone { attempt: self.attempt, chunk: id };
-                self.record(cx, MissedStep::Staged { upto, payload: flight.payload });
-                self.pace.in_convoy = self.place.is_some();
-                self.pace.note_staged(cx.now, flight.payload, self.missed(cx).data_bytes());
+                let upto = ResumePoint { attempt: self.attempt, chunk: id };
+                self.record(cx, DirtyLogStep::Staged { upto, payload: flight.payload });
+                self.auto_converge.in_group_backlog = self.lockstep.is_some();
+                self.auto_converge.note_staged(
+                    cx.now,
+                    flight.payload,
+                    self.dirty_log(cx).data_bytes(),
+                );
             }
             (Phase::Sealing(ours), ResyncMessage::Sealed(seal)) if seal == ours => {
                 self.phase = Phase::Sealed(seal);

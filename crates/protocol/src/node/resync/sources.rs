@@ -3,19 +3,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::place;
+use super::lockstep;
 use super::source::{Source, SourceQuery};
-use crate::config::{Config, Seal};
-use crate::extent::Extent;
-use crate::ids::{NodeId, VolumeId};
 use crate::membership::{Announcement, Backlog};
-use crate::message::{Attempt, GroupMessage, MemberState, ResyncMessage};
 use crate::node::durable_state::DurableReplica;
 use crate::node::peers::PeerReplicas;
 use crate::node::shared::Cx;
-use crate::status::{ResyncState, ResyncStatus};
-use crate::store::Answer;
-use crate::time::Instant;
+use crate::types::config::{Config, Seal};
+use crate::types::extent::Extent;
+use crate::types::ids::{NodeId, VolumeId};
+use crate::types::status::{ResyncState, ResyncStatus};
+use crate::types::store::Answer;
+use crate::types::time::Instant;
+use crate::wire::message::{Attempt, GroupMessage, MemberState, ResyncMessage};
 
 /// How long the shard stands still for an admission. It doubles after a failure, twice at most,
 /// so that a slow disk gets there in the end.
@@ -54,7 +54,7 @@ impl Sources {
     }
 
     pub(in crate::node) fn stop(&mut self, cx: &mut Cx) {
-        cx.shared.freezer.leave(cx.group);
+        cx.shared.quiesce_limiter.leave(cx.group);
         std::mem::take(self).running.into_values().for_each(|source| source.stop(cx));
     }
 
@@ -66,7 +66,8 @@ impl Sources {
 
     /// The layout has changed, and the maps of those that it no longer wants have gone.
     pub(in crate::node) fn drop_unwanted(&mut self, cx: &mut Cx) {
-        let unwanted = self.running.keys().filter(|joiner| !cx.durable.missed.contains_key(joiner));
+        let unwanted =
+            self.running.keys().filter(|joiner| !cx.durable.dirty_logs.contains_key(joiner));
         for joiner in unwanted.copied().collect::<Vec<_>>() {
             self.lose(cx, joiner);
         }
@@ -74,7 +75,8 @@ impl Sources {
 
     /// A member has gone. If it restarts, its journal may give it back what it had lost.
     pub(in crate::node) fn doubt_losses(&mut self, cx: &mut Cx) {
-        let scarred = self.running.iter().filter(|(_, it)| !it.missed(cx).losses.is_empty());
+        let scarred =
+            self.running.iter().filter(|(_, it)| !it.dirty_log(cx).bad_sectors.is_empty());
         for joiner in scarred.map(|(joiner, _)| *joiner).collect::<Vec<_>>() {
             self.lose(cx, joiner);
         }
@@ -82,7 +84,7 @@ impl Sources {
 
     /// Sectors that the other members must be asked for before some joiner can be sealed.
     pub(in crate::node) fn next_doubt(&self, cx: &Cx) -> Option<(VolumeId, Vec<Extent>)> {
-        self.running.values().find_map(|source| source.missed(cx).losses.next_doubt())
+        self.running.values().find_map(|source| source.dirty_log(cx).bad_sectors.next_doubt())
     }
 
     /// Starts and stops attempts, and freezes or thaws the shard. `config` lacks the member that the
@@ -122,9 +124,11 @@ impl Sources {
             }
             if let Some(source) = self.running.get_mut(&joiner) {
                 source.joiner_is_full = peer.full_since.is_some();
-                let mut place = source.place.take().unwrap_or_default();
-                place.convoy = announcement.and_then(|announcement| announcement.convoy);
-                source.place = (sharded && !config.has_site(peer.placement.site)).then_some(place);
+                let mut lockstep = source.lockstep.take().unwrap_or_default();
+                lockstep.group_backlog =
+                    announcement.and_then(|announcement| announcement.group_backlog);
+                source.lockstep =
+                    (sharded && !config.has_site(peer.placement.site)).then_some(lockstep);
                 if let Some(seal) = source.seal().filter(|_| readmits == Some(joiner)) {
                     let message = Box::new(ResyncMessage::Readmit(seal));
                     cx.send(joiner, GroupMessage::Resync(source.attempt, message));
@@ -137,7 +141,7 @@ impl Sources {
         self.resting_until.take_if(|until| cx.has_passed(*until));
         let wanted = self.offers().iter().any(|(joiner, _)| sealing.contains(joiner));
         let span = FREEZE * (1 << self.failures.min(2));
-        if wanted && cx.shared.freezer.enter(cx.group) {
+        if wanted && cx.shared.quiesce_limiter.enter(cx.group) {
             let until = *self.frozen_until.get_or_insert(cx.now + span);
             if !cx.has_passed(until) {
                 return;
@@ -145,7 +149,7 @@ impl Sources {
             self.failures += 1;
         }
         if self.frozen_until.take().is_some() {
-            cx.shared.freezer.leave(cx.group);
+            cx.shared.quiesce_limiter.leave(cx.group);
             self.resting_until = Some(cx.now + span).filter(|until| !cx.has_passed(*until));
             for (_, source) in self.running.extract_if(.., |_, source| source.is_sealing()) {
                 source.stop(cx);
@@ -162,7 +166,7 @@ impl Sources {
         }
         let offers = self.offers();
         let backlog = self.running.values().filter_map(|source| source.backlog(cx)).min();
-        let backlog = backlog.map(|backlog| place::blur(backlog, self.backlog));
+        let backlog = backlog.map(|backlog| lockstep::quantize(backlog, self.backlog));
         let news = (&offers, backlog) != (&self.offers, self.backlog);
         (self.offers, self.backlog) = (offers, backlog);
         news
@@ -183,8 +187,9 @@ impl Sources {
     /// Only data counts, so that a large trim does not hold writes up.
     pub(in crate::node) fn holds_writes_back(&self, cx: &mut Cx, uncommitted: u64) -> bool {
         self.running.values().any(|source| {
-            let until =
-                source.pace.holds_writes_until(source.missed(cx).data_bytes() + uncommitted);
+            let until = source
+                .auto_converge
+                .holds_writes_until(source.dirty_log(cx).data_bytes() + uncommitted);
             until.is_some_and(|until| !cx.has_passed(until))
         })
     }
@@ -229,16 +234,16 @@ impl Sources {
         let fed = absent
             .filter(|placement| config.source_of(**placement) == Some(durable.placement.node));
         let status = |joiner| {
-            let missed = durable.missed.get(&joiner);
+            let dirty_log = durable.dirty_logs.get(&joiner);
             ResyncStatus {
                 joiner,
                 state: self
                     .running
                     .get(&joiner)
-                    .zip(missed)
-                    .map_or(ResyncState::Away, |(source, missed)| source.state(now, missed)),
-                remaining_bytes: missed.map_or(0, |missed| missed.remaining_bytes()),
-                copied_bytes: missed.map_or(0, |missed| missed.copied_bytes),
+                    .zip(dirty_log)
+                    .map_or(ResyncState::Away, |(source, dirty_log)| source.state(now, dirty_log)),
+                remaining_bytes: dirty_log.map_or(0, |dirty_log| dirty_log.remaining_bytes()),
+                copied_bytes: dirty_log.map_or(0, |dirty_log| dirty_log.copied_bytes),
             }
         };
         fed.map(|placement| status(placement.node)).collect()

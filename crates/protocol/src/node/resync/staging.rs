@@ -7,16 +7,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::Missed;
-use crate::config::{LogPoint, Seal, Timeline};
-use crate::extent::Piece;
-use crate::ids::{NodeId, VolumeId};
-use crate::log::{Index, Log};
-use crate::message::{ChunkId, Milestone, StagingId};
+use super::DirtyLog;
 use crate::mutants::{self, Mutant};
 use crate::node::durable_state::{AtRisk, DurableReplica};
-use crate::scrub::Rescrub;
-use crate::store::Change;
+use crate::types::config::{LogPoint, Seal, Timeline};
+use crate::types::extent::Piece;
+use crate::types::ids::{NodeId, VolumeId};
+use crate::types::log::{Index, Log};
+use crate::types::scrub::Rescrub;
+use crate::types::store::Change;
+use crate::wire::message::{ChunkId, ResumePoint, StagingId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StagingStep {
@@ -26,46 +26,46 @@ pub enum StagingStep {
         committed: Index,
     },
     Chunk {
-        at: Milestone,
+        at: ResumePoint,
         volume: VolumeId,
         pieces: Vec<Piece>,
     },
-    Seal(Seal, Box<Handover>),
+    Seal(Seal, Box<ReplicaSnapshot>),
     /// Frees a volume that the members have deleted, in the old image as well as in the layer.
     Delete(VolumeId),
 }
 
-/// A source whose milestone is older than this many attempts has to compare the copies instead.
+/// A source whose resume point is older than this many attempts has to compare the copies instead.
 const TRAIL_MAX: usize = 64;
 
 /// A dirty map that would make the seal larger than this is left behind.
-const HANDOVER_MAP_MAX: usize = 4 << 20;
+const SNAPSHOT_MAP_MAX: usize = 4 << 20;
 
 /// The source's state, which becomes the joiner's if the sealed layer is admitted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Handover {
+pub struct ReplicaSnapshot {
     timeline: Timeline,
     log: Log,
     at_risk: AtRisk,
     /// So that the joiner can go on catching up the copies that are still absent.
-    missed: BTreeMap<NodeId, Box<Missed>>,
+    dirty_logs: BTreeMap<NodeId, Box<DirtyLog>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(in crate::node) struct Staging {
     pub(super) id: StagingId,
     /// How far each of the latest attempts took it, the oldest first.
-    trail: VecDeque<Milestone>,
+    trail: VecDeque<ResumePoint>,
     /// Whether any of it came as lost.
     has_losses: bool,
     volumes: BTreeSet<VolumeId>,
-    sealed: Option<Box<Handover>>,
+    sealed: Option<Box<ReplicaSnapshot>>,
 }
 
 impl Staging {
     /// Whether a source that has counted chunks up to `staged` can go on with this layer. Later ones
     /// may be another source's, and have put lost sectors over what this one takes to be good.
-    pub(super) fn can_resume(&self, id: StagingId, staged: Option<Milestone>) -> bool {
+    pub(super) fn can_resume(&self, id: StagingId, staged: Option<ResumePoint>) -> bool {
         let passed = staged.is_none_or(|staged| {
             self.trail.iter().any(|end| end.attempt == staged.attempt && end.chunk >= staged.chunk)
         });
@@ -76,9 +76,9 @@ impl Staging {
         self.trail.back().map_or(ChunkId(0), |end| end.chunk)
     }
 
-    fn advance_to(&mut self, milestone: Milestone) {
-        self.trail.pop_back_if(|end| end.attempt == milestone.attempt);
-        self.trail.push_back(milestone);
+    fn advance_to(&mut self, resume_point: ResumePoint) {
+        self.trail.pop_back_if(|end| end.attempt == resume_point.attempt);
+        self.trail.push_back(resume_point);
         if self.trail.len() > TRAIL_MAX {
             self.trail.pop_front();
         }
@@ -109,8 +109,8 @@ impl DurableReplica {
                 }
                 changes.push(Change::Stage { group, volume, pieces });
             }
-            (StagingStep::Seal(seal, handover), Some(staging)) => {
-                staging.sealed = Some(handover.clone());
+            (StagingStep::Seal(seal, snapshot), Some(staging)) => {
+                staging.sealed = Some(snapshot.clone());
                 self.acceptor.seal = Some(*seal);
             }
             (StagingStep::Delete(volume), Some(staging)) => {
@@ -132,7 +132,7 @@ impl DurableReplica {
     }
 
     pub(in crate::node) fn sealed_log_point(&self) -> Option<(Seal, LogPoint)> {
-        let Handover { timeline, log, .. } = &**self.staging.as_ref()?.sealed.as_ref()?;
+        let ReplicaSnapshot { timeline, log, .. } = &**self.staging.as_ref()?.sealed.as_ref()?;
         Some((self.acceptor.seal?, LogPoint { timeline: *timeline, index: log.end().index }))
     }
 
@@ -143,15 +143,16 @@ impl DurableReplica {
     }
 
     pub(in crate::node) fn admit_staged(&mut self, changes: &mut Vec<Change>) {
-        let Some(Staging { mut volumes, sealed: Some(handover), .. }) = self.staging.take() else {
+        let Some(Staging { mut volumes, sealed: Some(snapshot), .. }) = self.staging.take() else {
             unreachable!("a seal without a sealed layer");
         };
-        let Handover { timeline, log, at_risk, missed } = *handover;
+        let ReplicaSnapshot { timeline, log, at_risk, dirty_logs } = *snapshot;
         changes.push(Change::AdmitStaged { group: self.layout.group });
         volumes.extend(self.log.volumes().keys());
         let gone = volumes.into_iter().filter(|volume| !log.volumes().contains_key(volume));
         changes.extend(gone.map(|volume| Change::DropVolume { volume }));
-        (self.timeline, self.log, self.at_risk, self.missed) = (timeline, log, at_risk, missed);
+        (self.timeline, self.log, self.at_risk, self.dirty_logs) =
+            (timeline, log, at_risk, dirty_logs);
         self.damage.start_afresh();
         // The pass went on without this copy.
         if self.rescrub == Rescrub::Running {
@@ -159,18 +160,19 @@ impl DurableReplica {
         }
     }
 
-    pub(in crate::node) fn handover(&self, joiner: NodeId) -> Handover {
-        let portable = |node: NodeId, missed: &Missed| {
+    pub(in crate::node) fn snapshot(&self, joiner: NodeId) -> ReplicaSnapshot {
+        let portable = |node: NodeId, dirty_log: &DirtyLog| {
             node != joiner
-                && missed.dirty.encoded_len() + missed.losses.encoded_len() <= HANDOVER_MAP_MAX
+                && dirty_log.dirty.encoded_len() + dirty_log.bad_sectors.encoded_len()
+                    <= SNAPSHOT_MAP_MAX
         };
-        let missed = self.missed.iter().filter(|(node, it)| portable(**node, it));
-        let missed = missed.map(|(node, it)| (*node, it.clone()));
-        Handover {
+        let dirty_logs = self.dirty_logs.iter().filter(|(node, it)| portable(**node, it));
+        let dirty_logs = dirty_logs.map(|(node, it)| (*node, it.clone()));
+        ReplicaSnapshot {
             timeline: self.timeline,
             log: self.log.clone(),
             at_risk: self.at_risk,
-            missed: missed.collect(),
+            dirty_logs: dirty_logs.collect(),
         }
     }
 }

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use super::MissedStep;
+use super::DirtyLogStep;
 use super::blocks::BlockKind;
-use crate::extent::{BLOCK, Extent};
-use crate::ids::VolumeId;
-use crate::store::{Digests, Query};
-use crate::time::Instant;
+use crate::types::extent::{BLOCK, Extent};
+use crate::types::ids::VolumeId;
+use crate::types::store::{Digests, Query};
+use crate::types::time::Instant;
 
 /// Source and joiner both ask their stores this.
 pub(super) fn query(volume: VolumeId, from: u64) -> Query {
@@ -24,7 +24,7 @@ pub(super) struct Survey {
 
 impl Survey {
     /// The blocks that are not known to be the same at both, once both have answered.
-    pub(super) fn result(&self) -> Option<MissedStep> {
+    pub(super) fn result(&self) -> Option<DirtyLogStep> {
         let (ours, theirs) = (self.ours.as_ref()?, self.theirs.as_ref()?);
         let next = ours.next.min(theirs.next);
         let mut blocks: BTreeMap<_, _> = ours.blocks.iter().copied().collect();
@@ -42,6 +42,6 @@ impl Survey {
                 _ => differing.push((kind, Extent::of_blocks(block..block + 1))),
             }
         }
-        Some(MissedStep::Compared { volume: self.volume, differing, next })
+        Some(DirtyLogStep::Compared { volume: self.volume, differing, next })
     }
 }

@@ -3,18 +3,18 @@
 
 use super::source::Source;
 use super::*;
-use crate::config::{Config, Timeline};
-use crate::extent::{BLOCK, Content};
-use crate::ids::{GroupId, Lsn, NodeId, ShardIndex, Site, VolumeId};
-use crate::layout::{Layout, Placement, Resume, WhenStale};
-use crate::log::{Entry, Index};
 use crate::membership::AcceptorStep;
-use crate::message::{Attempt, Basis, ChunkId, Milestone, ResyncMessage, StagingId};
 use crate::node::replica::Purpose;
 use crate::node::shared::{Cx, Shared};
 use crate::node::{DurableState, NodeOptions, Record, Step};
-use crate::store::Answer;
-use crate::time::Instant;
+use crate::types::config::{Config, Timeline};
+use crate::types::extent::{BLOCK, Content};
+use crate::types::ids::{GroupId, Lsn, NodeId, ShardIndex, Site, VolumeId};
+use crate::types::layout::{Layout, Placement, Resume, WhenStale};
+use crate::types::log::{Entry, Index};
+use crate::types::store::Answer;
+use crate::types::time::Instant;
+use crate::wire::message::{Attempt, Basis, ChunkId, ResumePoint, ResyncMessage, StagingId};
 
 const GROUP: GroupId = GroupId(0);
 const VOLUME: VolumeId = VolumeId(0);
@@ -38,7 +38,7 @@ fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
         deleted_volumes: Vec::new(),
         fences: Vec::new(),
         verify: 0,
-        scrub_period: crate::scrub::DEFAULT_PERIOD,
+        scrub_period: crate::types::scrub::DEFAULT_PERIOD,
         resync: Default::default(),
     };
     let mut alone = Config::first(&layout).keeping(vec![placement(Site::A, id)]);
@@ -65,7 +65,7 @@ fn the_block() -> Answer {
 fn chunks_that_still_wait_for_the_link_go_with_their_attempt() {
     as_survivor(|cx, _| {
         let view_nonce = cx.shared.new_view_nonce();
-        cx.durable.missed.get_mut(&OTHER).unwrap().dirty.add(
+        cx.durable.dirty_logs.get_mut(&OTHER).unwrap().dirty.add(
             blocks::BlockKind::Data,
             VOLUME,
             Extent::of_blocks(0..1),
@@ -96,7 +96,7 @@ fn a_second_parting_does_not_take_what_was_read_for_the_first() {
         joiner.handle_message(cx, OTHER, Attempt(1), begin);
         assert!(!joiner.part(cx));
         for (_, (_, purpose)) in std::mem::take(&mut cx.shared.queries) {
-            let Purpose::Farewell(attempt) = purpose else { panic!("nothing else is read") };
+            let Purpose::DivergedExport(attempt) = purpose else { panic!("nothing else is read") };
             joiner.handle_answer(cx, attempt, the_block());
         }
         assert_eq!(cx.shared.giving_up.len(), 1);
@@ -106,7 +106,7 @@ fn a_second_parting_does_not_take_what_was_read_for_the_first() {
 #[test]
 fn a_layer_is_resumed_only_if_it_holds_the_very_chunks_that_the_source_counted() {
     as_survivor(|cx, _| {
-        let at = |attempt, chunk| Milestone { attempt: Attempt(attempt), chunk: ChunkId(chunk) };
+        let at = |attempt, chunk| ResumePoint { attempt: Attempt(attempt), chunk: ChunkId(chunk) };
         let id = StagingId(1);
         cx.record(Step::Staging(StagingStep::Begin { id, committed: Index(0) }));
         for at in [at(1, 1), at(1, 2), at(1, 3), at(3, 4)] {

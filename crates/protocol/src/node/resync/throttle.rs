@@ -1,24 +1,24 @@
 //! How much of the link resync takes. See `journal/pacing-resync.md` and `journal/lulls.md`.
 //!
 //! The joiner sends a receipt for each chunk as it arrives, before its disk has any part in it, so
-//! the round trip above the [`Ambient`] one is time spent in a queue. After each round of receipts
+//! the round trip above the [`RttEstimator`] one is time spent in a queue. After each round of receipts
 //! the window is scaled to bring that to a small target. Resync thus fills an idle link and makes
 //! way for live writes, down to a floor that lets it end.
 
-mod ambient;
-mod surge;
+mod burst_estimator;
+mod rtt_estimator;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use self::ambient::Ambient;
-use self::surge::Surge;
-use super::lull::{Lulls, Phase};
-use crate::extent::BLOCK;
-use crate::message::PART_MAX;
-use crate::time::Instant;
+use self::burst_estimator::BurstEstimator;
+use self::rtt_estimator::RttEstimator;
+use super::probe_rtt::{Phase, ProbeRtt};
+use crate::types::extent::BLOCK;
+use crate::types::time::Instant;
+use crate::wire::message::PART_MAX;
 
 /// A block in every round trip from each of 500 nodes would fill the link. So the window can be
 /// less than a block, which means a rest after each.
@@ -77,7 +77,7 @@ impl Urgency {
 
 pub(super) struct Throttle {
     pub(super) unopposed: bool,
-    pub(super) lulls: Lulls,
+    pub(super) probe_rtt: ProbeRtt,
     /// What awaits a receipt, and when it was sent.
     sent: VecDeque<(Sent, Instant)>,
     in_flight: u64,
@@ -85,8 +85,8 @@ pub(super) struct Throttle {
     /// When its last rest began, and how long that is.
     rest: (Instant, Duration),
     next_probe: Instant,
-    ambient: Ambient,
-    surge: Surge,
+    rtt_estimator: RttEstimator,
+    burst_estimator: BurstEstimator,
     /// As the last round found it.
     round_trip: Duration,
     round: Round,
@@ -113,14 +113,14 @@ impl Default for Throttle {
     fn default() -> Throttle {
         Throttle {
             unopposed: false,
-            lulls: Lulls::default(),
+            probe_rtt: ProbeRtt::default(),
             sent: VecDeque::new(),
             in_flight: 0,
             window: BLOCK,
             rest: Default::default(),
             next_probe: Instant::default(),
-            ambient: Ambient::default(),
-            surge: Surge::default(),
+            rtt_estimator: RttEstimator::default(),
+            burst_estimator: BurstEstimator::default(),
             round_trip: Duration::ZERO,
             round: Round::default(),
             calm_rounds: CALM_ROUNDS,
@@ -154,7 +154,7 @@ impl Throttle {
 
     /// Takes message of live writes that the node has sent over the link since the last call.
     pub(super) fn note_live(&mut self, now: Instant, bytes: u64) {
-        self.surge.note(now, bytes, self.level());
+        self.burst_estimator.note(now, bytes, self.level());
     }
 
     /// Says whether a chunk may go now, and if so counts it as sent.
@@ -171,7 +171,7 @@ impl Throttle {
     /// Says whether a probe is to go now, and if so counts it as sent. One is always under way in a
     /// lull, since its receipt is what wakes the node when the lull is over.
     pub(super) fn admit_probe(&mut self, now: Instant) -> bool {
-        let phase = self.lulls.phase(now);
+        let phase = self.probe_rtt.phase(now);
         let due = phase != Phase::Working && (now >= self.next_probe || !self.awaits_receipts());
         if due {
             self.next_probe = now + PROBE_GAP;
@@ -186,19 +186,19 @@ impl Throttle {
         match what {
             Sent::Chunk { bytes } => {
                 self.in_flight -= bytes;
-                self.ambient.note_chunk(round_trip);
+                self.rtt_estimator.note_chunk(round_trip);
                 self.add_to_round(now, sent, round_trip);
                 let excess = bytes.min(BLOCK).saturating_sub(self.window);
                 let rest = self.level().mul_f64(excess as f64 / self.window as f64);
                 self.rest = (now, rest.min(REST_MAX));
             }
-            Sent::Probe(Phase::Quiet) => self.ambient.note_probe(sent, round_trip),
+            Sent::Probe(Phase::Quiet) => self.rtt_estimator.note_probe(sent, round_trip),
             Sent::Probe(_) => {}
         }
     }
 
     fn level(&self) -> Duration {
-        self.ambient.level().max(MOMENT)
+        self.rtt_estimator.level().max(MOMENT)
     }
 
     /// What may be in flight at this moment.
@@ -206,14 +206,14 @@ impl Throttle {
         let (window, (rest_began, rest)) = (self.window(urgency), self.rest);
         match urgency {
             Urgency::Frozen => window,
-            _ if self.lulls.phase(now) != Phase::Working => 0,
+            _ if self.probe_rtt.phase(now) != Phase::Working => 0,
             Urgency::Pressing => window,
-            _ if self.lulls.worked(now, now.since(rest_began)) < rest => 0,
+            _ if self.probe_rtt.worked(now, now.since(rest_began)) < rest => 0,
             _ if self.unopposed => window,
             Urgency::Background => {
-                let window = window as f64 - self.surge.bytes().max(-(window as f64));
+                let window = window as f64 - self.burst_estimator.bytes().max(-(window as f64));
                 // After a lull it opens over a round trip, so that the nodes do not all burst.
-                let open = self.lulls.worked(now, self.level()).div_duration_f64(self.level());
+                let open = self.probe_rtt.worked(now, self.level()).div_duration_f64(self.level());
                 (window * open).ceil() as u64
             }
         }
@@ -221,7 +221,7 @@ impl Throttle {
 
     fn add_to_round(&mut self, now: Instant, sent: Instant, round_trip: Duration) {
         // The first chunks after a lull find an empty link, however large the window is.
-        if self.lulls.worked(sent, self.level()) < self.level() {
+        if self.probe_rtt.worked(sent, self.level()) < self.level() {
             return;
         }
         let shortest = lower(&mut self.round.shortest, round_trip);
@@ -245,7 +245,7 @@ impl Throttle {
             (calm, _) if calm > CALM_ROUNDS => f64::from(calm) / 3.0,
             (_, late) if late > LATE_ROUNDS => 1.0,
             // The noisier the path, the less one round says.
-            _ => self.level().div_duration_f64(32 * self.ambient.noise()).min(0.5),
+            _ => self.level().div_duration_f64(32 * self.rtt_estimator.noise()).min(0.5),
         };
         let most = if self.round.held_back.is_some() { 1.25 } else { 1.0 };
         let step = 1.0 + gain * (fit.max(fit.recip()) - 1.0);
@@ -257,7 +257,7 @@ impl Throttle {
     /// The time in the link's queue to aim for.
     fn target(&self) -> Duration {
         let lean = (WINDOW_MIDDLING / self.window as f64).sqrt().sqrt().clamp(0.5, 1.3);
-        let (level, noise) = (self.level(), self.ambient.noise());
+        let (level, noise) = (self.level(), self.rtt_estimator.noise());
         let least = if self.unopposed { TARGET_UNOPPOSED + 2 * noise } else { TARGET_MIN };
         let target = least.max(level / 20).max(noise).mul_f64(lean);
         match self.round.held_back {

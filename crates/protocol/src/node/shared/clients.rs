@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use crate::ids::{GatewayId, GroupId, Site};
-use crate::log::RequestId;
-use crate::message::Route;
-use crate::tables::{Map, SmallVec};
+use crate::types::ids::{GatewayId, GroupId, Site};
+use crate::types::log::RequestId;
+use crate::util::tables::{Map, SmallVec};
+use crate::wire::message::Route;
 
 /// Where a reply goes.
 #[derive(Clone, Copy, Debug)]

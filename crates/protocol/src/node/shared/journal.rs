@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use crate::Effect;
-use crate::ids::Lsn;
 use crate::node::{NodeOutput, Record};
-use crate::store::{Asker, Change, Query, QueryId, StoreOp, Unencoded};
+use crate::types::ids::Lsn;
+use crate::types::store::{Asker, Change, Query, QueryId, StoreOp, Unencoded};
 
 pub(in crate::node) struct Journal {
     last: Lsn,

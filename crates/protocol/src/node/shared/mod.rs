@@ -1,30 +1,30 @@
 //! What a node's replicas share.
 
+mod bulk_window;
 mod clients;
 mod journal;
-mod sluice;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use self::bulk_window::BulkWindow;
 pub(super) use self::clients::{Caller, Clients};
 use self::journal::Journal;
-use self::sluice::Sluice;
 use super::durable_state::{DurableReplica, Record, Step};
 use super::replica::Purpose;
-use super::resync::{Freezer, GivenUp, Room, Scheduler};
+use super::resync::{Diverged, QuiesceLimiter, Room, Scheduler};
 use super::{GiveUpId, NodeOptions, NodeOutput};
-use crate::class::Class;
-use crate::config::Config;
 use crate::connections::Connections;
-use crate::ids::{GroupId, Incarnation, Lsn, NodeId, Peer, Site, WitnessId};
-use crate::layout::ResyncLimit;
-use crate::message::{Attempt, GroupMessage, Reply, Route, ViewNonce};
-use crate::ready_queue::ReadyQueue;
-use crate::rng::Rng;
-use crate::store::{Asker, Change, Query, QueryId};
-use crate::time::Instant;
-use crate::timers::Timers;
+use crate::types::class::Class;
+use crate::types::config::Config;
+use crate::types::ids::{GroupId, Incarnation, Lsn, NodeId, Peer, Site, WitnessId};
+use crate::types::layout::ResyncLimit;
+use crate::types::store::{Asker, Change, Query, QueryId};
+use crate::types::time::Instant;
+use crate::util::ready_queue::ReadyQueue;
+use crate::util::rng::Rng;
+use crate::util::timers::Timers;
 use crate::window::Window;
+use crate::wire::message::{Attempt, GroupMessage, Reply, Route, ViewNonce};
 
 pub(super) struct Shared {
     pub(super) id: NodeId,
@@ -43,10 +43,10 @@ pub(super) struct Shared {
     pub(super) touched: ReadyQueue<GroupId>,
     /// Uncommitted bytes that this node has admitted, and the replicas that want to add some.
     pub(super) write_window: Window,
-    pub(super) sluice: Sluice,
+    pub(super) bulk_window: BulkWindow,
     pub(super) writers: [ReadyQueue<GroupId>; 2],
     pub(super) resync: Scheduler,
-    pub(super) freezer: Freezer,
+    pub(super) quiesce_limiter: QuiesceLimiter,
     /// The space that staging may take.
     pub(super) room: Room,
     pub(super) nearly_full: bool,
@@ -89,10 +89,10 @@ impl Shared {
             scrubs: Timers::default(),
             touched: ReadyQueue::default(),
             write_window: Window::for_requests(),
-            sluice: Sluice::new(),
+            bulk_window: BulkWindow::new(),
             writers: Default::default(),
             resync: Scheduler::new(now, limit),
-            freezer: Freezer::default(),
+            quiesce_limiter: QuiesceLimiter::default(),
             room: Room::default(),
             nearly_full: false,
             full: false,
@@ -130,7 +130,7 @@ impl Shared {
     }
 
     pub(super) fn has_room_for_bulk(&self, now: Instant) -> bool {
-        self.sluice.has_room(now, self.write_window.in_flight())
+        self.bulk_window.has_room(now, self.write_window.in_flight())
     }
 
     pub(super) fn next_to_write(&mut self, now: Instant) -> Option<(GroupId, Class)> {
@@ -139,10 +139,10 @@ impl Shared {
         open.find_map(|class| Some((self.writers[class].pop()?, class)))
     }
 
-    pub(super) fn give_up(&mut self, attempt: Attempt, given_up: GivenUp) {
+    pub(super) fn give_up(&mut self, attempt: Attempt, diverged: Diverged) {
         self.last_give_up.0 += 1;
-        self.giving_up.push_back((self.last_give_up, given_up.group, attempt));
-        self.outputs.push(NodeOutput::GiveUp(self.last_give_up, given_up));
+        self.giving_up.push_back((self.last_give_up, diverged.group, attempt));
+        self.outputs.push(NodeOutput::GiveUp(self.last_give_up, diverged));
     }
 
     /// Tells each gateway that watches `group` its route, if that has changed.

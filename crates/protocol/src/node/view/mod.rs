@@ -8,7 +8,7 @@
 //! Every member tells every other what it has durably, and an entry commits when all have it. From
 //! either site that is one round trip, with the two sites' syncs side by side.
 
-mod lines;
+mod fair_queue;
 mod repair;
 mod service;
 mod verify;
@@ -24,14 +24,14 @@ use super::durable_state::Step;
 use super::peers::PeerReplicas;
 use super::replica::Purpose;
 use super::shared::Cx;
-use crate::class::Class;
-use crate::ids::{Lsn, NodeId, Peer, VolumeId};
-use crate::log::{Entry, Index, Quorum, Tail, View, Write};
-use crate::message::{GroupMessage, Reached, ViewMessage};
 use crate::mutants::{self, Mutant};
-use crate::scrub::Rescrub;
-use crate::store::{Answer, Digests};
-use crate::time::Instant;
+use crate::types::class::Class;
+use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
+use crate::types::log::{Entry, Index, Quorum, Tail, View, Write};
+use crate::types::scrub::Rescrub;
+use crate::types::store::{Answer, Digests};
+use crate::types::time::Instant;
+use crate::wire::message::{GroupMessage, Reached, ViewMessage};
 
 /// Why the store was asked something on a view's behalf.
 pub(super) enum ViewQuery {
@@ -356,7 +356,7 @@ impl OpenView {
 /// Tells those who fill the link or the disk that somebody is waiting.
 fn make_way_for(cx: &mut Cx, write: &Write) {
     if Class::of(write.piece.payload()) == Class::Small {
-        cx.shared.sluice.make_way(cx.now);
+        cx.shared.bulk_window.make_way(cx.now);
     }
     if !cx.durable.at_risk.is_exposed() {
         cx.shared.resync.make_way(cx.now);

@@ -10,15 +10,15 @@
 use std::collections::VecDeque;
 
 use super::OpenView;
-use crate::extent::{BLOCK, Extent, Piece};
 use crate::gateway::Failure;
-use crate::ids::{NodeId, VolumeId};
-use crate::log::Entry;
-use crate::message::{PART_MAX, Reply, ViewMessage};
 use crate::mutants::{self, Mutant};
 use crate::node::shared::{Caller, Cx};
-use crate::node::{MissedStep, Step};
-use crate::store::Digests;
+use crate::node::{DirtyLogStep, Step};
+use crate::types::extent::{BLOCK, Extent, Piece};
+use crate::types::ids::{NodeId, VolumeId};
+use crate::types::log::Entry;
+use crate::types::store::Digests;
+use crate::wire::message::{PART_MAX, Reply, ViewMessage};
 
 /// The most reads that wait for a repair. The scrub and the resyncs add only a few jobs at a time.
 const JOBS_MAX: usize = 1024;
@@ -149,11 +149,18 @@ impl OpenView {
         else {
             return;
         };
-        let doubtful = cx.durable.missed.iter().filter(|(_, missed)| missed.losses.has_doubts());
+        let doubtful = cx
+            .durable
+            .dirty_logs
+            .iter()
+            .filter(|(_, dirty_log)| dirty_log.bad_sectors.has_doubts());
         for joiner in
             doubtful.map(|(joiner, _)| *joiner).filter(|_| !extents.is_empty()).collect::<Vec<_>>()
         {
-            cx.record(Step::Missed(joiner, MissedStep::LostEverywhere(volume, extents.clone())));
+            cx.record(Step::DirtyLog(
+                joiner,
+                DirtyLogStep::LostEverywhere(volume, extents.clone()),
+            ));
         }
         if let Some(caller) = caller {
             cx.reply(caller, if changed { Reply::Retry } else { Reply::Failed(Failure::Lost) });
@@ -187,9 +194,9 @@ impl OpenView {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::extent::{Content, SECTOR};
-    use crate::ids::{GatewayId, Incarnation};
-    use crate::log::{Origin, RequestId, Write};
+    use crate::types::extent::{Content, SECTOR};
+    use crate::types::ids::{GatewayId, Incarnation};
+    use crate::types::log::{Origin, RequestId, Write};
 
     #[test]
     fn a_write_takes_only_its_own_sectors_out_of_a_repair() {

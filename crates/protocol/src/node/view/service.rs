@@ -2,20 +2,20 @@
 
 use std::collections::VecDeque;
 
-use super::lines::Lines;
+use super::fair_queue::FairQueue;
 use super::{OpenView, ViewQuery, has_expired};
-use crate::class::{BULK_PART, Class};
-use crate::extent::{Content, Extent, Piece};
 use crate::gateway::{Failure, Outcome};
-use crate::ids::{NodeId, VolumeId};
-use crate::log::{Entry, Index};
-use crate::message::{PART_MAX, Reply, Request};
 use crate::mutants::{self, Mutant};
 use crate::node::replica::Purpose;
 use crate::node::shared::{Caller, Cx};
-use crate::scrub::Rescrub;
-use crate::store::{Answer, Query};
-use crate::time::{Instant, TICK};
+use crate::types::class::{BULK_PART, Class};
+use crate::types::extent::{Content, Extent, Piece};
+use crate::types::ids::{NodeId, VolumeId};
+use crate::types::log::{Entry, Index};
+use crate::types::scrub::Rescrub;
+use crate::types::store::{Answer, Query};
+use crate::types::time::{Instant, TICK};
+use crate::wire::message::{PART_MAX, Reply, Request};
 
 /// The most that one lead leaves uncommitted in a shard, of small writes and of bulk. It bounds the
 /// tail that a view carries.
@@ -47,7 +47,7 @@ impl Admitted {
     pub(super) fn give_up(self, cx: &mut Cx) {
         match self.class {
             Class::Small => cx.shared.write_window.cancel(self.cost),
-            Class::Bulk => cx.shared.sluice.cancel(self.cost),
+            Class::Bulk => cx.shared.bulk_window.cancel(self.cost),
         }
         cx.reply(self.caller, Reply::Retry);
     }
@@ -61,7 +61,7 @@ enum Read {
 
 #[derive(Default)]
 pub(super) struct Service {
-    new_writes: [Lines<Proposal>; 2],
+    new_writes: [FairQueue<Proposal>; 2],
     new_reads: Vec<Read>,
     uncommitted: [u64; 2],
     numbered: VecDeque<(Index, Admitted)>,
@@ -96,7 +96,7 @@ impl Service {
 
     pub(super) fn close(self, cx: &mut Cx) {
         self.numbered.into_iter().for_each(|(_, admitted)| admitted.give_up(cx));
-        for Proposal { caller, .. } in self.new_writes.into_iter().flat_map(Lines::into_items) {
+        for Proposal { caller, .. } in self.new_writes.into_iter().flat_map(FairQueue::into_items) {
             cx.reply(caller, Reply::Retry);
         }
         for read in self.new_reads.into_iter().chain(self.parked.into_iter().map(|(_, read)| read))
@@ -127,11 +127,11 @@ impl Service {
                 Class::Small => {
                     cx.shared.write_window.complete(done.cost, cx.now.since(done.at));
                     if !is_local {
-                        cx.shared.sluice.observe(cx.now.since(done.at));
+                        cx.shared.bulk_window.observe(cx.now.since(done.at));
                     }
                 }
-                Class::Bulk if is_local => cx.shared.sluice.complete_alone(cx.now, done.cost),
-                Class::Bulk => cx.shared.sluice.complete(cx.now, done.cost, done.at),
+                Class::Bulk if is_local => cx.shared.bulk_window.complete_alone(cx.now, done.cost),
+                Class::Bulk => cx.shared.bulk_window.complete(cx.now, done.cost, done.at),
             }
             let reply = match done.refusal {
                 _ if cx.durable.log.is_deleted(done.volume) => Reply::Failed(Failure::OutOfRange),
@@ -159,7 +159,7 @@ impl Service {
 impl OpenView {
     pub(in crate::node) fn accept(&mut self, cx: &mut Cx, caller: Caller, request: Request) {
         let Service { new_writes, new_reads, parked, .. } = &mut self.service;
-        if new_writes.iter().map(Lines::len).sum::<usize>() + new_reads.len() + parked.len()
+        if new_writes.iter().map(FairQueue::len).sum::<usize>() + new_reads.len() + parked.len()
             >= QUEUE_MAX
         {
             return cx.reply(caller, Reply::Retry);
@@ -195,7 +195,7 @@ impl OpenView {
         }
         // Leases are renewed for all groups at once, so nobody wakes this one to say so.
         let wanted =
-            !service.new_writes.iter().all(Lines::is_empty) || !service.new_reads.is_empty();
+            !service.new_writes.iter().all(FairQueue::is_empty) || !service.new_reads.is_empty();
         let has_changes_to_log = self.sequencer == cx.shared.id
             || !cx.durable.log.deleted_early().is_empty()
             || cx.durable.rescrub == Rescrub::Wanted;
@@ -266,7 +266,7 @@ impl OpenView {
                 self.service.uncommitted[class] += cost;
                 match class {
                     Class::Small => cx.shared.write_window.take(cost),
-                    Class::Bulk => cx.shared.sluice.take(cx.now, cost),
+                    Class::Bulk => cx.shared.bulk_window.take(cx.now, cost),
                 }
                 let admitted = Admitted { caller, volume, cost, class, at: cx.now, refusal: None };
                 self.propose(cx, admitted, entry, expires);

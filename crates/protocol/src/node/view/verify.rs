@@ -11,14 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::OpenView;
-use crate::extent::BLOCK;
-use crate::ids::{NodeId, VolumeId};
-use crate::log::{Entry, Index, Log};
-use crate::message::ViewMessage;
 use crate::node::shared::Cx;
-use crate::scrub::ScrubState;
-use crate::store::{Digests, Query};
-use crate::time::{Instant, LEASE};
+use crate::types::extent::BLOCK;
+use crate::types::ids::{NodeId, VolumeId};
+use crate::types::log::{Entry, Index, Log};
+use crate::types::scrub::ScrubState;
+use crate::types::store::{Digests, Query};
+use crate::types::time::{Instant, LEASE};
+use crate::wire::message::ViewMessage;
 
 /// How many blocks of data one step reads. It is few enough not to hold reads up for long.
 const STEP_BLOCKS: u32 = 256;

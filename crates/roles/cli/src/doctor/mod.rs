@@ -11,7 +11,7 @@ use console::style;
 use serde::Serialize;
 use serde_json::json;
 use twinsite_api::admin::Client;
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 use crate::output::{Format, count};
 use crate::sheet::Page;

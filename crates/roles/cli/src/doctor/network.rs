@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use twinsite_api::admin::{CatalogState, ReachView, RoleKind, Roles, VitalsView};
-use twinsite_protocol::ids::Site;
-use twinsite_protocol::time::LEASE;
+use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::time::LEASE;
 
 use super::Verdict::{Failed, Ok, Unknown, Warning};
 use super::{Finding, milliseconds};

@@ -1,7 +1,7 @@
 //! What would go on serving, unaided, if a site were lost now.
 
 use twinsite_api::admin::{GroupState, GroupView, Status};
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 use super::Finding;
 use super::Verdict::{Failed, Ok};

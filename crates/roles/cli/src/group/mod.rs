@@ -1,6 +1,6 @@
 //! `twinsite group`.
 
-mod given_up;
+mod diverged;
 mod options;
 mod promote;
 mod show;
@@ -12,7 +12,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use twinsite_api::Name;
 use twinsite_api::admin::{Client, CreateGroup, GroupState, GroupView, SetGroup};
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 pub(crate) use self::options::Options;
 use crate::confirm::Consent;
@@ -71,7 +71,8 @@ enum Command {
     /// Carry on from a site's old copy after the survivor has been lost.
     Promote(promote::Args),
     /// Show, export or discard what an ex-survivor gave up when it returned after a promotion.
-    GivenUp(given_up::Args),
+    #[command(alias = "given-up")]
+    Diverged(diverged::Args),
     /// Let the hosts of a site that lost use a `--resume manual` group again.
     Resume {
         name: Name,
@@ -103,7 +104,7 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
             let request = SetGroup { prefer, priority, scrub_period_seconds, resync_paused: None };
             set(client, &name, request, format)
         }
-        Command::GivenUp(args) => given_up::run(client, args, format),
+        Command::Diverged(args) => diverged::run(client, args, format),
         Command::Delete { name, consent } => delete(client, &name, consent, format),
         Command::Promote(args) => promote::run(client, args, format),
         Command::Resume { name, site } => format.print(&client.resume(&name, site)?, |group| {
@@ -135,8 +136,8 @@ fn set(client: &Client, name: &Name, request: SetGroup, format: Format) -> anyho
 
 fn delete(client: &Client, name: &Name, consent: Consent, format: Format) -> anyhow::Result<()> {
     consent.ask(name, || {
-        let bytes = size::show(client.group(name)?.given_up_bytes);
-        Ok(format!("Group {name} will be deleted, with {bytes} of given-up extents."))
+        let bytes = size::show(client.group(name)?.diverged_bytes);
+        Ok(format!("Group {name} will be deleted, with {bytes} of diverged extents."))
     })?;
     client.delete_group(name)?;
     format.print(&json!({"deleted": name}), |_| format!("Deleted group {name}."))

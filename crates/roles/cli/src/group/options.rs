@@ -1,7 +1,7 @@
 //! The flags that `group create` and `volume import` share.
 
 use twinsite_api::admin::{GroupOptions, ResumeMode};
-use twinsite_protocol::layout::WhenStale;
+use twinsite_protocol::types::layout::WhenStale;
 
 /// How a new group is to be kept.
 #[derive(Debug, clap::Args)]

@@ -3,7 +3,7 @@
 use anyhow::bail;
 use twinsite_api::Name;
 use twinsite_api::admin::{AtRisk, Client, Loss, Promote, PromotionPlan};
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 use crate::output::{Format, count, sites};
 use crate::size;
@@ -22,7 +22,7 @@ pub(super) struct Args {
     #[arg(long, requires = "accept_data_loss")]
     accept_older_image: bool,
     /// Delete the volumes that have no image at either site, and recover the others. A disk that
-    /// turns up later keeps those volumes for `group given-up`.
+    /// turns up later keeps those volumes for `group diverged`.
     #[arg(long, requires = "accept_data_loss")]
     give_up_lost_volumes: bool,
 }

@@ -5,7 +5,7 @@ use twinsite_api::Name;
 use twinsite_api::admin::{
     Client, Condition, CopyView, Event, GroupState, GroupView, ResumeMode, ScrubProgress, Status,
 };
-use twinsite_protocol::layout::WhenStale;
+use twinsite_protocol::types::layout::WhenStale;
 
 use crate::output::{Format, count, moment, sites, table};
 use crate::resync::words;

@@ -2,7 +2,7 @@
 
 use indicatif::ProgressBar;
 use twinsite_api::admin::{Client, Resyncs};
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 use super::words::{self, Direction};
 use crate::output::{Format, count};

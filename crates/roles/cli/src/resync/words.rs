@@ -3,7 +3,7 @@
 use twinsite_api::Name;
 use twinsite_api::admin::{Resync, ResyncControl, ResyncPhase};
 pub(crate) use twinsite_api::words::shortage;
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 use crate::output::{count, roughly};
 use crate::size::{show, show_rate};

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use console::style;
 use twinsite_api::admin::{AtRisk, GroupState, GroupView, RoleView, Roles, Status};
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 use super::Report;
 use super::summary::{Health, Serving, Summary};
@@ -118,7 +118,7 @@ fn groups(status: &Status, room: usize) -> Vec<String> {
         let writes = group.at_risk.as_ref().map(|at_risk| at_risk.writes);
         let (unavailable, warned) = (group.state == GroupState::Unavailable, group.warnings.len());
         let phase = group.resync.as_ref().map(|resync| resync.state);
-        let leftovers = (group.held_sites.len(), group.given_up_bytes);
+        let leftovers = (group.held_sites.len(), group.diverged_bytes);
         Reverse((unavailable, warned, group.state, phase, writes, leftovers))
     });
     let rest =
@@ -162,9 +162,9 @@ fn notes(group: &GroupView, all_paused: bool) -> String {
     for volume in &group.fenced_volumes {
         notes.push(format!("a reconnecting host is fenced until `volume unfence {volume}`"));
     }
-    if group.given_up_bytes > 0 {
-        let bytes = size::show(group.given_up_bytes);
-        notes.push(format!("{bytes} given up, see `group given-up {}`", group.name));
+    if group.diverged_bytes > 0 {
+        let bytes = size::show(group.diverged_bytes);
+        notes.push(format!("{bytes} given up, see `group diverged {}`", group.name));
     }
     notes.extend(group.warnings.iter().cloned());
     notes.join("; ")

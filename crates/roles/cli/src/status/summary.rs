@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use twinsite_api::admin::{AtRisk, GroupState, Status};
 use twinsite_api::advice::{self, Surroundings};
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 #[derive(Serialize)]
 pub(crate) struct Summary {

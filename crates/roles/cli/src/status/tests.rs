@@ -1,7 +1,7 @@
 use twinsite_api::admin::Condition::{self, *};
 use twinsite_api::admin::GroupState::{self, *};
 use twinsite_api::admin::{AtRisk, CopyView, GroupView, RoleView};
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 use super::*;
 
@@ -45,7 +45,7 @@ fn group(number: usize, state: GroupState, conditions: [Condition; 2]) -> GroupV
         held_sites: Vec::new(),
         fenced_volumes: Vec::new(),
         warnings: Vec::new(),
-        given_up_bytes: 0,
+        diverged_bytes: 0,
         priority: 0,
         resync_paused: false,
         scrub: Default::default(),
@@ -100,7 +100,7 @@ fn it_fits_any_screen_however_much_is_wrong_and_the_worst_comes_first() {
     let mut groups = Vec::from_iter((0..12_000).map(split));
     groups[1].warnings.push("rot".into());
     groups[2].held_sites.push(Site::B);
-    groups[3].given_up_bytes = 1;
+    groups[3].diverged_bytes = 1;
     groups[4].resync_paused = true;
     groups[5] = group(5, SingleSite, [Serving, Stalled]);
     groups[9999] = group(9999, Unavailable, [Silent, Behind]);

@@ -7,8 +7,8 @@
 
 use std::collections::HashMap;
 
-use twinsite_protocol::class::Class;
-use twinsite_protocol::ids::GroupId;
+use twinsite_protocol::types::class::Class;
+use twinsite_protocol::types::ids::GroupId;
 
 /// It keeps 10 Gb/s busy for 50 ms, and 100 Mb/s can clear it before any request expires.
 const POOL: u64 = 64 << 20;

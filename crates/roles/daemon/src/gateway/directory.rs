@@ -69,7 +69,7 @@ impl Volumes {
 #[cfg(test)]
 pub(super) mod tests {
     use twinsite_protocol::gateway::VolumeAddress;
-    use twinsite_protocol::ids::{GroupId, ShardIndex, VolumeId};
+    use twinsite_protocol::types::ids::{GroupId, ShardIndex, VolumeId};
 
     use super::*;
 

@@ -11,7 +11,7 @@ use tokio::net::UnixListener;
 use twinsite_api::sync::Listing;
 use twinsite_identity::Credential;
 use twinsite_nbd::{Listener, Tls};
-use twinsite_protocol::fence::AttachmentEpoch;
+use twinsite_protocol::types::fence::AttachmentEpoch;
 use twinsite_settings::{GatewaySettings, NbdAddress, NbdTls};
 
 use crate::process;

@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use twinsite_protocol::gateway::LAST_CALL;
+use twinsite_protocol::gateway::SEND_DEADLINE;
 
 /// It leaves a request twice the time in which its ration should be cleared.
 const USUAL: Duration = Duration::from_secs(8);
@@ -27,7 +27,7 @@ impl Patience {
 
     /// A request that came at `since`, and was let in at `entered`, has been answered.
     pub(super) fn learn(&mut self, now: Instant, since: Instant, entered: Instant) {
-        if now - since >= LAST_CALL && entered - since > SHORT {
+        if now - since >= SEND_DEADLINE && entered - since > SHORT {
             self.short_until = Some(now + SHORT_FOR);
         }
     }

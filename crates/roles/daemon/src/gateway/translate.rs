@@ -1,9 +1,9 @@
 //! Between NBD's terms and the protocol's.
 
 use twinsite_nbd as nbd;
-use twinsite_protocol::extent::{Content, Extent, Piece};
-use twinsite_protocol::fence::{Fenced, FencingToken};
 use twinsite_protocol::gateway::{Command, Failure, Outcome};
+use twinsite_protocol::types::extent::{Content, Extent, Piece};
+use twinsite_protocol::types::fence::{Fenced, FencingToken};
 
 pub(super) fn command(command: nbd::Command, token: FencingToken) -> Command {
     let write = |offset, content| Command::Write(Piece { offset, content }, token);

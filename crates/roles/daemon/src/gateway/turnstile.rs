@@ -16,10 +16,10 @@ use std::time::Instant;
 
 use tokio::sync::oneshot;
 use twinsite_nbd::Need;
-use twinsite_protocol::class::Class;
-use twinsite_protocol::extent::BLOCK;
 use twinsite_protocol::gateway::VolumeAddress;
-use twinsite_protocol::ids::{GroupId, ShardIndex, VolumeId};
+use twinsite_protocol::types::class::Class;
+use twinsite_protocol::types::extent::BLOCK;
+use twinsite_protocol::types::ids::{GroupId, ShardIndex, VolumeId};
 
 use super::budget::Budget;
 use super::patience::Patience;

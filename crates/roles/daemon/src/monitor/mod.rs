@@ -13,9 +13,9 @@ use twinsite_api::sync::{Chart, Reach, Vitals};
 use twinsite_identity::Role;
 use twinsite_net::Network;
 use twinsite_protocol::Machine;
-use twinsite_protocol::ids::{Lsn, NodeId, Peer, Site};
-use twinsite_protocol::message::Message;
-use twinsite_protocol::time::Instant;
+use twinsite_protocol::types::ids::{Lsn, NodeId, Peer, Site};
+use twinsite_protocol::types::time::Instant;
+use twinsite_protocol::wire::message::Message;
 use twinsite_settings::NodeEntry;
 
 const POST_PERIOD: Duration = Duration::from_millis(250);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use twinsite_api::sync::{Chart, Vitals};
 use twinsite_metrics::{Health, Page, Subject};
 use twinsite_net::clock;
-use twinsite_protocol::ids::Peer;
+use twinsite_protocol::types::ids::Peer;
 
 /// Its peers have given up on it long before.
 const STUCK_AFTER: Duration = Duration::from_secs(10);

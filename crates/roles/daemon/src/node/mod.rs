@@ -1,6 +1,6 @@
 //! `twinsite node`.
 
-mod given_up;
+mod diverged;
 mod shutdown;
 mod space;
 
@@ -15,18 +15,18 @@ use tokio::sync::mpsc;
 use twinsite_api::sync::{self, Contact, NodeOrder, NodeStatus, SyncThread, Update};
 use twinsite_identity::{Credential, Role};
 use twinsite_net::{Compression, Host, Network, Options, Revocations, clock, drive};
-use twinsite_protocol::extent::BLOCK;
-use twinsite_protocol::ids::{Lsn, NodeId, Peer};
-use twinsite_protocol::message::Message;
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput, Record};
-use twinsite_protocol::status::ReplicaStatus;
-use twinsite_protocol::store::StoreOp;
-use twinsite_protocol::time::Instant;
+use twinsite_protocol::types::extent::BLOCK;
+use twinsite_protocol::types::ids::{Lsn, NodeId, Peer};
+use twinsite_protocol::types::status::ReplicaStatus;
+use twinsite_protocol::types::store::StoreOp;
+use twinsite_protocol::types::time::Instant;
+use twinsite_protocol::wire::message::Message;
 use twinsite_settings::NodeSettings;
 use twinsite_storage::{DiskError, Engine, EngineOptions};
 use twinsite_vigil::Vigil;
 
-use self::given_up::Keeper;
+use self::diverged::Keeper;
 use self::shutdown::{Shutdown, shutdown};
 use self::space::{Space, WriteCounter};
 use crate::mailbox::{Courier, Mailbox, mailbox};
@@ -65,8 +65,9 @@ async fn serve(
     let (for_space, for_saves) = (courier.clone(), courier.clone());
     let space = Space::new(&settings);
     let written = space.clone().watch(move |input| for_space.order(input))?;
-    let keeper =
-        Keeper::start(&settings, &manager, move |id| for_saves.order(NodeInput::GivenUpSaved(id)))?;
+    let keeper = Keeper::start(&settings, &manager, move |id| {
+        for_saves.order(NodeInput::DivergedSaved(id))
+    })?;
 
     let address_book = process::address_book(file, |now| (compression(&now), addresses(&now)));
     let network =
@@ -150,7 +151,7 @@ fn follow_manager(
     let status = move || {
         Some(NodeStatus {
             copies: asker.status()?,
-            given_up: kept.status(),
+            diverged: kept.status(),
             disk: space.last_seen(),
         })
     };
@@ -160,8 +161,8 @@ fn follow_manager(
             courier.order(NodeInput::DeleteGroup(group, volumes));
         }
         NodeOrder::ResyncLimit(limit) => courier.order(NodeInput::ResyncLimit(limit)),
-        NodeOrder::ReadGivenUp { errand, parcel, from } => keeper.read(errand, parcel, from),
-        NodeOrder::DiscardGivenUp(group) => keeper.discard(group),
+        NodeOrder::ReadDiverged { errand, parcel, from } => keeper.read(errand, parcel, from),
+        NodeOrder::DiscardDiverged(group) => keeper.discard(group),
     };
     sync::node(manager, id, status, move |orders| orders.into_iter().for_each(&obey))
 }
@@ -218,7 +219,7 @@ impl Host<Node> for NodeHost {
                 self.written.add(record.write().map_or(0, |write| write.payload().max(BLOCK)));
                 self.records.push((lsn, record));
             }
-            NodeOutput::GiveUp(id, given_up) => self.keeper.save(id, given_up),
+            NodeOutput::GiveUp(id, diverged) => self.keeper.save(id, diverged),
             NodeOutput::GroupDeleted(group) => self.keeper.discard(group),
             NodeOutput::Refused(group, refusal) => {
                 tracing::error!(group = group.0, "refused an order of the manager: {refusal}");

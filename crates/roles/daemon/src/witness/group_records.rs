@@ -8,7 +8,7 @@ use std::path::Path;
 use redb::{Database, ReadableTable, TableDefinition};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinsite_protocol::ids::GroupId;
+use twinsite_protocol::types::ids::GroupId;
 
 use crate::sealed::{seal, unseal};
 

@@ -4,7 +4,7 @@ use std::io;
 use std::task::{Context, Poll, ready};
 
 use tokio::sync::mpsc;
-use twinsite_protocol::ids::GroupId;
+use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::witness::SaveId;
 
 use super::group_records::Batch;

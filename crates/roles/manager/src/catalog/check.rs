@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use twinsite_api::Name;
 use twinsite_identity::group_id_of;
-use twinsite_protocol::layout::{InvalidLayout, Layout};
+use twinsite_protocol::types::layout::{InvalidLayout, Layout};
 
 use super::{Group, SCRUB_SECONDS};
 

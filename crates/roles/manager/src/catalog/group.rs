@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
 use twinsite_api::admin::{GroupOptions, ResumeMode};
 use twinsite_identity::group_id_of;
-use twinsite_protocol::fence::{Access, AttachmentEpoch, FencePolicy, Revocations};
-use twinsite_protocol::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
-use twinsite_protocol::layout::{Layout, Placement, Resume, ResyncPolicy, VolumeSpec};
+use twinsite_protocol::types::fence::{Access, AttachmentEpoch, FencePolicy, Revocations};
+use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
+use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncPolicy, VolumeSpec};
 
 use crate::clock;
-use twinsite_protocol::scrub;
+use twinsite_protocol::types::scrub;
 
 /// A revision lower than that of any layout.
 const RESTORED: u64 = 0;

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::config::{Config, Timeline};
-use twinsite_protocol::ids::NodeId;
-use twinsite_protocol::status::{Exposure, ReplicaStatus};
+use twinsite_protocol::types::config::{Config, Timeline};
+use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::types::status::{Exposure, ReplicaStatus};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Memory {
@@ -32,7 +32,7 @@ pub(crate) enum Finding {
     Lost(u64),
     Different(u64),
     Unrepaired(u64),
-    GivenUp(Timeline),
+    Diverged(Timeline),
 }
 
 impl Finding {

@@ -16,7 +16,7 @@ pub(crate) use memory::{Finding, Memory};
 pub(crate) use node::Node;
 use serde::{Deserialize, Serialize};
 use twinsite_api::admin::{Event, ResyncControl};
-use twinsite_protocol::ids::{GroupId, NodeId};
+use twinsite_protocol::types::ids::{GroupId, NodeId};
 
 pub(crate) trait Catalog: Send {
     fn load(&mut self) -> Result<Vec<Record>, CatalogError>;

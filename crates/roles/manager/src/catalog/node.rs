@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use twinsite_api::admin::Duty;
 use twinsite_api::sync::Removal;
-use twinsite_protocol::ids::{NodeId, Site};
+use twinsite_protocol::types::ids::{NodeId, Site};
 
 /// The catalog has one for each node that has been added, drained or removed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
-    given_up, groups, hosts, import, inspect, nodes, recovery, resync, verify, volumes,
+    diverged, groups, hosts, import, inspect, nodes, recovery, resync, verify, volumes,
 };
 
 // Rejections reach the handlers, so that they are answered as every other error is.
@@ -49,9 +49,9 @@ pub(super) fn patient_routes() -> ApiRouter<Manager> {
         get_with "/groups/{group}/verify" verified_so_far: "How far the latest comparison has got",
         post_with "/groups/{group}/verify" verify: "Compare a group's copies, and mend rot",
         post_with "/groups/{group}/set" set_group: "Change a group",
-        get_with "/groups/{group}/given-up" list_given_up: "What an ex-survivor gave up",
-        delete_with "/groups/{group}/given-up" discard_given_up: "Erase what an ex-survivor gave up",
-        post_with "/given-up/read" read_given_up: "Read given-up data, as `group given-up --export` does",
+        get_with "/groups/{group}/diverged" list_diverged: "What an ex-survivor gave up",
+        delete_with "/groups/{group}/diverged" discard_diverged: "Erase what an ex-survivor gave up",
+        post_with "/diverged/read" read_diverged: "Read diverged data, as `group diverged --export` does",
         get_with "/nodes" list_nodes: "List the nodes",
         post_with "/nodes" add_node: "Let a new node take copies",
         delete_with "/nodes/{node}" remove_node: "Remove a node that is empty or lost, and refuse its credential",
@@ -186,17 +186,20 @@ async fn control_resync(Acting(manager): Acting, body: Body<ControlResync>) -> A
     to_the_end(resync::control(manager, body?.0)).await
 }
 
-async fn list_given_up(State(manager): State<Manager>, name: Named) -> Answer<GivenUp> {
-    given_up::list(&manager.state(), &name?.0).map(Json)
+async fn list_diverged(State(manager): State<Manager>, name: Named) -> Answer<Diverged> {
+    diverged::list(&manager.state(), &name?.0).map(Json)
 }
 
-async fn read_given_up(Acting(manager): Acting, body: Body<ReadGivenUp>) -> Result<Vec<u8>, Error> {
-    let Json(excerpt) = to_the_end(given_up::read(manager, body?.0)).await?;
+async fn read_diverged(
+    Acting(manager): Acting,
+    body: Body<ReadDiverged>,
+) -> Result<Vec<u8>, Error> {
+    let Json(excerpt) = to_the_end(diverged::read(manager, body?.0)).await?;
     Ok(postcard::to_stdvec(&excerpt).expect("replies are plain data"))
 }
 
-async fn discard_given_up(Acting(manager): Acting, name: Named) -> Answer<GivenUp> {
-    to_the_end(given_up::discard(manager, name?.0)).await
+async fn discard_diverged(Acting(manager): Acting, name: Named) -> Answer<Diverged> {
+    to_the_end(diverged::discard(manager, name?.0)).await
 }
 
 async fn volumes(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<VolumeView>> {

@@ -16,7 +16,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use twinsite_handshakes::{Handshakes, Slot};
 use twinsite_identity::{Anonymous, Credential, Identity, Role};
-use twinsite_protocol::ids::{NodeId, Peer};
+use twinsite_protocol::types::ids::{NodeId, Peer};
 
 use super::operator::Operator;
 use crate::error::Error;

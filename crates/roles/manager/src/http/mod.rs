@@ -98,12 +98,12 @@ fn status_of(error: &Error) -> StatusCode {
         | WrongSite { .. }
         | NowhereToGo { .. }
         | NodeNotEmpty { .. }
-        | NodeKeepsGivenUp { .. }
+        | NodeKeepsDiverged { .. }
         | ResumesByItself(_)
         | PromotionUnderWay(_)
         | StillGivingUp(_)
         | OlderImageNotAccepted { .. }
-        | LostVolumesNotGivenUp { .. }
+        | LostVolumesNotDiverged { .. }
         | PromotionNeedsLink { .. }
         | NoEmptyCopy(_)
         | ImageTurnedUp(_)
@@ -126,6 +126,6 @@ fn status_of(error: &Error) -> StatusCode {
         | PreferencePending { .. }
         | NotCompared { .. }
         | NotInSync { .. } => StatusCode::SERVICE_UNAVAILABLE,
-        GivenUpUnreadable { .. } | Catalog(_) => StatusCode::INTERNAL_SERVER_ERROR,
+        DivergedUnreadable { .. } | Catalog(_) => StatusCode::INTERNAL_SERVER_ERROR,
     }
 }

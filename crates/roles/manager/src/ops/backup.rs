@@ -9,8 +9,8 @@ use std::collections::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
 use twinsite_api::admin::{Duty, Restored, ResyncControl};
-use twinsite_protocol::fence::FencePolicy;
-use twinsite_protocol::ids::{GroupId, ShardIndex};
+use twinsite_protocol::types::fence::FencePolicy;
+use twinsite_protocol::types::ids::{GroupId, ShardIndex};
 
 use super::record;
 use super::resync::CAP_MIN;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use twinsite_api::Name;
 use twinsite_api::admin::GroupOptions;
-use twinsite_protocol::ids::{GroupId, NodeId, ShardIndex, Site};
+use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, Site};
 
 use crate::catalog::{Edit, Group};
 use crate::error::Error;

@@ -2,7 +2,7 @@
 
 use twinsite_api::Name;
 use twinsite_api::admin::EventKind;
-use twinsite_protocol::ids::{GroupId, ShardIndex};
+use twinsite_protocol::types::ids::{GroupId, ShardIndex};
 
 use crate::catalog::{Edit, Group};
 use crate::error::Error;

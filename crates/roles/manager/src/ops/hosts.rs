@@ -5,7 +5,7 @@
 
 use twinsite_api::Name;
 use twinsite_api::admin::VolumeView;
-use twinsite_protocol::fence::Access;
+use twinsite_protocol::types::fence::Access;
 
 use super::volumes::{await_commit, await_gateways};
 use super::{await_service, inspect, record};

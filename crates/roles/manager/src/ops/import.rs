@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{Import, ImportRow, Imported};
-use twinsite_protocol::ids::GroupId;
+use twinsite_protocol::types::ids::GroupId;
 
 use super::founding::{self, Newcomer};
 use super::{await_service, growth, record, volumes};

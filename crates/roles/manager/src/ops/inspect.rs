@@ -10,9 +10,9 @@ use twinsite_api::admin::{
 };
 use twinsite_api::sync::Reach;
 use twinsite_identity::{Credential, Identity, Role};
-use twinsite_protocol::fence::FenceStatus;
-use twinsite_protocol::ids::{Peer, Site, VolumeId};
-use twinsite_protocol::time::{LEASE, with_drift};
+use twinsite_protocol::types::fence::FenceStatus;
+use twinsite_protocol::types::ids::{Peer, Site, VolumeId};
+use twinsite_protocol::types::time::{LEASE, with_drift};
 
 use crate::catalog::{Group, Volume};
 use crate::clock;

@@ -5,7 +5,7 @@
 
 use twinsite_api::Name;
 use twinsite_api::admin::EventKind;
-use twinsite_protocol::ids::{GroupId, NodeId, ShardIndex, Site};
+use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, Site};
 
 use super::record;
 use crate::catalog::Edit;

@@ -1,8 +1,8 @@
 //! The operator's commands.
 
 pub(crate) mod backup;
+pub(crate) mod diverged;
 pub(crate) mod founding;
-pub(crate) mod given_up;
 pub(crate) mod groups;
 mod growth;
 pub(crate) mod hosts;

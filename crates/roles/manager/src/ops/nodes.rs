@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use twinsite_api::Name;
 use twinsite_api::admin::{AddNode, Duty, NodeView, Nodes, Presence};
 use twinsite_api::sync::Removal;
-use twinsite_protocol::ids::NodeId;
+use twinsite_protocol::types::ids::NodeId;
 
 use super::record;
 use crate::catalog::{Edit, Node, Record};
@@ -166,10 +166,10 @@ fn require_empty(state: &State, id: NodeId, node: Name) -> Result<(), Error> {
         return Err(Error::NodeNotEmpty { node, copies: holding.copies + holding.leaving });
     }
     let keeps = |group: &&_| {
-        state.reports.given_up(group).any(|(at, kept)| at == id && !kept.parcels.is_empty())
+        state.reports.diverged(group).any(|(at, kept)| at == id && !kept.parcels.is_empty())
     };
     match state.wanted.groups().find(keeps) {
-        Some(group) => Err(Error::NodeKeepsGivenUp { node, group: group.name.clone() }),
+        Some(group) => Err(Error::NodeKeepsDiverged { node, group: group.name.clone() }),
         None => Ok(()),
     }
 }

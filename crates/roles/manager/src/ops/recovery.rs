@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{AtRisk, EventKind, GroupView, Loss, Promote, PromotionPlan, ResumeMode};
-use twinsite_protocol::ids::{GroupId, NodeId, Site, WitnessId};
+use twinsite_protocol::types::ids::{GroupId, NodeId, Site, WitnessId};
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
 use super::{await_members, inspect, lost_volumes, reason, record};
@@ -95,7 +95,7 @@ async fn obtain_grant(
                 if emptied.is_empty() =>
             {
                 if !request.give_up_lost_volumes {
-                    Error::LostVolumesNotGivenUp { group, consequences }
+                    Error::LostVolumesNotDiverged { group, consequences }
                 } else if takes_older && !request.accept_older_image {
                     Error::OlderImageNotAccepted { group, site, consequences }
                 } else {

@@ -2,7 +2,7 @@
 
 use twinsite_api::Name;
 use twinsite_api::admin::{ControlResync, GroupResync, GroupState, Ordered, Resyncs, SetGroup};
-use twinsite_protocol::ids::NodeId;
+use twinsite_protocol::types::ids::NodeId;
 
 use super::{await_members, reason, record};
 use crate::catalog::{Edit, Record, SCRUB_SECONDS};

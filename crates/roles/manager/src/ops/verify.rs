@@ -2,7 +2,7 @@
 
 use twinsite_api::Name;
 use twinsite_api::admin::Verification;
-use twinsite_protocol::status::VerifyStatus;
+use twinsite_protocol::types::status::VerifyStatus;
 
 use super::{await_service, reason, record};
 use crate::catalog::Group;

@@ -2,8 +2,8 @@
 
 use twinsite_api::Name;
 use twinsite_api::admin::{CreateVolume, VolumeView};
-use twinsite_protocol::ids::GroupId;
-use twinsite_protocol::layout::VolumeSpec;
+use twinsite_protocol::types::ids::GroupId;
+use twinsite_protocol::types::layout::VolumeSpec;
 
 use super::{await_service, growth, inspect, reason, record};
 use crate::catalog::{Group, Volume};

@@ -7,9 +7,9 @@ use std::collections::HashMap;
 
 use twinsite_api::Name;
 use twinsite_api::admin::CatalogState;
-use twinsite_protocol::fence::FenceStatus;
-use twinsite_protocol::ids::VolumeId;
-use twinsite_protocol::status::{ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::fence::FenceStatus;
+use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::revisions;
 use crate::catalog::{Group, Volume};

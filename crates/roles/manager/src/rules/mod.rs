@@ -1,7 +1,7 @@
 //! The manager's decisions, as functions of what it knows.
 
+pub(crate) mod diverged;
 pub(crate) mod fences;
-pub(crate) mod given_up;
 pub(crate) mod health;
 pub(crate) mod placement;
 pub(crate) mod reconcile;

@@ -5,9 +5,9 @@
 //! that they show to be old is first replaced by what they hold, and keeps only its names.
 
 use twinsite_api::admin::ResumeMode;
-use twinsite_protocol::ids::ShardIndex;
-use twinsite_protocol::layout::{LayoutSettings, Resume};
-use twinsite_protocol::status::{ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::ids::ShardIndex;
+use twinsite_protocol::types::layout::{LayoutSettings, Resume};
+use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::volumes;
 use crate::catalog::Group;

@@ -4,9 +4,9 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use twinsite_api::admin::Duty;
-use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
-use twinsite_protocol::layout::Placement;
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
+use twinsite_protocol::types::layout::Placement;
 
 use super::health::Evidence;
 use super::placement::moves::{Motive, Move};

@@ -2,9 +2,9 @@
 
 use std::collections::{HashMap, HashSet};
 
-use twinsite_protocol::ids::VolumeId;
-use twinsite_protocol::layout::Placement;
-use twinsite_protocol::status::ReplicaState;
+use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::status::ReplicaState;
 
 use crate::catalog::{Group, Volume};
 use crate::state::State;

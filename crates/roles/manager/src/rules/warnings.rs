@@ -22,9 +22,9 @@ pub(crate) fn describe(group: &Name, node: &str, finding: Finding) -> String {
             "{node} found {blocks} block(s) that were still damaged at some copy after their \
              repair; run `twinsite group verify {group}`"
         ),
-        Finding::GivenUp(_) => format!(
+        Finding::Diverged(_) => format!(
             "{node} has returned after a promotion, and keeps the extents that it gives up; see \
-             `twinsite group given-up {group}`"
+             `twinsite group diverged {group}`"
         ),
     }
 }

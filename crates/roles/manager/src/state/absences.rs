@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use twinsite_protocol::ids::{NodeId, Site};
+use twinsite_protocol::types::ids::{NodeId, Site};
 
 use super::{Fleet, Moment};
 

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use twinsite_api::sync::wire::{Changes, Report, Run};
-use twinsite_protocol::ids::GroupId;
-use twinsite_protocol::status::ReplicaStatus;
-use twinsite_protocol::tables::Map;
+use twinsite_protocol::types::ids::GroupId;
+use twinsite_protocol::types::status::ReplicaStatus;
+use twinsite_protocol::util::tables::Map;
 
 /// The time since the manager started.
 pub(crate) type Moment = Duration;

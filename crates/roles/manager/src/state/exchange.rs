@@ -7,8 +7,8 @@ use twinsite_api::sync::wire::{
     Call, Cursor, GatewayOrder, NodeNews, NodeOrder, Notice, Run, WitnessNews, WitnessOrder,
 };
 use twinsite_identity::group_id_of;
-use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
-use twinsite_protocol::status::{Arbitration, Rule};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
+use twinsite_protocol::types::status::{Arbitration, Rule};
 
 use super::State;
 use super::reports::Visit;
@@ -71,15 +71,15 @@ impl Role for Nodes {
         if !account.admit(state.run, call.run, &report) {
             return Ok(Heard::nothing(true));
         }
-        let NodeNews { mut copies, mut given_up, disk } = report.news;
+        let NodeNews { mut copies, mut diverged, disk } = report.news;
         // A node is believed only about groups in which it has been given a placement. The key shows
         // that even where the catalog is older than the placement, or has lost the group.
         copies.changed.retain(|it| group_id_of(it.key) == it.group && it.placement.node == call.id);
-        given_up.changed.retain(|it| group_id_of(it.key) == it.group);
+        diverged.changed.retain(|it| group_id_of(it.key) == it.group);
         let routine =
             copies.changed.iter().filter(|copy| account.differs_only_in_scrub(copy)).count();
         let mut changed = account.merge(copies, |copy| copy.group);
-        changed.extend(state.reports.merge_given_up(call.id, report.whole, given_up));
+        changed.extend(state.reports.merge_diverged(call.id, report.whole, diverged));
         state.reports.obeyed.insert(call.id, state.version_of(call.obeyed));
         state.reports.disks.extend(disk.map(|disk| (call.id, disk)));
         for group in &changed {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use twinsite_api::admin::EventKind;
-use twinsite_protocol::ids::{GroupId, NodeId};
+use twinsite_protocol::types::ids::{GroupId, NodeId};
 
 use super::State;
 use crate::catalog::Finding;
@@ -15,15 +15,15 @@ impl State {
             return;
         };
         let copy = self.reports.copies(group).find(|copy| copy.status.placement.node == node);
-        let kept = self.reports.given_up(group).filter(|(keeper, _)| *keeper == node);
+        let kept = self.reports.diverged(group).filter(|(keeper, _)| *keeper == node);
         let parcels = kept.flat_map(|(_, status)| &status.parcels);
         let found: BTreeSet<_> = (copy.iter().flat_map(|copy| Finding::of(copy.status)))
-            .chain(parcels.map(|status| Finding::GivenUp(status.parcel.timeline)))
+            .chain(parcels.map(|status| Finding::Diverged(status.parcel.timeline)))
             .collect();
 
         // Other findings can pass and come back, but a timeline is given up only once.
         memory.findings.retain(|(at, finding)| {
-            *at != node || matches!(finding, Finding::GivenUp(_)) || found.contains(finding)
+            *at != node || matches!(finding, Finding::Diverged(_)) || found.contains(finding)
         });
         let new = found.into_iter().filter(|finding| memory.findings.insert((node, *finding)));
         let (name, node) = (group.name.clone(), self.fleet.name(node));

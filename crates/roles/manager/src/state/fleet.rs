@@ -1,7 +1,7 @@
 //! The nodes: those in the settings, and those that the operator has added since.
 
 use twinsite_api::admin::Duty;
-use twinsite_protocol::ids::{NodeId, Site};
+use twinsite_protocol::types::ids::{NodeId, Site};
 use twinsite_settings::NodeEntry;
 
 use crate::catalog::Node;

@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::ids::{GroupId, Site};
-use twinsite_protocol::tables::Map;
+use twinsite_protocol::types::ids::{GroupId, Site};
+use twinsite_protocol::util::tables::Map;
 
 use super::Moment;
 

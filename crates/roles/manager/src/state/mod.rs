@@ -30,9 +30,9 @@ use twinsite_api::Name;
 use twinsite_api::admin::{CatalogState, Event, EventKind, ResyncControl};
 use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::Run;
-use twinsite_protocol::ids::{GroupId, Peer, Site};
-use twinsite_protocol::status::{Exposure, ReplicaState};
-use twinsite_protocol::tables::Map;
+use twinsite_protocol::types::ids::{GroupId, Peer, Site};
+use twinsite_protocol::types::status::{Exposure, ReplicaState};
+use twinsite_protocol::util::tables::Map;
 use twinsite_settings::NodeEntry;
 pub(crate) use vitals::Measured;
 

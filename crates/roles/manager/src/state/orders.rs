@@ -6,7 +6,7 @@ use twinsite_api::Name;
 use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, WitnessOrder};
 use twinsite_api::sync::{Delivery, Errand, Excerpt, Listing};
 use twinsite_protocol::gateway::VolumeAddress;
-use twinsite_protocol::ids::{GroupId, NodeId, VolumeId, WitnessId};
+use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId, WitnessId};
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
 use super::feed::Feed;

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use twinsite_api::admin::{Duty, EventKind};
 use twinsite_api::sync::NodeOrder;
-use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::{GroupId, NodeId, Site};
-use twinsite_protocol::status::{ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
+use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::State;
 use super::orders::Subject;
@@ -32,7 +32,7 @@ impl State {
         let is_empty =
             |copy: &ReplicaStatus| copy.state == ReplicaState::Out && copy.volumes.is_empty();
         let (mut copies, mut kept) =
-            (self.reports.all_copies(group.id), self.reports.given_up(group));
+            (self.reports.all_copies(group.id), self.reports.diverged(group));
         // A group may have moved to nodes that an old catalog does not list.
         let mut members = self.config(group.id).into_iter().flat_map(|config| &config.members);
         let is_known = |node| {

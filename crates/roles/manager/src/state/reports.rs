@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use twinsite_api::sync::wire::{Changes, Run};
-use twinsite_api::sync::{DiskUse, GivenUpStatus, Removals};
+use twinsite_api::sync::{DiskUse, DivergedStatus, Removals};
 use twinsite_identity::Identity;
-use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, Site, VolumeId, WitnessId};
-use twinsite_protocol::status::{GroupStatus, ReplicaState, ReplicaStatus};
-use twinsite_protocol::tables::{Map, SmallVec};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site, VolumeId, WitnessId};
+use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus};
+use twinsite_protocol::util::tables::{Map, SmallVec};
 
 use super::account::{Account, Dated, Moment, is_recent};
 use crate::catalog::Group;
@@ -17,7 +17,7 @@ use crate::catalog::Group;
 pub(crate) struct Reports {
     pub(super) nodes: Map<NodeId, Account<ReplicaStatus>>,
     /// What each node keeps of each group from before a promotion.
-    given_up: Map<NodeId, Map<GroupId, GivenUpStatus>>,
+    diverged: Map<NodeId, Map<GroupId, DivergedStatus>>,
     /// The nodes that have said anything of each group, in order of id.
     reporters: Map<GroupId, SmallVec<NodeId, 4>>,
     pub(super) disks: Map<NodeId, DiskUse>,
@@ -95,13 +95,13 @@ impl Reports {
     }
 
     /// Takes part of a report that has been admitted, and returns the groups that it has news of.
-    pub(super) fn merge_given_up(
+    pub(super) fn merge_diverged(
         &mut self,
         node: NodeId,
         whole: bool,
-        changes: Changes<GivenUpStatus>,
+        changes: Changes<DivergedStatus>,
     ) -> Vec<GroupId> {
-        let kept = self.given_up.entry(node).or_default();
+        let kept = self.diverged.entry(node).or_default();
         kept.retain(|group, _| !whole && !changes.gone.contains(group));
         let changed = changes.changed.iter().map(|status| status.group).collect();
         kept.extend(changes.changed.into_iter().map(|status| (status.group, status)));
@@ -109,9 +109,12 @@ impl Reports {
     }
 
     /// What nodes last said that they keep, however long ago, and whether or not they have a placement.
-    pub(crate) fn given_up(&self, group: &Group) -> impl Iterator<Item = (NodeId, &GivenUpStatus)> {
+    pub(crate) fn diverged(
+        &self,
+        group: &Group,
+    ) -> impl Iterator<Item = (NodeId, &DivergedStatus)> {
         let nodes = self.reporters(group.id);
-        nodes.filter_map(|node| Some((node, self.given_up.get(&node)?.get(&group.id)?)))
+        nodes.filter_map(|node| Some((node, self.diverged.get(&node)?.get(&group.id)?)))
     }
 
     pub(crate) fn hears_a_witness(&self, now: Moment) -> bool {

@@ -4,9 +4,9 @@ use std::collections::HashSet;
 
 use twinsite_api::admin::ResyncControl;
 use twinsite_api::sync::NodeOrder;
-use twinsite_protocol::ids::{GroupId, NodeId, Site};
-use twinsite_protocol::layout::ResyncLimit;
-use twinsite_protocol::status::{ResyncState, ResyncStatus};
+use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
+use twinsite_protocol::types::layout::ResyncLimit;
+use twinsite_protocol::types::status::{ResyncState, ResyncStatus};
 
 use super::State;
 use super::meter::Reading;

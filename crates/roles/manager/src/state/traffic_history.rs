@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use serde::Serialize;
 use twinsite_api::sync::Vitals;
 use twinsite_metrics::Histogram;
-use twinsite_protocol::time::WallTime;
+use twinsite_protocol::types::time::WallTime;
 
 /// There is about one a second.
 const POINTS_MAX: usize = 900;
@@ -80,8 +80,8 @@ impl TrafficHistory {
 mod tests {
     use std::time::Duration;
 
-    use twinsite_protocol::ids::Site;
-    use twinsite_protocol::time::Instant;
+    use twinsite_protocol::types::ids::Site;
+    use twinsite_protocol::types::time::Instant;
 
     use super::*;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use twinsite_api::sync::Vitals;
 use twinsite_api::sync::wire::Run;
 use twinsite_metrics::Histogram;
-use twinsite_protocol::ids::Peer;
+use twinsite_protocol::types::ids::Peer;
 
 use super::traffic_history::TrafficHistory;
 use super::{Moment, SILENCE};

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, HashMap};
 
 use twinsite_api::Name;
-use twinsite_protocol::ids::GroupId;
-use twinsite_protocol::tables::Map;
+use twinsite_protocol::types::ids::GroupId;
+use twinsite_protocol::util::tables::Map;
 
 use crate::catalog::{Group, Volume};
 use crate::error::Error;

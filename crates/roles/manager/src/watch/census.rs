@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use twinsite_api::admin::{GroupState, GroupView, NodeView, ResyncPhase, Status};
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 use super::map::Map;
 use super::{digest, notices};

@@ -40,7 +40,7 @@ fn are_alike(one: &Event, other: &Event) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use twinsite_protocol::ids::Site;
+    use twinsite_protocol::types::ids::Site;
 
     use super::*;
 

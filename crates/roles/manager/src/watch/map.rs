@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use twinsite_api::admin::{NodeView, Presence, ReachView, RoleKind, VitalsView};
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 #[derive(Debug, Serialize)]
 pub(crate) struct Map {

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use twinsite_api::admin::{GroupState, GroupView, ResyncControl};
-use twinsite_protocol::time::WallTime;
+use twinsite_protocol::types::time::WallTime;
 
 use super::census::{Census, Totals};
 use super::map::Map;

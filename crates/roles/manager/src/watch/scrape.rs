@@ -2,7 +2,7 @@
 
 use twinsite_api::admin::ResyncPhase;
 use twinsite_metrics::Page;
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 
 use super::census::{Census, Totals};
 

@@ -4,10 +4,10 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use twinsite_api::admin::{Access, Client, Error, GroupOptions};
-use twinsite_api::sync::{self, Directory, DiskUse, GivenUpStatus, NodeOrder, NodeStatus};
+use twinsite_api::sync::{self, Directory, DiskUse, DivergedStatus, NodeOrder, NodeStatus};
 use twinsite_identity::{Authority, Role};
-use twinsite_protocol::ids::{GatewayId, GroupKey, NodeId, Site, WitnessId};
-use twinsite_protocol::status::ReplicaStatus;
+use twinsite_protocol::types::ids::{GatewayId, GroupKey, NodeId, Site, WitnessId};
+use twinsite_protocol::types::status::ReplicaStatus;
 
 use crate::deployment::*;
 
@@ -61,14 +61,14 @@ fn a_node_is_not_believed_about_a_group_that_it_has_no_placement_in() {
     config.id.timeline.promotions = u32::MAX;
     config.members = [forged.placement].into_iter().collect();
     let forged = ReplicaStatus { key, config: Some(config), ..forged };
-    let given_up = GivenUpStatus { group, key, parcels: Vec::new(), trouble: Some("lies".into()) };
+    let diverged = DivergedStatus { group, key, parcels: Vec::new(), trouble: Some("lies".into()) };
     let disk = DiskUse { capacity_bytes: 77, ..DiskUse::default() };
 
     lab.nodes.remove(&stranger);
     let (before, (obey, orders)) = (lab.group(), mpsc::channel());
     let status = move || {
-        let (copies, given_up) = (vec![forged.clone()].into(), vec![given_up.clone()]);
-        Some(NodeStatus { copies, given_up, disk: Some(disk) })
+        let (copies, diverged) = (vec![forged.clone()].into(), vec![diverged.clone()]);
+        Some(NodeStatus { copies, diverged, disk: Some(disk) })
     };
     let contact = lab.contact(Role::Node(Site::BOTH[stranger.0 as usize % 2], stranger));
     let _liar = sync::node(&contact, stranger, status, move |it| drop(obey.send(it)));

@@ -5,9 +5,9 @@ use std::time::Instant;
 use serde_json::{Value, json};
 use twinsite_api::admin::{AddNode, Duty, GroupOptions, GroupState, ResumeMode, SetGroup};
 use twinsite_manager::{PATIENCE, Server};
-use twinsite_protocol::fence::FencePolicy;
-use twinsite_protocol::ids::{NodeId, Site};
-use twinsite_protocol::status::Rule;
+use twinsite_protocol::types::fence::FencePolicy;
+use twinsite_protocol::types::ids::{NodeId, Site};
+use twinsite_protocol::types::status::Rule;
 
 use crate::deployment::*;
 

@@ -11,8 +11,8 @@ use twinsite_api::admin::*;
 use twinsite_api::sync::{self, Contact, NodeStatus, SyncThread, WitnessOrder, WitnessSync};
 use twinsite_identity::{Authority, Credential, Identity, Role, Terms};
 use twinsite_manager::{PATIENCE, Server};
-use twinsite_protocol::ids::{GatewayId, NodeId, Site, WitnessId};
-use twinsite_protocol::status::Rule;
+use twinsite_protocol::types::ids::{GatewayId, NodeId, Site, WitnessId};
+use twinsite_protocol::types::status::Rule;
 use twinsite_settings::{ManagerSettings, NodeEntry};
 
 use crate::world::World;
@@ -120,7 +120,7 @@ impl Deployment {
         let (seen, told) = (self.world.clone(), self.world.clone());
         let status = move || {
             let copies = seen.lock().unwrap().node_status(id).into();
-            Some(NodeStatus { copies, given_up: Vec::new(), disk: None })
+            Some(NodeStatus { copies, diverged: Vec::new(), disk: None })
         };
         let contact = self.contact(Role::Node(Site::BOTH[id.0 as usize % 2], id));
         let thread = sync::node(&contact, id, status, move |orders| {

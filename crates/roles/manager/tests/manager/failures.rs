@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use twinsite_api::admin::GroupState::*;
 use twinsite_api::admin::*;
-use twinsite_protocol::ids::Site::{self, A, B};
-use twinsite_protocol::layout::Resume;
-use twinsite_protocol::status::{Exposure, ResyncState, ResyncStatus, Rule};
+use twinsite_protocol::types::ids::Site::{self, A, B};
+use twinsite_protocol::types::layout::Resume;
+use twinsite_protocol::types::status::{Exposure, ResyncState, ResyncStatus, Rule};
 use twinsite_protocol::witness::PromotionRefused;
 
 use crate::deployment::*;

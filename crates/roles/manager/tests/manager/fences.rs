@@ -2,9 +2,9 @@
 
 use twinsite_api::admin::{GroupOptions, SetVolume};
 use twinsite_manager::PATIENCE;
-use twinsite_protocol::fence::{Access, AttachmentEpoch, FencePolicy};
-use twinsite_protocol::ids::Site;
-use twinsite_protocol::status::Rule;
+use twinsite_protocol::types::fence::{Access, AttachmentEpoch, FencePolicy};
+use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::status::Rule;
 use twinsite_protocol::witness::PromotionRefused;
 
 use crate::deployment::*;

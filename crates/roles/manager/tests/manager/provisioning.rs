@@ -4,9 +4,9 @@ use std::collections::HashSet;
 
 use twinsite_api::admin::*;
 use twinsite_api::sync::WitnessOrder;
-use twinsite_protocol::extent::VOLUME_SIZE_MAX;
-use twinsite_protocol::ids::Site;
-use twinsite_protocol::status::VerifyStatus;
+use twinsite_protocol::types::extent::VOLUME_SIZE_MAX;
+use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::status::VerifyStatus;
 
 use crate::deployment::*;
 

@@ -2,9 +2,9 @@
 
 use twinsite_api::admin::*;
 use twinsite_manager::PATIENCE;
-use twinsite_protocol::ids::{NodeId, Site};
-use twinsite_protocol::layout::ResyncPolicy;
-use twinsite_protocol::status::{ResyncState, ResyncStatus, Rule, VerifyStatus};
+use twinsite_protocol::types::ids::{NodeId, Site};
+use twinsite_protocol::types::layout::ResyncPolicy;
+use twinsite_protocol::types::status::{ResyncState, ResyncStatus, Rule, VerifyStatus};
 
 use crate::deployment::*;
 

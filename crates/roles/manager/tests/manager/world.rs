@@ -3,12 +3,12 @@
 use std::collections::{HashMap, HashSet};
 
 use twinsite_api::sync::{Directory, NodeOrder, WitnessOrder};
-use twinsite_protocol::config::Config;
-use twinsite_protocol::fence::FenceStatus;
-use twinsite_protocol::ids::{GroupId, NodeId, Site, VolumeId};
-use twinsite_protocol::layout::{Layout, ResyncLimit};
-use twinsite_protocol::status::*;
-use twinsite_protocol::time::WallTime;
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::fence::FenceStatus;
+use twinsite_protocol::types::ids::{GroupId, NodeId, Site, VolumeId};
+use twinsite_protocol::types::layout::{Layout, ResyncLimit};
+use twinsite_protocol::types::status::*;
+use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::witness::PromotionRefused;
 
 #[derive(Default)]
@@ -48,7 +48,7 @@ impl World {
         match order {
             NodeOrder::DeleteGroup(group, _) => drop(layouts.remove(&group)),
             NodeOrder::ResyncLimit(limit) => drop(self.limits.insert(node, limit)),
-            NodeOrder::ReadGivenUp { .. } | NodeOrder::DiscardGivenUp(_) => {
+            NodeOrder::ReadDiverged { .. } | NodeOrder::DiscardDiverged(_) => {
                 panic!("these nodes give nothing up");
             }
             NodeOrder::Layout(layout) => {

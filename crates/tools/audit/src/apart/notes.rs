@@ -18,7 +18,7 @@ Each WHAT holds for every group, or with @GROUP after it for that one.
   fenced=SITE               it answers nothing but errors
   gateway-down=SITE         excuses late answers and broken connections
   node-down=SITE            excuses a count of what is at risk that has stopped growing
-  given-up                  a promotion at TO gave up what was acknowledged since FROM";
+  diverged                  a promotion at TO gave up what was acknowledged since FROM";
 
 /// Adds `notes`, in [`FORMAT`], to `history`.
 pub fn apply(notes: &str, history: &mut History) -> Result<()> {
@@ -70,7 +70,7 @@ fn apply_one(what: &str, during: &Range<Time>, history: &mut History) -> Result<
             history.node_outages.push(Outage { site, during: during.clone() });
             return Ok(());
         }
-        ("given-up", None) => {
+        ("diverged", None) => {
             let loss = |group| AcceptedLoss { group, during: during.clone() };
             history.accepted_losses.extend(groups.into_iter().map(loss));
             return Ok(());

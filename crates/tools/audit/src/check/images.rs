@@ -39,7 +39,7 @@ fn missing(record: &GroupRecord, writes: &Writes, image: &Image, horizon: Time) 
         let values: Vec<_> = values.iter().collect();
         let written_by = written_by(record, writes, volume, &values, image.quiet_since);
         let mut owed = record.ops_on(volume).filter(|op| {
-            op.is_acknowledged_write() && op.end < horizon && !record.given_up(op, horizon)
+            op.is_acknowledged_write() && op.end < horizon && !record.diverged(op, horizon)
         });
         owed.find_map(|op| {
             let sector = op.sectors.clone().find(|&at| written_by[at as usize] < op.start)?;

@@ -60,7 +60,7 @@ fn check_volume(
             sectors.resize_with(op.sectors.end as usize, Sector::default);
         }
         let touched = &mut sectors[op.sectors.start as usize..op.sectors.end as usize];
-        let stands = op.succeeded() && !record.given_up(op, timeline_end - Time::from_nanos(1));
+        let stands = op.succeeded() && !record.diverged(op, timeline_end - Time::from_nanos(1));
         let deadline = deadline(op);
         match &op.action {
             Action::Write(_) if deadline < op.start => {}

@@ -181,7 +181,7 @@ impl<'h> GroupRecord<'h> {
     }
 
     /// Whether a promotion made by `time` was allowed to undo `op`.
-    fn given_up(&self, op: &Op, time: Time) -> bool {
+    fn diverged(&self, op: &Op, time: Time) -> bool {
         self.accepted_losses.iter().any(|loss| loss.contains(&op.end) && loss.end <= time)
     }
 }

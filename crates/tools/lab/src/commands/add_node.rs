@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use twinsite_api::admin::{AddNode, Client, Nodes, Presence};
-use twinsite_protocol::ids::{Peer, Site};
+use twinsite_protocol::types::ids::{Peer, Site};
 
 use super::network::tell_link;
 use super::processes::Launch;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use twinsite_link::{LinkSettings, Place, Shape};
-use twinsite_protocol::ids::{GatewayId, NodeId, Peer, WitnessId};
+use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, WitnessId};
 use twinsite_settings::{
     EtcdSettings, GatewaySettings, LocalApi, ManagerSettings, NbdTls, NodeEntry, NodeSettings,
     WitnessEntry, WitnessSettings,

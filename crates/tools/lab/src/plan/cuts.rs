@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use twinsite_link::{Cut, Place};
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 use twinsite_settings::Cuts;
 
 use super::{Member, Plan, answers_to};

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use serde::Serialize;
 use twinsite_link::{End, Place};
-use twinsite_protocol::ids::Peer;
+use twinsite_protocol::types::ids::Peer;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]

@@ -10,7 +10,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use anyhow::bail;
 use serde::{Deserialize, Serialize};
 use twinsite_link::{End, Place, Route};
-use twinsite_protocol::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
+use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
 
 pub(crate) use catalog::{Catalog, PEER_HOST};
 pub(crate) use configs::Configs;

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::extent::{BLOCK, Content, Extent, Piece, SECTOR};
-use twinsite_protocol::fence::FencingToken;
 use twinsite_protocol::gateway::{Command, GatewayInput, Tag};
-use twinsite_protocol::ids::{GatewayId, Peer, VolumeId};
+use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
+use twinsite_protocol::types::fence::FencingToken;
+use twinsite_protocol::types::ids::{GatewayId, Peer, VolumeId};
 
 use crate::agenda::{Agenda, Time, ms, us};
 use crate::evidence::{Evidence, Request, Verb, sector};

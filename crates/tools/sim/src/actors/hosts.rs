@@ -6,14 +6,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use twinsite_protocol::extent::{Extent, SECTOR};
-use twinsite_protocol::fence::{
+use twinsite_protocol::gateway::{Command, Failure, GatewayInput, Outcome, Tag, VolumeAddress};
+use twinsite_protocol::types::extent::{Extent, SECTOR};
+use twinsite_protocol::types::fence::{
     self, Access, AttachmentEpoch, Ending, FencePolicy, FencingToken, Revocations, SessionChange,
     SessionNumber,
 };
-use twinsite_protocol::gateway::{Command, Failure, GatewayInput, Outcome, Tag, VolumeAddress};
-use twinsite_protocol::ids::{GatewayId, Peer};
-use twinsite_protocol::status::{ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::ids::{GatewayId, Peer};
+use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::{Clients, Manager};
 use crate::agenda::{Agenda, NEVER, Time, ms};

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use twinsite_protocol::extent::{BLOCK, SECTOR};
-use twinsite_protocol::fence::{Access, AccessEpoch, FencePolicy};
 use twinsite_protocol::gateway::{GatewayInput, VolumeAddress};
-use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, VolumeId, WitnessId};
-use twinsite_protocol::layout::{Layout, Placement, Resume, ResyncLimit, VolumeSpec};
 use twinsite_protocol::node::NodeInput;
-use twinsite_protocol::status::ReplicaStatus;
+use twinsite_protocol::types::extent::{BLOCK, SECTOR};
+use twinsite_protocol::types::fence::{Access, AccessEpoch, FencePolicy};
+use twinsite_protocol::types::ids::{
+    GatewayId, GroupId, NodeId, Peer, ShardIndex, VolumeId, WitnessId,
+};
+use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncLimit, VolumeSpec};
+use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::witness::WitnessInput;
 
 use super::mover;

@@ -3,9 +3,9 @@
 //! Each node has one possible placement in a group. A layout wants some of them, at least one for each
 //! site of each shard that it has, and all of them once the storm is over.
 
-use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::Site;
-use twinsite_protocol::layout::{Layout, Placement};
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::layout::{Layout, Placement};
 
 use crate::rng::Rng;
 

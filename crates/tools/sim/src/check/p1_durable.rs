@@ -1,6 +1,6 @@
 //! P1: an acknowledged write is on durable storage at both sites, or at the one arbitrated survivor.
 
-use twinsite_protocol::ids::{GroupId, ShardIndex};
+use twinsite_protocol::types::ids::{GroupId, ShardIndex};
 
 use super::{Verdict, unless};
 use crate::agenda::NEVER;

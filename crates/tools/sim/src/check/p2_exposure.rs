@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::{GroupId, ShardIndex, Site, WitnessId};
-use twinsite_protocol::status::{Exposure, GroupStatus};
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::{GroupId, ShardIndex, Site, WitnessId};
+use twinsite_protocol::types::status::{Exposure, GroupStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
 use super::{Verdict, Violation, require, unless};

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::{GroupId, Peer, Site};
-use twinsite_protocol::layout::{Placement, Resume, WhenStale};
-use twinsite_protocol::status::{ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::{GroupId, Peer, Site};
+use twinsite_protocol::types::layout::{Placement, Resume, WhenStale};
+use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::{Verdict, require};
 use crate::agenda::{Time, ms};

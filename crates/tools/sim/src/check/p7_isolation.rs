@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::ids::{Peer, Site};
+use twinsite_protocol::types::ids::{Peer, Site};
 
 use super::{Verdict, require};
 use crate::agenda::{Time, ms};

@@ -1,8 +1,8 @@
 //! P8: a copy that is out serves nothing and never wins, and is sent only what it missed.
 
-use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::{GroupId, NodeId};
-use twinsite_protocol::status::ReplicaStatus;
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::{GroupId, NodeId};
+use twinsite_protocol::types::status::ReplicaStatus;
 
 use super::{Verdict, require};
 use crate::evidence::{Evidence, Request};

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use twinsite_protocol::extent::{Content, Extent, SECTOR, VOLUME_SIZE_MAX};
 use twinsite_protocol::gateway::Failure;
-use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer};
-use twinsite_protocol::layout::{Placement, Resume};
-use twinsite_protocol::status::ReplicaStatus;
-use twinsite_protocol::time::LEASE;
+use twinsite_protocol::types::extent::{Content, Extent, SECTOR, VOLUME_SIZE_MAX};
+use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer};
+use twinsite_protocol::types::layout::{Placement, Resume};
+use twinsite_protocol::types::status::ReplicaStatus;
+use twinsite_protocol::types::time::LEASE;
 
 use super::{Verdict, require, unless};
 use crate::agenda::NEVER;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
-use twinsite_protocol::status::{ReplicaStatus, ResyncState};
+use twinsite_protocol::types::status::{ReplicaStatus, ResyncState};
 
 /// Names a kind of event: a topic, and the nested enum variants of what happened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -117,7 +117,7 @@ impl SerializeTupleVariant for Namer<'_> {
 
 #[cfg(test)]
 mod tests {
-    use twinsite_protocol::status::{ReplicaState, Wait};
+    use twinsite_protocol::types::status::{ReplicaState, Wait};
 
     #[test]
     fn nested_variants_are_named() {

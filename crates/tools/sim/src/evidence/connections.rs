@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use twinsite_protocol::fence::{self, AttachmentEpoch, FencingToken, Revocations};
 use twinsite_protocol::gateway::Tag;
-use twinsite_protocol::ids::{GatewayId, VolumeId};
+use twinsite_protocol::types::fence::{self, AttachmentEpoch, FencingToken, Revocations};
+use twinsite_protocol::types::ids::{GatewayId, VolumeId};
 
 use super::Verb;
 use crate::agenda::{NEVER, Time};

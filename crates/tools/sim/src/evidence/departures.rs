@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use twinsite_protocol::ids::{GroupId, NodeId};
+use twinsite_protocol::types::ids::{GroupId, NodeId};
 
 /// With whether the node has been started since.
 #[derive(Default)]

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use twinsite_protocol::config::{Config, Timeline};
-use twinsite_protocol::ids::{GroupId, NodeId};
-use twinsite_protocol::time::LEASE;
+use twinsite_protocol::types::config::{Config, Timeline};
+use twinsite_protocol::types::ids::{GroupId, NodeId};
+use twinsite_protocol::types::time::LEASE;
 
 use crate::agenda::{NEVER, Time};
 

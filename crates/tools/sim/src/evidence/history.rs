@@ -2,9 +2,9 @@
 
 use std::fmt;
 
-use twinsite_protocol::extent::{BLOCK, Extent};
 use twinsite_protocol::gateway::{Failure, Tag, VolumeAddress};
-use twinsite_protocol::ids::{GatewayId, GroupId, Peer, ShardIndex, Site, VolumeId};
+use twinsite_protocol::types::extent::{BLOCK, Extent};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, Peer, ShardIndex, Site, VolumeId};
 
 use super::register::Register;
 use super::sector::{Value, sectors};

@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use twinsite_protocol::ids::{GroupId, Peer, VolumeId};
-use twinsite_protocol::layout::Placement;
+use twinsite_protocol::types::ids::{GroupId, Peer, VolumeId};
+use twinsite_protocol::types::layout::Placement;
 
 use super::history::{History, Volume};
 use super::sector::{Value, values};

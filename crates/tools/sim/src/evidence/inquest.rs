@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::{GroupId, ShardIndex};
-use twinsite_protocol::status::ReplicaStatus;
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::{GroupId, ShardIndex};
+use twinsite_protocol::types::status::ReplicaStatus;
 
 use super::{History, Image};
 use crate::agenda::Time;

@@ -1,8 +1,8 @@
 //! The configurations that one group has had in force, as nodes and witnesses reported them.
 
-use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::{NodeId, Site};
-use twinsite_protocol::layout::Layout;
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::{NodeId, Site};
+use twinsite_protocol::types::layout::Layout;
 
 use crate::agenda::Time;
 

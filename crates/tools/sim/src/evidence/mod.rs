@@ -12,10 +12,10 @@ pub(crate) mod sector;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use twinsite_protocol::config::{Config, Timeline};
-use twinsite_protocol::ids::{GroupId, NodeId, Site, WitnessId};
-use twinsite_protocol::layout::{Layout, Placement};
-use twinsite_protocol::status::{GroupStatus, ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::config::{Config, Timeline};
+use twinsite_protocol::types::ids::{GroupId, NodeId, Site, WitnessId};
+use twinsite_protocol::types::layout::{Layout, Placement};
+use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus};
 
 pub(crate) use self::connections::{Cause, Connection, Connections, Fence};
 use self::departures::Departures;

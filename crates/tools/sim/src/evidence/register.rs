@@ -6,7 +6,7 @@
 //! unique, so a read of zeros needs only some write of zeros to explain it.
 
 use twinsite_protocol::gateway::Tag;
-use twinsite_protocol::ids::GatewayId;
+use twinsite_protocol::types::ids::GatewayId;
 
 use super::sector::Value;
 use crate::agenda::{NEVER, Time};

@@ -4,11 +4,11 @@
 
 use std::sync::LazyLock;
 
-use twinsite_protocol::extent::{Content, Extent, Piece, SECTOR};
 use twinsite_protocol::gateway::Tag;
-use twinsite_protocol::ids::{Lsn, NodeId, VolumeId};
 use twinsite_protocol::node::Record;
-use twinsite_protocol::store::Change;
+use twinsite_protocol::types::extent::{Content, Extent, Piece, SECTOR};
+use twinsite_protocol::types::ids::{Lsn, NodeId, VolumeId};
+use twinsite_protocol::types::store::Change;
 use twinsite_storage::{Checkpoint, FileId, Geometry, ReadDisk, Recovered, SimDisk, recover};
 
 type Sector = [u8; SECTOR as usize];

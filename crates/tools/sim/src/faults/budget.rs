@@ -18,8 +18,8 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::ids::{GroupId, NodeId, Peer, Site, WitnessId};
-use twinsite_protocol::status::{ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site, WitnessId};
+use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::harm::Snapshot;
 use super::watermarks::Watermarks;

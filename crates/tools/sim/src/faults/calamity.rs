@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::ids::{GroupId, NodeId, Peer, Site};
-use twinsite_protocol::status::ReplicaState;
+use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site};
+use twinsite_protocol::types::status::ReplicaState;
 use twinsite_storage::{FileKind, SimDisk};
 
 use super::budget::{Harm, rollback_shows};

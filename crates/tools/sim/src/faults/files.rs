@@ -2,7 +2,7 @@
 //!
 //! The disk's fault model is written down with [`SimDisk`].
 
-use twinsite_protocol::ids::{NodeId, Peer};
+use twinsite_protocol::types::ids::{NodeId, Peer};
 use twinsite_storage::{FileFault, FileId, FileKind, SimDisk};
 
 use super::budget::Harm;

@@ -1,6 +1,6 @@
 //! Faults that destroy information: old, empty and rotten disks.
 
-use twinsite_protocol::ids::{NodeId, Peer, WitnessId};
+use twinsite_protocol::types::ids::{NodeId, Peer, WitnessId};
 use twinsite_storage::{FileKind, SimDisk};
 
 use super::budget::Harm;

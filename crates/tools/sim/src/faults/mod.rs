@@ -12,8 +12,8 @@ mod watermarks;
 
 use std::time::Duration;
 
-use twinsite_protocol::ids::{NodeId, Peer, Site};
 use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::types::ids::{NodeId, Peer, Site};
 
 use self::budget::Budget;
 use self::harm::Snapshots;

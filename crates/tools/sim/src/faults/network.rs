@@ -1,7 +1,7 @@
 //! Faults of the network.
 
 use twinsite_protocol::gateway::GatewayInput;
-use twinsite_protocol::ids::{Peer, Site};
+use twinsite_protocol::types::ids::{Peer, Site};
 
 use super::{Blow, Nemesis, Step};
 use crate::agenda::{Time, ms};

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use twinsite_protocol::ids::{GroupId, Peer, Site, WitnessId};
+use twinsite_protocol::types::ids::{GroupId, Peer, Site, WitnessId};
 use twinsite_protocol::witness::{Promotion, PromotionRefused, WitnessInput};
 
 use crate::evidence::Evidence;

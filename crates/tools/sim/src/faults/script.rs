@@ -1,9 +1,9 @@
 //! Carries out the actions of a [`Script`](crate::script::Script).
 
-use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::{GroupId, NodeId, Peer, Site, WitnessId};
-use twinsite_protocol::layout::{Placement, ResyncLimit};
 use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site, WitnessId};
+use twinsite_protocol::types::layout::{Placement, ResyncLimit};
 
 use super::harm::swap_disk;
 use super::{Nemesis, Step, network};

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::ids::{Peer, Site, WitnessId};
-use twinsite_protocol::layout::Placement;
+use twinsite_protocol::types::ids::{Peer, Site, WitnessId};
+use twinsite_protocol::types::layout::Placement;
 
 use super::budget::{
     Harm, REPORTING_TIME, could_inform_standbys, may_destroy_site, rollback_shows,

@@ -6,8 +6,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use twinsite_protocol::config::ConfigId;
-use twinsite_protocol::ids::{GroupId, Peer, WitnessId};
+use twinsite_protocol::types::config::ConfigId;
+use twinsite_protocol::types::ids::{GroupId, Peer, WitnessId};
 
 use crate::agenda::{Time, ms};
 use crate::evidence::{Evidence, Request};

@@ -8,12 +8,12 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use twinsite_protocol::extent::{BLOCK, Content, Extent, Piece};
 use twinsite_protocol::gateway::{Command, GatewayInput, Tag, VolumeAddress};
-use twinsite_protocol::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId};
-use twinsite_protocol::layout::{Layout, Placement, VolumeSpec};
 use twinsite_protocol::node::NodeInput;
-use twinsite_protocol::status::{ReplicaStatus, ResyncStatus};
+use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId};
+use twinsite_protocol::types::layout::{Layout, Placement, VolumeSpec};
+use twinsite_protocol::types::status::{ReplicaStatus, ResyncStatus};
 
 use crate::agenda::ms;
 use crate::evidence::sector;

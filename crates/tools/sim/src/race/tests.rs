@@ -1,10 +1,10 @@
 //! The volumes are so small that the hosts keep nearly all of each dirty, so what is left of one
 //! that is not being copied is its size.
 
-use twinsite_protocol::extent::Extent;
-use twinsite_protocol::ids::{GroupId, NodeId};
 use twinsite_protocol::node::NodeInput;
-use twinsite_protocol::status::ResyncState;
+use twinsite_protocol::types::extent::Extent;
+use twinsite_protocol::types::ids::{GroupId, NodeId};
+use twinsite_protocol::types::status::ResyncState;
 
 use super::{MIB, Race, Shard};
 use crate::agenda::ms;

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::ids::{NodeId, Peer};
+use twinsite_protocol::types::ids::{NodeId, Peer};
 
 use super::{Action, Disk, Outage, WITNESS, Writer};
 use crate::agenda::ms;

@@ -10,8 +10,8 @@ pub(crate) mod safety;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use twinsite_protocol::ids::{NodeId, Peer, ShardIndex, Site, WitnessId};
-use twinsite_protocol::layout::{Layout, Resume, WhenStale};
+use twinsite_protocol::types::ids::{NodeId, Peer, ShardIndex, Site, WitnessId};
+use twinsite_protocol::types::layout::{Layout, Resume, WhenStale};
 
 use crate::agenda::{Time, ms};
 use crate::rng::Rng;

@@ -1,6 +1,6 @@
 //! Faults that may stop a group, but must never make it give a wrong answer.
 
-use twinsite_protocol::ids::{NodeId, Peer, Site, WitnessId};
+use twinsite_protocol::types::ids::{NodeId, Peer, Site, WitnessId};
 
 use super::{Action, Disk, Outage, WITNESS, Writer};
 use crate::agenda::ms;

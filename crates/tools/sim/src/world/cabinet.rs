@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use twinsite_protocol::ids::{GroupId, Peer, WitnessId};
-use twinsite_protocol::time::Instant;
+use twinsite_protocol::types::ids::{GroupId, Peer, WitnessId};
+use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::witness::{GroupRecord, SaveId, Witness, WitnessInput, WitnessOutput};
 
 use super::{DiskHealth, Happening, Input, Notice, World};

@@ -1,6 +1,6 @@
 //! A process's monotonic clock.
 
-use twinsite_protocol::time::Instant;
+use twinsite_protocol::types::time::Instant;
 
 use crate::agenda::Time;
 use crate::rng::Rng;

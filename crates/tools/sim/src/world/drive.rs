@@ -1,11 +1,11 @@
 //! A node's disk, with the real journal, store and recovery on it.
 
-use twinsite_protocol::extent::{Extent, Piece};
-use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer, VolumeId};
-use twinsite_protocol::log::Index;
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
-use twinsite_protocol::store::{Change, StoreOp};
-use twinsite_protocol::time::{DISK_TIMEOUT, Instant};
+use twinsite_protocol::types::extent::{Extent, Piece};
+use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer, VolumeId};
+use twinsite_protocol::types::log::Index;
+use twinsite_protocol::types::store::{Change, StoreOp};
+use twinsite_protocol::types::time::{DISK_TIMEOUT, Instant};
 use twinsite_storage::{
     DiskError, FileFault, FileId, FileKind, Geometry, OpenError, Recovered, SimDisk, recover,
 };
@@ -124,10 +124,11 @@ impl World {
                 engine.perform(op);
             }
             NodeOutput::GroupDeleted(_) | NodeOutput::Refused(..) => return,
-            NodeOutput::GiveUp(id, given_up) => {
-                trace!(self, "disk", "{} keeps {given_up:?}", Name::from(node));
-                self.notices.push_back(Notice::Did(Peer::Node(node), Mark::new("disk", "GivenUp")));
-                engine.replies.push(NodeInput::GivenUpSaved(id));
+            NodeOutput::GiveUp(id, diverged) => {
+                trace!(self, "disk", "{} keeps {diverged:?}", Name::from(node));
+                self.notices
+                    .push_back(Notice::Did(Peer::Node(node), Mark::new("disk", "Diverged")));
+                engine.replies.push(NodeInput::DivergedSaved(id));
             }
         }
         self.rouse(node);

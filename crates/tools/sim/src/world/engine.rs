@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use twinsite_protocol::node::NodeInput;
-use twinsite_protocol::store::{Asker, QueryId, StoreOp};
+use twinsite_protocol::types::store::{Asker, QueryId, StoreOp};
 use twinsite_storage::{Batch, Checkpoint, DiskError, Journal, Reading, SimDisk, Store};
 
 use crate::agenda::Time;

@@ -1,6 +1,6 @@
 //! What a node's journal has been given and has made durable, by which each recovery is judged.
 
-use twinsite_protocol::ids::Lsn;
+use twinsite_protocol::types::ids::Lsn;
 use twinsite_storage::{FileFault, FileId, FileKind};
 
 use crate::agenda::Time;

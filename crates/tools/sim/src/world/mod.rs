@@ -16,12 +16,12 @@ mod wire;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use twinsite_protocol::config::Config;
 use twinsite_protocol::gateway::{Failure, Outcome, Tag};
-use twinsite_protocol::ids::{GroupId, Lsn, NodeId, Peer, WitnessId};
-use twinsite_protocol::message::Lane;
-use twinsite_protocol::status::{Arbitration, GroupStatus, ReplicaStatus};
-use twinsite_protocol::time::WallTime;
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer, WitnessId};
+use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
+use twinsite_protocol::types::time::WallTime;
+use twinsite_protocol::wire::message::Lane;
 use twinsite_protocol::witness::PromotionRefused;
 
 pub(crate) use self::cabinet::GroupRecords;

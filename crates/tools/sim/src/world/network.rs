@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use twinsite_protocol::Event;
-use twinsite_protocol::ids::Peer;
-use twinsite_protocol::message::{Lane, Message};
+use twinsite_protocol::types::ids::Peer;
+use twinsite_protocol::wire::message::{Lane, Message};
 
 use super::wire::{Medium, Wire};
 use super::{Happening, World};

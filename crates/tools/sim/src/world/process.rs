@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use twinsite_protocol::gateway::{Gateway, GatewayOutput};
-use twinsite_protocol::ids::{NodeId, Peer};
-use twinsite_protocol::message::{GroupMessage, Lane, Message};
-use twinsite_protocol::status::ReplicaStatus;
-use twinsite_protocol::time::{TICK, WallTime};
+use twinsite_protocol::types::ids::{NodeId, Peer};
+use twinsite_protocol::types::status::ReplicaStatus;
+use twinsite_protocol::types::time::{TICK, WallTime};
+use twinsite_protocol::wire::message::{GroupMessage, Lane, Message};
 use twinsite_protocol::witness::WitnessInput;
 use twinsite_protocol::{Effect, Event};
 

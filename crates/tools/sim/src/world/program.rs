@@ -2,7 +2,7 @@
 
 use twinsite_protocol::gateway::{Gateway, GatewayInput, GatewayOutput};
 use twinsite_protocol::node::{Node, NodeInput, NodeOutput};
-use twinsite_protocol::time::Instant;
+use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 

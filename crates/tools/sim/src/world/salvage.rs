@@ -1,12 +1,12 @@
 //! Reading a copy of a node's disk, with no node running on it.
 
-use twinsite_protocol::extent::{Extent, Piece};
-use twinsite_protocol::fence::FencePolicy;
-use twinsite_protocol::ids::{GroupId, NodeId, VolumeId};
-use twinsite_protocol::log::Index;
 use twinsite_protocol::node::{Node, NodeOptions};
-use twinsite_protocol::store::{Answer, Query};
-use twinsite_protocol::time::Instant;
+use twinsite_protocol::types::extent::{Extent, Piece};
+use twinsite_protocol::types::fence::FencePolicy;
+use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
+use twinsite_protocol::types::log::Index;
+use twinsite_protocol::types::store::{Answer, Query};
+use twinsite_protocol::types::time::Instant;
 use twinsite_storage::{DiskError, Geometry, Recovered, SimDisk, Store};
 
 use super::drive::recover_or_format;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::message::{Lane, Message};
+use twinsite_protocol::wire::message::{Lane, Message};
 
 use super::Route;
 use crate::agenda::Time;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use twinsite_protocol::ids::Site;
+use twinsite_protocol::types::ids::Site;
 use ureq::http::Method;
 
 use super::{CHANGE_TIMEOUT, READ_TIMEOUT};
@@ -102,20 +102,20 @@ impl Client {
         self.post("resync", &request, Some(CHANGE_TIMEOUT))
     }
 
-    pub fn given_up(&self, group: &Name) -> Result<GivenUp, Error> {
-        self.get(&format!("groups/{group}/given-up"))
+    pub fn diverged(&self, group: &Name) -> Result<Diverged, Error> {
+        self.get(&format!("groups/{group}/diverged"))
     }
 
     /// The one reply that is not JSON, because it is mostly data.
-    pub fn read_given_up(&self, request: ReadGivenUp) -> Result<Excerpt, Error> {
+    pub fn read_diverged(&self, request: ReadDiverged) -> Result<Excerpt, Error> {
         let body = serde_json::to_vec(&request).expect("requests are plain data");
-        let reply = self.exchange(Method::POST, "given-up/read", body, Some(CHANGE_TIMEOUT))?;
+        let reply = self.exchange(Method::POST, "diverged/read", body, Some(CHANGE_TIMEOUT))?;
         postcard::from_bytes(&reply).map_err(|reason| self.garbled(reason))
     }
 
     /// Returns what there was.
-    pub fn discard_given_up(&self, group: &Name) -> Result<GivenUp, Error> {
-        self.delete(&format!("groups/{group}/given-up"))
+    pub fn discard_diverged(&self, group: &Name) -> Result<Diverged, Error> {
+        self.delete(&format!("groups/{group}/diverged"))
     }
 
     pub fn volumes(&self, group: Option<&Name>) -> Result<Vec<VolumeView>, Error> {

@@ -1,8 +1,8 @@
 //! Turns any bytes into edits of a real checkpoint, and gives the result a good checksum.
 
-use twinsite_protocol::extent::{BLOCK, Content, Extent, Piece};
-use twinsite_protocol::ids::{GroupId, NodeId, VolumeId};
-use twinsite_protocol::store::{Change, Query};
+use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece};
+use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
+use twinsite_protocol::types::store::{Change, Query};
 use twinsite_storage::{
     Checkpoint, Disk, FileId, Geometry, OpenError, ReadDisk, Recovered, SimDisk,
 };

@@ -1,7 +1,7 @@
 //! Turns any bytes into batches that pass their checksums.
 
-use twinsite_protocol::ids::{Lsn, NodeId};
-use twinsite_protocol::store::Change;
+use twinsite_protocol::types::ids::{Lsn, NodeId};
+use twinsite_protocol::types::store::Change;
 use twinsite_storage::{
     Disk, FileId, Fold, Geometry, OpenError, ReadDisk, Recovered, SimDisk, recover_as,
 };

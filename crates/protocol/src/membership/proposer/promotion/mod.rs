@@ -4,11 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use super::candidates::{Candidate, shards_without};
 use super::{Proposer, StepContext};
-use crate::config::{ConfigInner, Timeline};
-use crate::ids::{NodeId, ShardIndex, Site};
-use crate::layout::Placement;
 use crate::membership::Fitness;
-use crate::status::{OlderImage, Rule};
+use crate::types::config::{ConfigInner, Timeline};
+use crate::types::ids::{NodeId, ShardIndex, Site};
+use crate::types::layout::Placement;
+use crate::types::status::{OlderImage, Rule};
 
 /// The operator's word that a group is to go on at `site`, and that the survivor is off.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

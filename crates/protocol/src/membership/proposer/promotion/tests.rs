@@ -1,11 +1,11 @@
 use super::*;
-use crate::config::{Config, ConfigId, ConfigInner, LogPoint, RemovedReplica, Term};
-use crate::ids::{Incarnation, ShardIndex, WitnessId};
-use crate::log::Index;
 use crate::membership::{Acceptor, AcceptorStep, HealthCheck, Image, Report, Timeout};
-use crate::status::ImageAge;
-use crate::tables::SmallVec;
-use crate::time::WallTime;
+use crate::types::config::{Config, ConfigId, ConfigInner, LogPoint, RemovedReplica, Term};
+use crate::types::ids::{Incarnation, ShardIndex, WitnessId};
+use crate::types::log::Index;
+use crate::types::status::ImageAge;
+use crate::types::time::WallTime;
+use crate::util::tables::SmallVec;
 
 fn placement(node: u32) -> Placement {
     let site = if node == 0 { Site::B } else { Site::A };

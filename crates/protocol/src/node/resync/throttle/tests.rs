@@ -7,8 +7,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use super::*;
-use crate::rng::Rng;
-use crate::time::TICK;
+use crate::types::time::TICK;
+use crate::util::rng::Rng;
 
 const BASE: Duration = Duration::from_micros(1500);
 const NOISE: Duration = Duration::from_micros(100);
@@ -64,7 +64,7 @@ struct Outcome {
 /// The nodes' clocks differ by up to half a millisecond, and the first lull is most of a second away.
 fn throttle(node: usize, live: f64) -> Throttle {
     let mut throttle = Throttle { unopposed: live == 0.0, ..Throttle::default() };
-    throttle.lulls.follow(Instant(0), Some(Instant(200_000 + node as u64 * 197 % 500)));
+    throttle.probe_rtt.follow(Instant(0), Some(Instant(200_000 + node as u64 * 197 % 500)));
     throttle
 }
 

@@ -14,14 +14,14 @@ use tokio::sync::watch;
 use twinsite_api::sync::{Directory, Listing};
 use twinsite_nbd::{self as nbd, Backend, ConnectionId, Export, Need, Reply};
 use twinsite_net::{Host, Network, clock};
-use twinsite_protocol::fence::{Ending, Fenced};
 use twinsite_protocol::gateway::{
     Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
 };
-use twinsite_protocol::ids::{GroupId, VolumeId};
-use twinsite_protocol::layout::Placement;
-use twinsite_protocol::message::Message;
-use twinsite_protocol::time::Instant;
+use twinsite_protocol::types::fence::{Ending, Fenced};
+use twinsite_protocol::types::ids::{GroupId, VolumeId};
+use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::time::Instant;
+use twinsite_protocol::wire::message::Message;
 use twinsite_vigil::Vigil;
 
 use self::queue::InputQueue;
@@ -270,7 +270,7 @@ impl Host<Gateway> for &Desk {
         if self.arrived.take().is_some() {
             self.vigil.borrow_mut().worked();
         }
-        let waking = gateway.is_waking(now);
+        let waking = gateway.is_resuming(now);
         self.turnstile.set_waking(waking);
         self.waking.send_if_modified(|was| std::mem::replace(was, waking) != waking);
         self.monitor.borrow_mut().begin_turn(now, gateway, network);

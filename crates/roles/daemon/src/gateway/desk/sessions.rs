@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use tokio::sync::{MutexGuard, oneshot};
 use tokio::task::spawn_local;
-use twinsite_protocol::fence::{AccessEpoch, Ending, SessionChange, SessionNumber};
 use twinsite_protocol::gateway::{Command, Failure};
+use twinsite_protocol::types::fence::{AccessEpoch, Ending, SessionChange, SessionNumber};
 
 use super::visit::OpenVolume;
 

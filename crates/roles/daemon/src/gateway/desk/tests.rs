@@ -9,9 +9,9 @@ use tokio::sync::watch;
 use tokio::task::{LocalSet, spawn_local};
 use twinsite_api::sync::Directory;
 use twinsite_net::clock;
-use twinsite_protocol::extent::{Content, Piece};
 use twinsite_protocol::gateway::Outcome;
-use twinsite_protocol::ids::{GatewayId, Site};
+use twinsite_protocol::types::extent::{Content, Piece};
+use twinsite_protocol::types::ids::{GatewayId, Site};
 
 use super::*;
 use crate::gateway::directory::tests::directory_of;

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use tokio::sync::Mutex;
 use twinsite_api::sync::Listing;
-use twinsite_protocol::fence::{
+use twinsite_protocol::gateway::{Failure, VolumeAddress};
+use twinsite_protocol::types::fence::{
     Access, AccessEpoch, AttachmentEpoch, Connection, Ending, FencingToken, SessionNumber,
 };
-use twinsite_protocol::gateway::{Failure, VolumeAddress};
 
 use super::queue::InputQueue;
 use super::sessions::Session;

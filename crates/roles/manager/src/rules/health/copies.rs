@@ -1,9 +1,9 @@
 //! How each copy of a group is doing, and whom it waits for.
 
 use twinsite_api::admin::{Condition, CopyView, Scrub, ScrubProgress};
-use twinsite_protocol::ids::{NodeId, ShardIndex};
-use twinsite_protocol::layout::Placement;
-use twinsite_protocol::status::{ReplicaState, Wait};
+use twinsite_protocol::types::ids::{NodeId, ShardIndex};
+use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::status::{ReplicaState, Wait};
 
 use super::Evidence;
 

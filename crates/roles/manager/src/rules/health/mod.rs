@@ -12,14 +12,14 @@ mod tests;
 use std::collections::BTreeSet;
 
 use twinsite_api::admin::{AtRisk, GroupState, GroupView, PromotionPlan};
-use twinsite_api::sync::GivenUpStatus;
+use twinsite_api::sync::DivergedStatus;
 use twinsite_api::{Name, words};
-use twinsite_protocol::config::Config;
-use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
-use twinsite_protocol::layout::Placement;
-use twinsite_protocol::status::{Exposure, GroupStatus, ReplicaState, ReplicaStatus, Wait};
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
+use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::status::{Exposure, GroupStatus, ReplicaState, ReplicaStatus, Wait};
 
-use super::{fences, given_up, warnings};
+use super::{diverged, fences, warnings};
 use crate::catalog::{Finding, Group, Memory};
 use crate::clock;
 use crate::state::{Fleet, Meter, Moment, State};
@@ -34,7 +34,7 @@ pub(crate) struct Evidence<'a> {
     /// From a fresh report of the witness in charge.
     group_record: Option<&'a GroupStatus>,
     /// As last reported, because it stays on a node's disk when the node is down.
-    given_up: Vec<(NodeId, &'a GivenUpStatus)>,
+    diverged: Vec<(NodeId, &'a DivergedStatus)>,
     meter: Option<&'a Meter>,
     /// Where it served until a moment ago, while it had a copy to admit.
     just_served: &'a [Site],
@@ -87,7 +87,7 @@ impl<'a> Evidence<'a> {
             memory: state.memories.get(&group.id),
             copies: copies.map(|copy| copy.status).collect(),
             group_record: witness.and_then(|(_, group_record)| group_record),
-            given_up: state.reports.given_up(group).collect(),
+            diverged: state.reports.diverged(group).collect(),
             meter: state.meters.get(&group.id),
             just_served: state.interludes.just_served(group.id, state.now),
             now: state.now,
@@ -132,7 +132,7 @@ impl<'a> Evidence<'a> {
             held_sites,
             fenced_volumes: fences::barring(group, &self.copies),
             warnings: self.warnings(),
-            given_up_bytes: self.given_up_bytes(),
+            diverged_bytes: self.diverged_bytes(),
             priority: group.priority,
             resync_paused: group.resync_paused,
             scrub: self.scrub_progress(),
@@ -314,8 +314,8 @@ impl<'a> Evidence<'a> {
             && self.copy(placement.node).is_some_and(|copy| copy.state == ReplicaState::Serving)
     }
 
-    pub(crate) fn given_up_bytes(&self) -> u64 {
-        given_up::bytes(self.given_up.iter().flat_map(|(_, status)| &status.parcels))
+    pub(crate) fn diverged_bytes(&self) -> u64 {
+        diverged::bytes(self.diverged.iter().flat_map(|(_, status)| &status.parcels))
     }
 
     fn warnings(&self) -> Vec<String> {
@@ -325,7 +325,7 @@ impl<'a> Evidence<'a> {
                 move |it| warnings::describe(&self.group.name, &name(copy.placement.node), it);
             Finding::of(copy).map(describe)
         });
-        let troubles = self.given_up.iter().filter_map(|(node, status)| {
+        let troubles = self.diverged.iter().filter_map(|(node, status)| {
             Some(warnings::cannot_save(&name(*node), status.trouble.as_ref()?))
         });
         findings.chain(troubles).collect()

@@ -1,8 +1,8 @@
 //! What a promotion would do to a group that does not serve.
 
 use twinsite_api::admin::{Image, ImageKind, PromotionPlan, ShardPlan};
-use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
-use twinsite_protocol::status::{ImageAge, PromotedImage, ReplicaState, Wait};
+use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
+use twinsite_protocol::types::status::{ImageAge, PromotedImage, ReplicaState, Wait};
 
 use super::Evidence;
 use crate::clock;

@@ -1,8 +1,8 @@
 //! How a group's resync is going.
 
 use twinsite_api::admin::{Resync, ResyncPhase, Shortage};
-use twinsite_protocol::ids::NodeId;
-use twinsite_protocol::status::{ResyncState, ResyncStatus};
+use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::types::status::{ResyncState, ResyncStatus};
 
 use super::Evidence;
 use crate::state::{is_moving, reading};

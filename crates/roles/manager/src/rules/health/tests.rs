@@ -1,7 +1,7 @@
 use twinsite_api::admin::{GroupOptions, GroupState::*, ResumeMode, ResyncPhase, Shortage};
-use twinsite_protocol::ids::ShardIndex;
-use twinsite_protocol::status::ResyncState::{Away, Copying, NoRoom, Paused, Queued};
-use twinsite_protocol::status::{Exposure, ReplicaState::*, ResyncState, ResyncStatus};
+use twinsite_protocol::types::ids::ShardIndex;
+use twinsite_protocol::types::status::ResyncState::{Away, Copying, NoRoom, Paused, Queued};
+use twinsite_protocol::types::status::{Exposure, ReplicaState::*, ResyncState, ResyncStatus};
 use twinsite_settings::NodeEntry;
 
 use super::*;
@@ -117,7 +117,7 @@ impl Scene {
             memory: Some(&self.memory),
             copies: self.copies.iter().collect(),
             group_record: self.group_record.as_ref(),
-            given_up: Vec::new(),
+            diverged: Vec::new(),
             meter: None,
             just_served: self.just_served,
             now: Moment::ZERO,

@@ -12,8 +12,8 @@ mod tests;
 
 use std::collections::HashMap;
 
-use twinsite_protocol::ids::{NodeId, ShardIndex, Site};
-use twinsite_protocol::layout::Placement;
+use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
+use twinsite_protocol::types::layout::Placement;
 
 use self::moves::Motive;
 use self::rank::Rank;

@@ -1,7 +1,7 @@
 //! Chooses the placements that move, and where to.
 
-use twinsite_protocol::ids::NodeId;
-use twinsite_protocol::layout::Placement;
+use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::types::layout::Placement;
 
 use super::rank::Closeness;
 use super::{Placer, Vacancy, shape};

@@ -1,6 +1,6 @@
 //! How many shards a group needs, and which of them takes a volume.
 
-use twinsite_protocol::ids::ShardIndex;
+use twinsite_protocol::types::ids::ShardIndex;
 
 use crate::catalog::Group;
 

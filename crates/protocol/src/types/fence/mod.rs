@@ -1,0 +1,184 @@
+//! Decides whose writes a volume still accepts (P10).
+//!
+//! Every write carries a [`FencingToken`], and each member checks it when it applies the write.
+//! The state that it is checked against is part of the shard's log and is changed only by log
+//! entries, so all members reach the same verdict, and no clock is involved. A token that has been
+//! refused once is refused for good.
+//!
+//! - `policy` is the part that the manager also keeps: revoked attachments and the access mode.
+//! - `sessions` is the table of connections to an exclusive volume.
+//! - `wanted` is what a copy has been told to put into its log.
+//! - This module holds the rule for takeovers, which joins the two.
+
+mod policy;
+mod sessions;
+#[cfg(test)]
+mod tests;
+mod wanted;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::policy::{Access, AccessEpoch, AttachmentEpoch, FencePolicy, Revocations, Takeover};
+pub use self::sessions::{Client, Ending, SessionChange, SessionId, SessionNumber};
+use self::sessions::{Rank, SessionTable};
+pub(crate) use self::wanted::WantedFences;
+use crate::gateway::Failure;
+use crate::mutants::{self, Mutant};
+use crate::types::ids::GatewayId;
+use crate::types::log::{Origin, View};
+
+/// Says on what authority a write is made. It is fixed when the host connects.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FencingToken {
+    /// None if the gateway serves volumes that are not attached.
+    pub attachment: Option<AttachmentEpoch>,
+    pub connection: Connection,
+}
+
+/// How the log knows the connection that a write came by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Connection {
+    /// It was made in this epoch, in which the volume was shared, so it needed no session.
+    Sessionless(AccessEpoch),
+    /// Its session was opened in the log before its handshake completed.
+    Session(SessionNumber),
+}
+
+impl Default for Connection {
+    fn default() -> Connection {
+        Connection::Sessionless(AccessEpoch::default())
+    }
+}
+
+/// Why a connection may not write any more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Fenced {
+    #[error("the volume has been detached from this host")]
+    Detached,
+    #[error("another connection has taken over as the volume's exclusive writer")]
+    Replaced,
+    #[error("this host lost a connection that was fenced, and may be reconnecting by itself")]
+    Reconnected,
+}
+
+/// What a node tells the manager about one volume's fences.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FenceStatus {
+    pub policy: FencePolicy,
+    /// The clients that have a fenced session which they have not closed.
+    pub fenced: Vec<Client>,
+    /// Whether one of them is known to have lost it, so that its new connections are fenced too.
+    pub bars_a_client: bool,
+}
+
+/// The fence state of one volume. A shared volume that was never detached has none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Fences {
+    policy: FencePolicy,
+    sessions: SessionTable,
+    /// Added to a view's number in the numbers of takeovers. A promoted log raises it if it takes
+    /// over a takeover from a history that had gone through more views than it has.
+    view_offset: u32,
+}
+
+impl Fences {
+    pub(crate) fn policy(&self) -> &FencePolicy {
+        &self.policy
+    }
+
+    pub(crate) fn status(&self) -> FenceStatus {
+        FenceStatus {
+            policy: self.policy.clone(),
+            fenced: self.sessions.fenced_clients(),
+            bars_a_client: self.sessions.bars_a_client(),
+        }
+    }
+
+    /// Takes in whatever `wanted` has that is new. It undoes nothing, however old `wanted` is.
+    pub(crate) fn follow(&mut self, view: View, wanted: &FencePolicy) {
+        if wanted.unfence_requests > self.policy.unfence_requests {
+            self.sessions.forget_fenced_and_lost();
+        }
+        if wanted.access > self.policy.access {
+            self.sessions.make_equally_old();
+        }
+        // Only a log that has been promoted can lack a takeover that the manager has heard of.
+        if let Some(takeover) = wanted.takeover_after(&self.policy)
+            && !mutants::active(Mutant::ForgetLostTakeover)
+        {
+            self.sessions.fence_all_but(&takeover.spared);
+            self.view_offset = self.view_offset.max(takeover.view().saturating_sub(view.number));
+        }
+        self.policy.merge(wanted);
+        if mutants::active(Mutant::ReviveAttachment) {
+            self.policy.revoked = wanted.revoked.clone();
+        }
+    }
+
+    /// The verdict on a write.
+    pub(crate) fn check(&self, origin: Origin, token: FencingToken) -> Result<(), Fenced> {
+        if token.attachment.is_some_and(|epoch| self.policy.revoked.contains(epoch))
+            && !mutants::active(Mutant::IgnoreRevocation)
+        {
+            return Err(Fenced::Detached);
+        }
+        match token.connection {
+            Connection::Session(number) => self.sessions.check(SessionId::of(origin, number)),
+            Connection::Sessionless(_) if mutants::active(Mutant::SessionlessBypass) => Ok(()),
+            Connection::Sessionless(epoch) => self.check_sessionless(origin.gateway, epoch),
+        }
+    }
+
+    fn check_sessionless(&self, gateway: GatewayId, epoch: AccessEpoch) -> Result<(), Fenced> {
+        if epoch < self.policy.sessionless_floor(gateway) { Err(Fenced::Replaced) } else { Ok(()) }
+    }
+
+    /// Makes the gateway of an accepted write the volume's writer, and fences the connections
+    /// through other gateways that are no newer. Those include every earlier writer.
+    pub(crate) fn note_write(&mut self, view: View, origin: Origin, token: FencingToken) {
+        let (gateway, access) = (origin.gateway, self.policy.access);
+        let rank = match token.connection {
+            _ if access.access() == Access::Shared => return,
+            // Its gateway has heard before the log that the volume is shared again.
+            Connection::Sessionless(epoch) if epoch > access => return,
+            Connection::Sessionless(_) => Rank::OLDEST,
+            Connection::Session(number) => self.sessions.rank(SessionId::of(origin, number)),
+        };
+        if self.policy.writer() == Some(gateway)
+            && (!self.sessions.has_any_replaced_by(gateway, rank)
+                || mutants::active(Mutant::SpareOlderSessions))
+        {
+            return;
+        }
+        let view = view.number.saturating_add(self.view_offset);
+        let takeover = Takeover {
+            number: Takeover::next_number(self.policy.takeover.as_ref(), view),
+            gateway,
+            access,
+            sessionless_floor: self.policy.sessionless_floor(gateway),
+            spared: self.sessions.not_replaced_by(gateway, rank),
+        };
+        self.sessions.fence_all_but(&takeover.spared);
+        self.policy.takeover = Some(takeover);
+    }
+
+    /// Applies a change to the table of sessions.
+    pub(crate) fn change_session(&mut self, id: SessionId, change: &SessionChange) {
+        match change {
+            SessionChange::Open { host } => self.sessions.open(id, host),
+            SessionChange::Register { host, since } => {
+                self.sessions.register(id, host, self.check_sessionless(id.gateway, *since).err());
+            }
+            SessionChange::Close(ending) => self.sessions.close(id, *ending),
+        }
+    }
+
+    /// The verdict on a change that has been applied, now or when it was first sent.
+    pub(crate) fn outcome_of(&self, id: SessionId, change: &SessionChange) -> Result<(), Failure> {
+        match change {
+            SessionChange::Close(_) => Ok(()),
+            _ if !self.sessions.contains(id) => Err(Failure::TooManySessions),
+            _ => self.sessions.check(id).map_err(Failure::Fenced),
+        }
+    }
+}

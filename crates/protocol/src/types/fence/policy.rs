@@ -1,0 +1,159 @@
+//! The part of a volume's fence state that both its log and the manager's catalog keep.
+//!
+//! Every field only moves forwards, and two policies are joined by [`FencePolicy::merge`]. The
+//! sequencer merges the layout's policy into the log, and the manager merges what nodes report into
+//! the catalog. So an old catalog takes nothing back, and a promoted log regains what it missed.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::SessionId;
+use crate::types::ids::{GatewayId, newtype};
+
+newtype! {
+    /// Names one attachment of a volume to a host. A later attachment has a greater epoch.
+    AttachmentEpoch(u64)
+}
+newtype! {
+    /// Counts the changes of a volume's [`Access`], which is shared in even epochs.
+    AccessEpoch(u64)
+}
+
+/// Whether a volume takes writes through several gateways at once, or through one at a time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[serde(rename_all = "lowercase")]
+pub enum Access {
+    #[default]
+    Shared,
+    Exclusive,
+}
+
+impl std::fmt::Display for Access {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Access::Shared => "shared",
+            Access::Exclusive => "exclusive",
+        })
+    }
+}
+
+impl AccessEpoch {
+    pub fn access(self) -> Access {
+        if self.0.is_multiple_of(2) { Access::Shared } else { Access::Exclusive }
+    }
+
+    /// The first epoch, from this one on, that has `access`.
+    pub fn with(self, access: Access) -> AccessEpoch {
+        AccessEpoch(self.0.saturating_add(u64::from(self.access() != access)))
+    }
+}
+
+/// A set of revoked attachments. It is stored as a bound and the exceptions below it, so its size
+/// follows the number of live attachments, and it covers those that an old catalog has forgotten.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocations {
+    below: AttachmentEpoch,
+    except: BTreeSet<AttachmentEpoch>,
+}
+
+impl Revocations {
+    /// Revokes every epoch below `bound` but the `live` ones.
+    pub fn below(bound: AttachmentEpoch, live: impl Iterator<Item = AttachmentEpoch>) -> Self {
+        Revocations { below: bound, except: live.filter(|epoch| *epoch < bound).collect() }
+    }
+
+    /// No epoch from this one on has been revoked.
+    pub fn bound(&self) -> AttachmentEpoch {
+        self.below
+    }
+
+    pub fn contains(&self, epoch: AttachmentEpoch) -> bool {
+        epoch < self.below && !self.except.contains(&epoch)
+    }
+
+    pub fn merge(&mut self, other: &Revocations) {
+        let candidates = self.except.union(&other.except).copied();
+        let live = candidates.filter(|epoch| !self.contains(*epoch) && !other.contains(*epoch));
+        *self = Revocations::below(self.below.max(other.below), live);
+    }
+}
+
+/// The latest write that fenced others. It says enough to repeat that in a log that missed it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Takeover {
+    /// Orders the volume's takeovers. The upper half is the view of the write, and the lower half
+    /// counts within that view. So a survivor's takeover comes after those in the uncommitted tail of a
+    /// copy that it left behind, which that copy commits if it is promoted.
+    pub number: u64,
+    pub gateway: GatewayId,
+    /// When it happened. Other gateways' sessionless connections from earlier epochs are fenced.
+    pub access: AccessEpoch,
+    /// The sessionless connections of `gateway` itself from before this epoch are fenced.
+    pub sessionless_floor: AccessEpoch,
+    /// The sessions that it left able to write, each with the name in its client's certificate.
+    pub spared: Vec<(SessionId, Option<String>)>,
+}
+
+impl Takeover {
+    /// The number of the takeover that follows `last`, by a write in `view`.
+    pub(super) fn next_number(last: Option<&Takeover>, view: u32) -> u64 {
+        last.map_or(0, |last| last.number).max(u64::from(view) << u32::BITS).saturating_add(1)
+    }
+
+    pub(super) fn view(&self) -> u32 {
+        (self.number >> u32::BITS) as u32
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FencePolicy {
+    pub revoked: Revocations,
+    pub access: AccessEpoch,
+    /// Raised by the operator, to let the clients that lost a fenced session connect afresh.
+    pub unfence_requests: u64,
+    pub takeover: Option<Takeover>,
+}
+
+impl FencePolicy {
+    pub fn is_default(&self) -> bool {
+        *self == FencePolicy::default()
+    }
+
+    pub fn merge(&mut self, other: &FencePolicy) {
+        self.revoked.merge(&other.revoked);
+        self.access = self.access.max(other.access);
+        self.unfence_requests = self.unfence_requests.max(other.unfence_requests);
+        if let Some(takeover) = other.takeover_after(self) {
+            self.takeover = Some(takeover.clone());
+        }
+    }
+
+    /// Whether merging `other` into this would change nothing.
+    pub fn includes(&self, other: &FencePolicy) -> bool {
+        let mut merged = self.clone();
+        merged.merge(other);
+        merged == *self
+    }
+
+    /// The gateway that has written last, if any has since the volume became exclusive.
+    pub fn writer(&self) -> Option<GatewayId> {
+        self.takeover.as_ref().filter(|last| last.access == self.access).map(|last| last.gateway)
+    }
+
+    /// Our takeover, if `other` has not got that far.
+    pub(super) fn takeover_after(&self, other: &FencePolicy) -> Option<&Takeover> {
+        let theirs = other.takeover.as_ref().map(|last| last.number);
+        self.takeover.as_ref().filter(|ours| Some(ours.number) > theirs)
+    }
+
+    /// The gateway's sessionless connections from before this epoch are fenced.
+    pub(super) fn sessionless_floor(&self, gateway: GatewayId) -> AccessEpoch {
+        match &self.takeover {
+            None => AccessEpoch::default(),
+            Some(last) if last.gateway == gateway => last.sessionless_floor,
+            Some(last) => last.access,
+        }
+    }
+}

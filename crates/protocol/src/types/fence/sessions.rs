@@ -1,0 +1,266 @@
+//! The connections to one exclusive volume, ranked by the order in which the log opened them.
+//!
+//! A session that is not in the table may not write. So a session can always be dropped safely, and
+//! one is kept after it has been fenced or lost only to recognise its client when that reconnects.
+
+use serde::{Deserialize, Serialize};
+
+use super::{AccessEpoch, Fenced};
+use crate::mutants::{self, Mutant};
+use crate::types::ids::{GatewayId, Incarnation, newtype};
+use crate::types::log::Origin;
+
+pub(super) const SESSIONS_MAX: usize = 256;
+
+/// One gateway cannot fill the table, so that another can still take over when it has died.
+pub(super) const GATEWAY_SESSIONS_MAX: usize = 64;
+
+const HOST_NAME_MAX: usize = 255;
+
+newtype! {
+    /// Counts the sessions of one run of a gateway.
+    SessionNumber(u64)
+}
+
+/// The gateway chooses it, so it names the same connection before and after a promotion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionId {
+    pub gateway: GatewayId,
+    pub incarnation: Incarnation,
+    pub number: SessionNumber,
+}
+
+impl SessionId {
+    pub(crate) fn of(origin: Origin, number: SessionNumber) -> SessionId {
+        SessionId { gateway: origin.gateway, incarnation: origin.incarnation, number }
+    }
+}
+
+/// All that tells one client from another.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Client {
+    pub gateway: GatewayId,
+    /// The name in its certificate, if it has one.
+    pub host: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SessionChange {
+    /// For a connection whose handshake waits for the answer.
+    Open {
+        host: Option<String>,
+    },
+    /// For a connection that was made in the epoch `since`, when the volume was shared. Its writes
+    /// stay sessionless. The session serves only to notice if the connection is lost.
+    Register {
+        host: Option<String>,
+        since: AccessEpoch,
+    },
+    Close(Ending),
+}
+
+impl SessionChange {
+    pub(crate) fn is_well_formed(&self) -> bool {
+        match self {
+            SessionChange::Open { host } | SessionChange::Register { host, .. } => {
+                host.as_ref().is_none_or(|name| name.len() <= HOST_NAME_MAX)
+            }
+            SessionChange::Close(_) => true,
+        }
+    }
+}
+
+/// How a connection ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    /// The client closed it.
+    ByClient,
+    /// The client did not, so it may reconnect and send its unanswered writes again.
+    Lost,
+    /// Its handshake failed or was given up, so the table goes back to what it was before.
+    Unused,
+}
+
+/// A session's age. A greater rank is newer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Rank(u64);
+
+impl Rank {
+    /// Of all the connections that were open when the volume became exclusive.
+    pub(super) const OLDEST: Rank = Rank(0);
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Session {
+    id: SessionId,
+    host: Option<String>,
+    rank: Rank,
+    /// It has taken the place of a session that was lost.
+    resumed: bool,
+    lost: bool,
+    fenced: Option<Fenced>,
+}
+
+impl Session {
+    fn new(id: SessionId, host: &Option<String>, rank: Rank) -> Session {
+        Session { id, host: host.clone(), rank, resumed: false, lost: false, fenced: None }
+    }
+
+    fn was_lost_by(&self, gateway: GatewayId, host: &Option<String>) -> bool {
+        self.lost && self.id.gateway == gateway && self.host == *host
+    }
+
+    /// Whether a write of this `rank` through `gateway` fences it.
+    fn is_replaced_by(&self, gateway: GatewayId, rank: Rank) -> bool {
+        self.id.gateway != gateway
+            && (self.rank <= rank || mutants::active(Mutant::FenceNewerSessions))
+            && !mutants::active(Mutant::SpareFormerWriter)
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct SessionTable {
+    sessions: Vec<Session>,
+    newest: Rank,
+}
+
+impl SessionTable {
+    fn get(&self, id: SessionId) -> Option<&Session> {
+        self.sessions.iter().find(|session| session.id == id)
+    }
+
+    pub(super) fn contains(&self, id: SessionId) -> bool {
+        self.get(id).is_some()
+    }
+
+    pub(super) fn check(&self, id: SessionId) -> Result<(), Fenced> {
+        let session = self.get(id).filter(|session| !session.lost).ok_or(Fenced::Replaced)?;
+        session.fenced.map_or(Ok(()), Err)
+    }
+
+    pub(super) fn rank(&self, id: SessionId) -> Rank {
+        self.get(id).expect("the session has passed its check").rank
+    }
+
+    /// A client that has lost a session is presumed to be reconnecting, so it gets no newer rank
+    /// than it had, and stays fenced if it was. Nothing is opened if the table is full.
+    pub(super) fn open(&mut self, id: SessionId, host: &Option<String>) {
+        self.note_run(id);
+        self.newest.0 += 1;
+        let is_ours = |session: &Session| {
+            session.was_lost_by(id.gateway, host) && !mutants::active(Mutant::ForgetLostSessions)
+        };
+        let is_barred = self.sessions.iter().any(|it| is_ours(it) && it.fenced.is_some());
+        if !is_barred && let Some(lost) = self.sessions.iter_mut().find(|it| is_ours(it)) {
+            (lost.id, lost.lost, lost.resumed) = (id, false, true);
+            if mutants::active(Mutant::RenewLostRank) {
+                lost.rank = self.newest;
+            }
+            return;
+        }
+        self.insert(Session {
+            fenced: is_barred.then_some(Fenced::Reconnected),
+            ..Session::new(id, host, self.newest)
+        });
+    }
+
+    pub(super) fn register(
+        &mut self,
+        id: SessionId,
+        host: &Option<String>,
+        fenced: Option<Fenced>,
+    ) {
+        self.note_run(id);
+        // An attempt that failed may have reached the log, and is then made again.
+        if !self.contains(id) {
+            self.insert(Session { fenced, ..Session::new(id, host, Rank::OLDEST) });
+        }
+    }
+
+    pub(super) fn close(&mut self, id: SessionId, ending: Ending) {
+        let Some(at) = self.sessions.iter().position(|session| session.id == id) else { return };
+        let session = &mut self.sessions[at];
+        if ending == Ending::Lost || (ending == Ending::Unused && session.resumed) {
+            session.lost = true;
+        } else {
+            self.sessions.remove(at);
+        }
+    }
+
+    fn insert(&mut self, new: Session) {
+        let of_gateway = self.sessions.iter().filter(|it| it.id.gateway == new.id.gateway).count();
+        if self.sessions.len() < SESSIONS_MAX && of_gateway < GATEWAY_SESSIONS_MAX {
+            self.sessions.push(new);
+        }
+    }
+
+    /// The sessions of the gateway's other runs are lost. Of those that are also fenced, one for
+    /// each client is enough to keep that client out.
+    fn note_run(&mut self, id: SessionId) {
+        let mut barred = Vec::new();
+        self.sessions.retain_mut(|session| {
+            if session.id.gateway != id.gateway {
+                return true;
+            }
+            session.lost |= session.id.incarnation != id.incarnation;
+            let bars = session.lost && session.fenced.is_some();
+            let is_repeat = bars && barred.contains(&session.host);
+            barred.extend(bars.then(|| session.host.clone()));
+            !is_repeat
+        });
+    }
+
+    fn unfenced(&self) -> impl Iterator<Item = &Session> {
+        self.sessions.iter().filter(|session| session.fenced.is_none())
+    }
+
+    pub(super) fn has_any_replaced_by(&self, gateway: GatewayId, rank: Rank) -> bool {
+        self.unfenced().any(|session| session.is_replaced_by(gateway, rank))
+    }
+
+    pub(super) fn not_replaced_by(
+        &self,
+        gateway: GatewayId,
+        rank: Rank,
+    ) -> Vec<(SessionId, Option<String>)> {
+        let spared = self.unfenced().filter(|it| !it.is_replaced_by(gateway, rank));
+        spared.map(|session| (session.id, session.host.clone())).collect()
+    }
+
+    /// A promoted log may never have opened some of those that are spared. They count as lost, so
+    /// that their clients are recognised when they reconnect.
+    pub(super) fn fence_all_but(&mut self, spared: &[(SessionId, Option<String>)]) {
+        for session in &mut self.sessions {
+            if !spared.iter().any(|(id, _)| *id == session.id) {
+                session.fenced.get_or_insert(Fenced::Replaced);
+            }
+        }
+        for (id, host) in spared {
+            if !self.contains(*id) {
+                self.insert(Session { lost: true, ..Session::new(*id, host, Rank::OLDEST) });
+            }
+        }
+    }
+
+    /// Sessionless connections have no place in the order, so a change of access starts it afresh.
+    pub(super) fn make_equally_old(&mut self) {
+        self.sessions.iter_mut().for_each(|session| session.rank = Rank::OLDEST);
+    }
+
+    pub(super) fn forget_fenced_and_lost(&mut self) {
+        self.sessions.retain(|session| session.fenced.is_none() && !session.lost);
+    }
+
+    pub(super) fn bars_a_client(&self) -> bool {
+        self.sessions.iter().any(|session| session.lost && session.fenced.is_some())
+    }
+
+    pub(super) fn fenced_clients(&self) -> Vec<Client> {
+        let fenced = self.sessions.iter().filter(|session| session.fenced.is_some());
+        let mut clients: Vec<_> =
+            fenced.map(|it| Client { gateway: it.id.gateway, host: it.host.clone() }).collect();
+        clients.sort();
+        clients.dedup();
+        clients
+    }
+}

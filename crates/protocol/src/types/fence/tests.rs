@@ -1,0 +1,305 @@
+//! The verdicts of one log, in the cases that the documents describe.
+
+use super::sessions::GATEWAY_SESSIONS_MAX;
+use super::*;
+use crate::types::extent::{Content, Piece};
+use crate::types::ids::{Incarnation, VolumeId};
+use crate::types::log::{Applied, Entry, Log, RequestId, SessionUpdate, View, Write};
+
+const VOLUME: VolumeId = VolumeId(1);
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+
+const REPLACED: Result<(), Failure> = Err(Failure::Fenced(Fenced::Replaced));
+const RECONNECTED: Result<(), Failure> = Err(Failure::Fenced(Fenced::Reconnected));
+const DETACHED: Result<(), Failure> = Err(Failure::Fenced(Fenced::Detached));
+
+#[derive(Clone, Default)]
+struct Scene {
+    log: Log,
+    boots: [u32; 3],
+    requests: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Host {
+    gateway: GatewayId,
+    incarnation: Incarnation,
+    token: FencingToken,
+}
+
+impl Scene {
+    fn new(access: Access) -> Scene {
+        let mut scene = Scene::default();
+        scene.set(access);
+        scene.apply(Entry::Resize { volume: VOLUME, size: 512 }).unwrap();
+        scene
+    }
+
+    fn apply(&mut self, entry: Entry) -> Result<(), Failure> {
+        self.log.append(entry);
+        if let Some(Applied::Refused(failure)) = self.log.apply_next() {
+            Err(failure)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn change_views(&mut self, count: u32) {
+        let view = View { number: self.log.end().view.number + count, nonce: 0 };
+        self.log.enter(view, &self.log.tail().clone());
+    }
+
+    fn policy(&self) -> FencePolicy {
+        self.log.fences().get(&VOLUME).map(|fences| fences.policy.clone()).unwrap_or_default()
+    }
+
+    fn order(&mut self, policy: FencePolicy) {
+        self.apply(Entry::Fence { volume: VOLUME, policy: policy.into() }).unwrap();
+    }
+
+    fn set(&mut self, access: Access) {
+        self.order(FencePolicy { access: self.policy().access.with(access), ..self.policy() });
+    }
+
+    fn origin(&mut self, host: Host) -> Origin {
+        self.requests += 1;
+        let (id, low_water) = (RequestId(self.requests), RequestId(0));
+        Origin { gateway: host.gateway, incarnation: host.incarnation, id, low_water }
+    }
+
+    fn host(&self, gateway: usize, connection: Connection) -> Host {
+        let token = FencingToken { attachment: None, connection };
+        Host {
+            gateway: GatewayId(gateway as u32),
+            incarnation: Incarnation(self.boots[gateway]),
+            token,
+        }
+    }
+
+    fn sessionless(&self, gateway: usize) -> Host {
+        self.host(gateway, Connection::Sessionless(self.policy().access))
+    }
+
+    fn change(&mut self, host: Host, change: SessionChange) -> Result<(), Failure> {
+        let Connection::Session(number) = host.token.connection else { panic!("no session") };
+        let update = SessionUpdate { origin: self.origin(host), volume: VOLUME, number, change };
+        self.apply(Entry::Session(update.into()))
+    }
+
+    fn try_open(&mut self, gateway: usize, name: Option<&str>) -> (Host, Result<(), Failure>) {
+        let host = self.host(gateway, Connection::Session(SessionNumber(self.requests)));
+        (host, self.change(host, SessionChange::Open { host: name.map(Into::into) }))
+    }
+
+    fn open(&mut self, gateway: usize) -> Host {
+        let (host, result) = self.try_open(gateway, None);
+        result.map(|()| host).unwrap()
+    }
+
+    fn close(&mut self, host: Host, ending: Ending) {
+        self.change(host, SessionChange::Close(ending)).unwrap();
+    }
+
+    fn write_entry(&mut self, host: Host) -> Entry {
+        let (origin, piece) = (self.origin(host), Piece { offset: 0, content: Content::Zero(512) });
+        Entry::Write(Write { origin, volume: VOLUME, token: host.token, piece, first: true })
+    }
+
+    fn write(&mut self, host: Host) -> Result<(), Failure> {
+        let entry = self.write_entry(host);
+        self.apply(entry)
+    }
+
+    fn writer(&mut self, gateway: usize) -> Host {
+        let host = self.open(gateway);
+        self.write(host).map(|()| host).unwrap()
+    }
+}
+
+#[test]
+fn a_revoked_epoch_stays_so_and_others_go_on() {
+    let mut scene = Scene::new(Access::Shared);
+    let shared = scene.sessionless(A);
+    let under = |epoch| {
+        let token = FencingToken { attachment: Some(AttachmentEpoch(epoch)), ..shared.token };
+        Host { token, ..shared }
+    };
+    let revoke = |bound, live: &[u64]| FencePolicy {
+        revoked: Revocations::below(
+            AttachmentEpoch(bound),
+            live.iter().map(|it| AttachmentEpoch(*it)),
+        ),
+        ..FencePolicy::default()
+    };
+    scene.order(revoke(10, &[2]));
+    assert_eq!([1, 2, 10].map(|epoch| scene.write(under(epoch))), [DETACHED, Ok(()), Ok(())]);
+    // From an old catalog, in which epoch 1 is still attached.
+    scene.order(revoke(20, &[1, 2, 10]));
+    assert_eq!([1, 2, 11].map(|epoch| scene.write(under(epoch))), [DETACHED, Ok(()), DETACHED]);
+}
+
+#[test]
+fn a_takeover_fences_the_writer_and_older_sessions_but_not_newer_ones() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let (writer, idle) = (scene.writer(A), scene.open(C));
+    let (taker, sibling, newer) = (scene.open(B), scene.open(B), scene.open(C));
+    assert_eq!(scene.write(writer), Ok(()), "opening a session fences nobody");
+    assert_eq!([taker, sibling, taker].map(|host| scene.write(host)), [Ok(()); 3]);
+    assert_eq!([writer, idle].map(|host| scene.write(host)), [REPLACED; 2]);
+    assert_eq!([newer, taker].map(|host| scene.write(host)), [Ok(()), REPLACED]);
+}
+
+#[test]
+fn the_repeat_of_a_refused_write_is_refused() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let (old, _new) = (scene.writer(A), scene.writer(B));
+    let entry = scene.write_entry(old);
+    assert_eq!([entry.clone(), entry].map(|entry| scene.apply(entry)), [REPLACED; 2]);
+}
+
+#[test]
+fn a_writer_that_lost_its_connection_spares_the_destination_of_its_migration() {
+    for restarts in [false, true] {
+        let mut scene = Scene::new(Access::Exclusive);
+        let (source, destination) = (scene.writer(A), scene.open(B));
+        match restarts {
+            true => scene.boots[A] += 1,
+            false => scene.close(source, Ending::Lost),
+        }
+        let again = scene.writer(A);
+        assert_eq!([destination, again].map(|host| scene.write(host)), [Ok(()), REPLACED]);
+        scene.close(again, Ending::ByClient);
+        scene.writer(A);
+        assert_eq!(scene.write(destination), REPLACED);
+    }
+}
+
+#[test]
+fn a_host_that_returns_to_the_last_writers_gateway_fences_the_one_that_it_tried_between() {
+    for closes_first in [false, true] {
+        let mut scene = Scene::new(Access::Exclusive);
+        let first = scene.writer(A);
+        if closes_first {
+            scene.close(first, Ending::ByClient);
+        }
+        let tried = scene.open(B);
+        scene.writer(A);
+        assert_eq!(scene.write(tried), REPLACED);
+    }
+}
+
+#[test]
+fn a_migration_to_the_last_writers_gateway_survives_the_first_write_of_its_source() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let earlier = scene.writer(B);
+    scene.close(earlier, Ending::ByClient);
+    let (source, destination) = (scene.open(A), scene.open(B));
+    let verdicts = [source, destination, source].map(|host| scene.write(host));
+    assert_eq!(verdicts, [Ok(()), Ok(()), REPLACED]);
+}
+
+#[test]
+fn a_client_that_lost_a_fenced_session_is_fenced_until_the_operator_says() {
+    for restarts in [false, true] {
+        let mut scene = Scene::new(Access::Exclusive);
+        let old = scene.writer(A);
+        match restarts {
+            true => scene.boots[A] += 1,
+            false => scene.close(old, Ending::Lost),
+        }
+        let new = scene.writer(B);
+        let (probe, _) = scene.try_open(A, None);
+        scene.close(probe, Ending::ByClient);
+        let (stale, opened) = scene.try_open(A, None);
+        assert_eq!([opened, scene.write(stale)], [RECONNECTED; 2]);
+        assert_eq!(scene.try_open(A, Some("another host")).1, Ok(()));
+
+        scene.order(FencePolicy { unfence_requests: 1, ..scene.policy() });
+        assert_eq!([stale, new].map(|host| scene.write(host)), [REPLACED, Ok(())]);
+        scene.writer(A);
+    }
+}
+
+#[test]
+fn a_reconnection_makes_a_client_no_newer() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let (_old, new) = (scene.open(A), scene.open(B));
+    scene.boots[A] += 1;
+    let failed_handshake = scene.open(A);
+    scene.close(failed_handshake, Ending::Unused);
+    let again = scene.open(A);
+    assert_eq!([new, again].map(|host| scene.write(host)), [Ok(()), REPLACED]);
+}
+
+#[test]
+fn of_the_connections_from_before_it_was_exclusive_the_first_to_write_carries_on() {
+    let mut scene = Scene::new(Access::Shared);
+    let (busy, idle) = (scene.sessionless(A), scene.sessionless(B));
+    scene.set(Access::Exclusive);
+    let registered = scene.host(A, Connection::Session(SessionNumber(0)));
+    scene
+        .change(registered, SessionChange::Register { host: None, since: AccessEpoch(0) })
+        .unwrap();
+    assert_eq!([busy, idle, busy].map(|host| scene.write(host)), [Ok(()), REPLACED, Ok(())]);
+    let newer = scene.writer(B);
+    assert_eq!([busy, idle].map(|host| scene.write(host)), [REPLACED; 2]);
+    scene.boots[A] += 1;
+    assert_eq!(scene.try_open(A, None).1, RECONNECTED);
+
+    scene.set(Access::Shared);
+    let fresh = scene.sessionless(A);
+    assert_eq!([fresh, newer, idle].map(|host| scene.write(host)), [Ok(()), Ok(()), REPLACED]);
+}
+
+#[test]
+fn a_promoted_log_repeats_the_takeover_that_it_missed() {
+    let mut survivor = Scene::new(Access::Exclusive);
+    let (old, new) = (survivor.writer(A), survivor.open(B));
+    let mut promoted = survivor.clone();
+    survivor.write(new).unwrap();
+    let unknown = survivor.open(B);
+    promoted.requests = survivor.requests;
+    promoted.order(survivor.policy());
+    assert_eq!([old, unknown, new].map(|host| promoted.write(host)), [REPLACED, REPLACED, Ok(())]);
+}
+
+/// The second round starts from a takeover whose view the promoted log has not reached.
+#[test]
+fn a_takeover_in_a_promoted_tail_does_not_hide_the_survivors() {
+    let mut promoted = Scene::new(Access::Exclusive);
+    for views in [5, 1] {
+        let (old, new) = (promoted.open(A), promoted.open(B));
+        let mut survivor = promoted.clone();
+        // This write never reached the survivor, and commits only after the promotion.
+        promoted.write(old).unwrap();
+        survivor.change_views(views);
+        survivor.write(new).unwrap();
+        promoted.requests = survivor.requests;
+        promoted.change_views(1);
+        promoted.order(survivor.policy());
+        assert_eq!([old, new].map(|host| promoted.write(host)), [REPLACED, Ok(())]);
+    }
+}
+
+#[test]
+fn a_promoted_log_recognises_the_writer_that_only_the_survivor_knew() {
+    let mut survivor = Scene::new(Access::Exclusive);
+    let mut promoted = survivor.clone();
+    let old = survivor.writer(A);
+    promoted.requests = survivor.requests;
+    promoted.order(survivor.policy());
+    assert_eq!(promoted.write(old), REPLACED);
+    promoted.writer(B);
+    promoted.boots[A] += 1;
+    assert_eq!(promoted.try_open(A, None).1, RECONNECTED);
+}
+
+#[test]
+fn one_gateway_cannot_fill_the_table() {
+    let mut scene = Scene::new(Access::Exclusive);
+    (0..GATEWAY_SESSIONS_MAX).for_each(|_| _ = scene.open(A));
+    assert_eq!(scene.try_open(A, None).1, Err(Failure::TooManySessions));
+    scene.writer(B);
+}

@@ -1,0 +1,211 @@
+//! What the manager wants a group to be. Nodes and gateways keep a copy on disk.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::extent::{SECTOR, VOLUME_SIZE_MAX};
+use crate::types::fence::FencePolicy;
+use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
+use crate::util::tables::SmallVec;
+
+/// The place of one copy. A node holds at most one copy in a group, so the node names the copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Placement {
+    pub shard: ShardIndex,
+    pub site: Site,
+    pub node: NodeId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub group: GroupId,
+    pub key: GroupKey,
+    /// Rises with every change. A node ignores a layout older than the one it has.
+    pub revision: u64,
+    pub prefer: Site,
+    pub when_stale: WhenStale,
+    pub resume: Resume,
+    /// Every shard has at least one placement in each site. Placements may be replaced and shards added at
+    /// any time. A member gives up its placement only when all who replace it have been admitted.
+    pub placements: Vec<Placement>,
+    /// Placements that are no longer wanted but may still be members. A node drops its copy once it is
+    /// in neither list and the group no longer needs it.
+    pub vacating: Vec<Placement>,
+    /// False only until every placement has reported the first configuration. Until then the group has
+    /// no volumes. Afterwards, a node that does not know the group has lost its disk.
+    pub founded: bool,
+    /// Volumes to create or grow. Absence from this list deletes nothing.
+    pub volumes: Vec<VolumeSpec>,
+    pub deleted_volumes: Vec<VolumeId>,
+    /// For the volumes whose policy is not the default. Absence from this list lifts nothing.
+    pub fences: Vec<(VolumeId, FencePolicy)>,
+    /// Raised to have the copies compared.
+    pub verify: u64,
+    /// How long the background scrub takes for one pass over the group.
+    pub scrub_period: Duration,
+    pub resync: ResyncPolicy,
+}
+
+/// The operator's wishes for one group's resync.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResyncPolicy {
+    /// Higher goes first.
+    pub priority: i32,
+    pub paused: bool,
+}
+
+/// The operator's wishes for all the resyncs that one node feeds. Under a cap, live writes never
+/// wait for a resync, so one that they outrun does not end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResyncLimit {
+    pub paused: bool,
+    pub bytes_per_second: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeSpec {
+    pub id: VolumeId,
+    pub shard: ShardIndex,
+    /// A multiple of the sector size.
+    pub size: u64,
+}
+
+/// What a gateway does when only the other site has a current copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[serde(rename_all = "lowercase")]
+pub enum WhenStale {
+    Forward,
+    Refuse,
+}
+
+/// When the hosts of a site that lost may use the group again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Resume {
+    Auto,
+    /// A site is held while [`crate::types::config::Config::last_unclean_exit`] exceeds what the operator has
+    /// acknowledged for it.
+    Manual {
+        acknowledged: [u32; 2],
+    },
+}
+
+/// The parts of a layout that each revision replaces outright. Nodes report them, so that a manager
+/// whose catalog is older than their layout can take them back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayoutSettings {
+    pub prefer: Site,
+    pub when_stale: WhenStale,
+    pub resume: Resume,
+    pub placements: SmallVec<Placement, 4>,
+    pub vacating: SmallVec<Placement, 1>,
+    pub verify: u64,
+    pub scrub_period: Duration,
+    pub resync: ResyncPolicy,
+}
+
+/// Why no node could carry out a layout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidLayout {
+    #[error("shard {} has no copy in site {site}", shard.0)]
+    MissingCopy { shard: ShardIndex, site: Site },
+    #[error("node {} is given more than one copy", .0.0)]
+    RepeatedNode(NodeId),
+    #[error("volume {:x} is listed twice, or both as wanted and as deleted", .0.0)]
+    RepeatedVolume(VolumeId),
+    #[error("volume {:x} is in shard {}, which does not exist", .0.id.0, .0.shard.0)]
+    NoSuchShard(VolumeSpec),
+    #[error("volume {:x} cannot have {} bytes", .0.id.0, .0.size)]
+    BadSize(VolumeSpec),
+}
+
+impl VolumeSpec {
+    pub fn is_valid_size(size: u64) -> bool {
+        (1..=VOLUME_SIZE_MAX).contains(&size) && size.is_multiple_of(SECTOR)
+    }
+}
+
+impl Layout {
+    /// Checks what the rest of the code assumes of every layout.
+    pub fn check(&self) -> Result<(), InvalidLayout> {
+        let last_shard =
+            self.placements.iter().map(|placement| placement.shard).max().unwrap_or_default();
+        for shard in (0..=last_shard.0).map(ShardIndex) {
+            let is_missing =
+                |site: &Site| self.placements_in(shard).all(|placement| placement.site != *site);
+            if let Some(site) = Site::BOTH.into_iter().find(is_missing) {
+                return Err(InvalidLayout::MissingCopy { shard, site });
+            }
+        }
+        let mut nodes = BTreeSet::new();
+        if let Some(placement) =
+            self.placements.iter().chain(&self.vacating).find(|it| !nodes.insert(it.node))
+        {
+            return Err(InvalidLayout::RepeatedNode(placement.node));
+        }
+        let mut ids = BTreeSet::from_iter(&self.deleted_volumes);
+        for volume in &self.volumes {
+            if !ids.insert(&volume.id) {
+                return Err(InvalidLayout::RepeatedVolume(volume.id));
+            } else if volume.shard > last_shard {
+                return Err(InvalidLayout::NoSuchShard(*volume));
+            } else if !VolumeSpec::is_valid_size(volume.size) {
+                return Err(InvalidLayout::BadSize(*volume));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn settings(&self) -> LayoutSettings {
+        // Every field is named, so that a new setting cannot be left out by accident.
+        let Layout {
+            prefer,
+            when_stale,
+            resume,
+            ref placements,
+            ref vacating,
+            verify,
+            scrub_period,
+            resync,
+            group: _,
+            key: _,
+            revision: _,
+            founded: _,
+            volumes: _,
+            deleted_volumes: _,
+            fences: _,
+        } = *self;
+        let (placements, vacating) =
+            (SmallVec::from_slice(placements), SmallVec::from_slice(vacating));
+        LayoutSettings {
+            prefer,
+            when_stale,
+            resume,
+            placements,
+            vacating,
+            verify,
+            scrub_period,
+            resync,
+        }
+    }
+
+    pub fn placement_of(&self, node: NodeId) -> Option<Placement> {
+        self.placements
+            .iter()
+            .chain(&self.vacating)
+            .copied()
+            .find(|placement| placement.node == node)
+    }
+
+    /// Whether `node` is meant to hold a copy.
+    pub fn wants(&self, node: NodeId) -> bool {
+        self.placements.iter().any(|placement| placement.node == node)
+    }
+
+    pub fn placements_in(&self, shard: ShardIndex) -> impl Iterator<Item = Placement> + '_ {
+        self.placements.iter().copied().filter(move |placement| placement.shard == shard)
+    }
+}

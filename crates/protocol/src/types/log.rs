@@ -1,0 +1,426 @@
+//! A shard's numbered log: an unapplied tail, on top of the state that the rest has built.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use crate::gateway::Failure;
+use crate::mutants::{self, Mutant};
+use crate::types::extent::{Extent, Piece};
+use crate::types::fence::{
+    FencePolicy, Fences, FencingToken, SessionChange, SessionId, SessionNumber,
+};
+use crate::types::ids::{GatewayId, Incarnation, NodeId, VolumeId, newtype};
+use crate::types::scrub::ScrubState;
+
+newtype! {
+    /// An entry's number. The first is 1.
+    Index(u64)
+}
+newtype! {
+    /// Counts one gateway's requests to one shard.
+    RequestId(u64)
+}
+
+impl Index {
+    pub fn next(self) -> Index {
+        Index(self.0 + 1)
+    }
+}
+
+/// A spell in which a shard's members all work together. The nonce keeps a disk that was rolled
+/// back from giving two views one name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct View {
+    pub number: u32,
+    pub nonce: u32,
+}
+
+/// An index with a view. Two logs with an entry numbered alike are equal up to there, and of two
+/// logs the one that ends at the greater position is the newer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub view: View,
+    pub index: Index,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Entry {
+    Write(Write),
+    /// Creates a volume or grows it.
+    Resize {
+        volume: VolumeId,
+        size: u64,
+    },
+    Delete {
+        volume: VolumeId,
+    },
+    /// Every member fingerprints the volume from block `from`, as it is at this very entry.
+    Compare {
+        volume: VolumeId,
+        from: u64,
+    },
+    /// Records how far the scrub has got.
+    Scrubbed(Box<ScrubState>),
+    /// Merges the layout's policy into the volume's fence state.
+    Fence {
+        volume: VolumeId,
+        policy: Box<FencePolicy>,
+    },
+    Session(Box<SessionUpdate>),
+    /// Restarts the scrub at full speed, because this member's recovery reported damage.
+    Rescrub(NodeId),
+    /// Changes how many members a view needs.
+    Quorum(Quorum),
+}
+
+/// How many of a shard's members a view needs. See `node/replica/omission.rs`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Quorum {
+    #[default]
+    All,
+    AllButOne,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    pub origin: Origin,
+    pub volume: VolumeId,
+    pub token: FencingToken,
+    #[serde(deserialize_with = "crate::util::slab::piece")]
+    pub piece: Piece,
+    /// Whether it is the first part of what the host sent, so that the host's write counts once.
+    pub first: bool,
+}
+
+/// A gateway's word that a connection to an exclusive volume has begun or ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionUpdate {
+    pub origin: Origin,
+    pub volume: VolumeId,
+    pub number: SessionNumber,
+    pub change: SessionChange,
+}
+
+/// Tells a write that was sent again from a new one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Origin {
+    pub gateway: GatewayId,
+    pub incarnation: Incarnation,
+    pub id: RequestId,
+    /// The gateway has answered everything below this.
+    pub low_water: RequestId,
+}
+
+impl Entry {
+    /// Whether applying it could change what a read of `extent` returns.
+    pub fn affects(&self, target: VolumeId, extent: Extent) -> bool {
+        match self {
+            Entry::Write(write) => write.volume == target && write.piece.extent().overlaps(extent),
+            Entry::Resize { volume, .. } | Entry::Delete { volume } => *volume == target,
+            Entry::Compare { .. }
+            | Entry::Fence { .. }
+            | Entry::Session(_)
+            | Entry::Rescrub(_)
+            | Entry::Quorum(_)
+            | Entry::Scrubbed(_) => false,
+        }
+    }
+
+    /// The bytes of a host's data that it carries.
+    pub(crate) fn payload(&self) -> u64 {
+        if let Entry::Write(write) = self { write.piece.payload() } else { 0 }
+    }
+}
+
+/// What applying an entry comes to.
+pub(crate) enum Applied {
+    Write(View, Write),
+    Created(VolumeId),
+    Deleted(VolumeId),
+    /// The gateway that sent it is to be given this error.
+    Refused(Failure),
+    /// The scrub has been restarted for this member.
+    Rescrub(NodeId),
+}
+
+/// The writes of one gateway that have been applied and might yet be sent again.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct RequestHistory {
+    incarnation: Incarnation,
+    low_water: RequestId,
+    ids: BTreeSet<RequestId>,
+}
+
+impl RequestHistory {
+    /// Notes a write, and says whether it is new.
+    fn admit(&mut self, origin: Origin) -> bool {
+        // A gateway outwaits its last run's writes, so runs never interleave in a log.
+        if self.incarnation != origin.incarnation {
+            *self = RequestHistory { incarnation: origin.incarnation, ..RequestHistory::default() };
+        }
+        self.low_water = self.low_water.max(origin.low_water);
+        while self.ids.first().is_some_and(|id| *id < self.low_water) {
+            self.ids.pop_first();
+        }
+        origin.id >= self.low_water && self.ids.insert(origin.id)
+    }
+}
+
+/// The end of a log, which is all that a new view hands round.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tail {
+    /// The last committed entry.
+    pub base: Position,
+    /// The entries after it, each with the view that numbered it.
+    pub entries: VecDeque<(View, Entry)>,
+}
+
+impl Tail {
+    fn last(&self) -> Index {
+        Index(self.base.index.0 + self.entries.len() as u64)
+    }
+
+    /// Whether the log passes through `position`. Committed entries are the same everywhere.
+    fn contains(&self, position: Position) -> bool {
+        match position.index.0.checked_sub(self.base.index.0) {
+            None => true,
+            Some(0) => position == self.base,
+            Some(n) => self.entries.get(n as usize - 1).is_some_and(|e| e.0 == position.view),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Log {
+    /// The last view that this copy entered.
+    view: View,
+    tail: Tail,
+    volumes: BTreeMap<VolumeId, u64>,
+    /// Kept so that an old catalog cannot bring a volume back as zeros.
+    deleted: BTreeSet<VolumeId>,
+    /// Those of `deleted` for which this log has no entry. See [`Log::delete_early`].
+    deleted_early: BTreeSet<VolumeId>,
+    request_histories: BTreeMap<GatewayId, RequestHistory>,
+    scrub: Box<ScrubState>,
+    fences: BTreeMap<VolumeId, Fences>,
+    quorum: Quorum,
+}
+
+impl Log {
+    pub(crate) fn end(&self) -> Position {
+        Position { view: self.view, index: self.tail.last() }
+    }
+
+    pub(crate) fn committed(&self) -> Position {
+        self.tail.base
+    }
+
+    /// The committed quorum, and then those that the tail sets, in order.
+    pub(crate) fn quorums(&self) -> impl Iterator<Item = Quorum> {
+        let pending = self.tail.entries.iter().filter_map(|(_, entry)| match entry {
+            Entry::Quorum(quorum) => Some(*quorum),
+            _ => None,
+        });
+        std::iter::once(self.quorum).chain(pending)
+    }
+
+    pub(crate) fn tail(&self) -> &Tail {
+        &self.tail
+    }
+
+    pub(crate) fn contains(&self, position: Position) -> bool {
+        self.tail.contains(position)
+    }
+
+    pub(crate) fn last_entry(&self) -> Position {
+        self.unapplied().next_back().map_or(self.tail.base, |(position, _)| position)
+    }
+
+    /// Our tail, without the entries that a log which ends with `last_entry` is known to have.
+    pub(crate) fn suffix_after(&self, last_entry: Position) -> Tail {
+        let is_shared = last_entry.index > self.tail.base.index && self.contains(last_entry);
+        let base = if is_shared { last_entry } else { self.tail.base };
+        let shared = (base.index.0 - self.tail.base.index.0) as usize;
+        Tail { base, entries: self.tail.entries.iter().skip(shared).cloned().collect() }
+    }
+
+    /// Undoes [`Log::suffix_after`] with our own entries, for a log that is `committed` so far. It fails
+    /// if this log has changed, so that it lacks the entries that were left out.
+    pub(crate) fn complete_tail(&self, committed: Position, suffix: Tail) -> Option<Tail> {
+        if suffix.base == committed {
+            return Some(suffix);
+        }
+        let base = std::cmp::max_by_key(self.tail.base, committed, |position| position.index);
+        if suffix.base.index < base.index || !self.contains(suffix.base) {
+            return None;
+        }
+        let offset = |position: Position| (position.index.0 - self.tail.base.index.0) as usize;
+        let shared = self.tail.entries.range(offset(base)..offset(suffix.base)).cloned();
+        Some(Tail { base, entries: shared.chain(suffix.entries).collect() })
+    }
+
+    /// Whether `tail` keeps everything that is committed here.
+    pub(crate) fn is_kept_by(&self, tail: &Tail) -> bool {
+        tail.contains(self.committed())
+    }
+
+    /// The committed volumes and their sizes.
+    pub(crate) fn volumes(&self) -> &BTreeMap<VolumeId, u64> {
+        &self.volumes
+    }
+
+    /// The sum of the committed volumes' sizes.
+    pub(crate) fn size(&self) -> u64 {
+        self.volumes.values().fold(0, |sum, size| size.saturating_add(sum))
+    }
+
+    pub(crate) fn scrub(&self) -> &ScrubState {
+        &self.scrub
+    }
+
+    /// The committed fence state of those volumes that have any.
+    pub(crate) fn fences(&self) -> &BTreeMap<VolumeId, Fences> {
+        &self.fences
+    }
+
+    pub(crate) fn is_deleted(&self, volume: VolumeId) -> bool {
+        self.deleted.contains(&volume)
+    }
+
+    pub(crate) fn deleted(&self) -> &BTreeSet<VolumeId> {
+        &self.deleted
+    }
+
+    /// Deletes a volume whose deletion the members have committed while this copy was out. If this
+    /// copy is then promoted, it has the deletion logged, so that the other members follow.
+    pub(crate) fn delete_early(&mut self, volume: VolumeId) {
+        self.volumes.remove(&volume);
+        self.fences.remove(&volume);
+        if self.deleted.insert(volume) {
+            self.deleted_early.insert(volume);
+        }
+    }
+
+    pub(crate) fn deleted_early(&self) -> &BTreeSet<VolumeId> {
+        &self.deleted_early
+    }
+
+    pub(crate) fn holds(&self, volume: VolumeId, extent: Extent) -> bool {
+        self.volumes.get(&volume).is_some_and(|size| extent.fits(*size))
+    }
+
+    /// Whether the volume will hold `extent` once the tail has applied, unless it is deleted.
+    pub(crate) fn will_hold(&self, target: VolumeId, extent: Extent) -> bool {
+        self.holds(target, extent)
+            || self.unapplied().any(|(_, entry)| {
+                matches!(entry, Entry::Resize { volume, size } if *volume == target && extent.fits(*size))
+            })
+    }
+
+    pub(crate) fn unapplied(&self) -> impl DoubleEndedIterator<Item = (Position, &Entry)> {
+        let first = self.tail.base.index.0 + 1;
+        self.tail.entries.iter().enumerate().map(move |(n, (view, entry))| {
+            (Position { view: *view, index: Index(first + n as u64) }, entry)
+        })
+    }
+
+    /// The entry that must commit before `extents` can be read.
+    pub(crate) fn barrier(&self, volume: VolumeId, extents: &[Extent]) -> Index {
+        let mut newest_first = self.unapplied().rev();
+        newest_first
+            .find(|(_, entry)| extents.iter().any(|extent| entry.affects(volume, *extent)))
+            .map_or(self.tail.base.index, |(position, _)| position.index)
+    }
+
+    pub(crate) fn append(&mut self, entry: Entry) {
+        self.tail.entries.push_back((self.view, entry));
+    }
+
+    /// Enters `view` with the log that ends in `tail`. Either log may have committed further: we keep
+    /// our own entries up to its base, and skip those of its entries that have applied here.
+    pub(crate) fn enter(&mut self, view: View, tail: &Tail) {
+        assert!(self.contains(tail.base) && self.is_kept_by(tail), "the logs do not meet");
+        let (ours, theirs) = (self.tail.base.index.0, tail.base.index.0);
+        self.tail.entries.truncate(theirs.saturating_sub(ours) as usize);
+        let unknown = tail.entries.iter().skip(ours.saturating_sub(theirs) as usize);
+        self.tail.entries.extend(unknown.cloned());
+        self.view = view;
+    }
+
+    /// Commits the next entry. Every member reaches the same verdict on it, so repeats, fenced
+    /// writes and writes to deleted volumes are dropped here and the sequencer need check nothing.
+    pub(crate) fn apply_next(&mut self) -> Option<Applied> {
+        let (view, entry) = self.tail.entries.pop_front().expect("committed beyond the log");
+        self.tail.base = Position { view, index: self.tail.base.index.next() };
+        match entry {
+            Entry::Write(write) => self.apply_write(view, write),
+            Entry::Session(update) => self.apply_session(&update).err().map(Applied::Refused),
+            Entry::Resize { volume, .. } | Entry::Fence { volume, .. }
+                if self.is_deleted(volume) =>
+            {
+                None
+            }
+            Entry::Fence { volume, policy } => {
+                self.fences.entry(volume).or_default().follow(view, &policy);
+                None
+            }
+            Entry::Resize { volume, size } => {
+                let before = self.volumes.get(&volume).copied();
+                self.volumes.insert(volume, size.max(before.unwrap_or(0)));
+                before.is_none().then_some(Applied::Created(volume))
+            }
+            Entry::Delete { volume } => {
+                self.deleted.insert(volume);
+                self.fences.remove(&volume);
+                self.deleted_early.remove(&volume);
+                self.volumes.remove(&volume).map(|_| Applied::Deleted(volume))
+            }
+            Entry::Compare { .. } => None,
+            Entry::Rescrub(node) => {
+                self.scrub.restart_after_damage();
+                Some(Applied::Rescrub(node))
+            }
+            Entry::Quorum(quorum) => {
+                self.quorum = quorum;
+                None
+            }
+            Entry::Scrubbed(state) => {
+                self.scrub = state;
+                None
+            }
+        }
+    }
+
+    /// The token is checked first, or the repeat of a refused write would be taken for applied.
+    fn apply_write(&mut self, view: View, write: Write) -> Option<Applied> {
+        let Write { origin, volume, token, .. } = write;
+        let fits = self.holds(volume, write.piece.extent());
+        let fences = self.fences.get_mut(&volume);
+        if let Some(Err(fenced)) = fences.as_ref().map(|fences| fences.check(origin, token)) {
+            return Some(Applied::Refused(Failure::Fenced(fenced)));
+        }
+        let new = self.request_histories.entry(origin.gateway).or_default().admit(origin)
+            || mutants::active(Mutant::ApplyRetryTwice);
+        if !(new && fits) {
+            return None;
+        }
+        if let Some(fences) = fences {
+            fences.note_write(view, origin, token);
+        }
+        Some(Applied::Write(view, write))
+    }
+
+    fn apply_session(&mut self, update: &SessionUpdate) -> Result<(), Failure> {
+        let SessionUpdate { origin, volume, number, change } = update;
+        if !self.volumes.contains_key(volume) {
+            return Err(Failure::OutOfRange);
+        }
+        let (fences, id) =
+            (self.fences.entry(*volume).or_default(), SessionId::of(*origin, *number));
+        if self.request_histories.entry(origin.gateway).or_default().admit(*origin) {
+            fences.change_session(id, change);
+        }
+        fences.outcome_of(id, change)
+    }
+}

@@ -1,0 +1,105 @@
+//! How far the scrub of a shard has got, and what it has found.
+//!
+//! A **pass** compares the members' copies of every volume in the shard. A background pass is spread
+//! over the group's scrub period, and one that `group verify` requests runs at full speed. So does
+//! one that a member asks for because its recovery reported damage. The state
+//! is replicated in the shard's log, so it outlives restarts, resyncs and changes of sequencer. The
+//! steps themselves are taken in `node/view/verify.rs`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::extent::BLOCK;
+use crate::types::ids::VolumeId;
+use crate::types::status::VerifyStatus;
+use crate::types::store::Digests;
+
+/// How long a background pass takes, unless the operator has set another period for the group.
+pub const DEFAULT_PERIOD: Duration = Duration::from_secs(14 * 24 * 3600);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ScrubState {
+    /// The first block that the current pass has not compared.
+    pub(crate) cursor: (VolumeId, u64),
+    /// What the current pass has found. Its `request` is zero in a background pass.
+    pub(crate) findings: VerifyStatus,
+    pub(crate) passes: u64,
+    /// What the last complete pass found, whether or not it was requested.
+    pub(crate) last_pass: Option<VerifyStatus>,
+    last_requested: Option<VerifyStatus>,
+    /// Whether the current pass was started for a damaged member.
+    pub(crate) after_damage: bool,
+}
+
+/// Whether a copy is owed a pass. A copy whose recovery reported damage is trusted again once its
+/// log is complete, but that says nothing about the blocks in its store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Rescrub {
+    #[default]
+    NotNeeded,
+    Wanted,
+    /// The pass has begun, and the copy has been a member ever since.
+    Running,
+}
+
+impl ScrubState {
+    /// The findings of the latest requested pass, which may still be running.
+    pub(crate) fn requested(&self) -> Option<VerifyStatus> {
+        self.is_requested().then_some(self.findings).or(self.last_requested)
+    }
+
+    pub(crate) fn is_requested(&self) -> bool {
+        self.findings.request != 0
+    }
+
+    /// Whether the current pass runs at full speed.
+    pub(crate) fn is_urgent(&self) -> bool {
+        self.is_requested() || self.after_damage
+    }
+
+    /// Takes the current pass back to its start, for a damaged member.
+    pub(crate) fn restart_after_damage(&mut self) {
+        self.cursor = Default::default();
+        self.findings = VerifyStatus { request: self.findings.request, ..VerifyStatus::default() };
+        self.after_damage = true;
+    }
+
+    /// Starts a requested pass in place of the current one, unless `request` has been seen before.
+    /// Returns whether it did.
+    pub(crate) fn accept_request(&mut self, request: u64) -> bool {
+        let is_new = request > self.requested().map_or(0, |latest| latest.request);
+        if is_new {
+            self.cursor = Default::default();
+            self.findings = VerifyStatus { request, ..VerifyStatus::default() };
+        }
+        is_new
+    }
+
+    /// Where the next step starts, or `None` if every one of `volumes` has been compared.
+    pub(crate) fn next_step(&self, volumes: &BTreeMap<VolumeId, u64>) -> Option<(VolumeId, u64)> {
+        let (current, block) = self.cursor;
+        let start =
+            |(&volume, _): (&VolumeId, _)| (volume, if volume == current { block } else { 0 });
+        volumes.range(current..).map(start).find(|(_, block)| *block != Digests::END)
+    }
+
+    pub(crate) fn finish_pass(&mut self) {
+        let findings = VerifyStatus { done: true, ..std::mem::take(&mut self.findings) };
+        self.cursor = Default::default();
+        self.after_damage = false;
+        self.passes += 1;
+        self.last_pass = Some(findings);
+        if findings.request != 0 {
+            self.last_requested = Some(findings);
+        }
+    }
+
+    /// How many bytes of `volumes` lie before the cursor, holes included.
+    pub(crate) fn scrubbed_bytes(&self, volumes: &BTreeMap<VolumeId, u64>) -> u64 {
+        let (current, block) = self.cursor;
+        let within = volumes.get(&current).map_or(0, |size| block.saturating_mul(BLOCK).min(*size));
+        volumes.range(..current).fold(within, |sum, (_, size)| sum.saturating_add(*size))
+    }
+}

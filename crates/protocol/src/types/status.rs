@@ -1,0 +1,239 @@
+//! What nodes and witnesses tell the manager. Nothing here decides anything.
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::config::Config;
+use crate::types::fence::FenceStatus;
+use crate::types::ids::{GroupId, GroupKey, NodeId, VolumeId};
+use crate::types::layout::{LayoutSettings, Placement};
+use crate::types::time::WallTime;
+
+/// How a set of statuses, one for each group, has changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes<Status> {
+    pub changed: Vec<Status>,
+    pub gone: Vec<GroupId>,
+}
+
+impl<Status> Default for Changes<Status> {
+    fn default() -> Self {
+        Changes { changed: Vec::new(), gone: Vec::new() }
+    }
+}
+
+impl<Status> Changes<Status> {
+    pub fn note(&mut self, group: GroupId, status: Option<Status>) {
+        match status {
+            Some(status) => self.changed.push(status),
+            None => self.gone.push(group),
+        }
+    }
+}
+
+/// A node's account of one of its copies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub group: GroupId,
+    /// Proves to the manager that the node has been given a placement in the group.
+    pub key: GroupKey,
+    pub placement: Placement,
+    pub layout_revision: u64,
+    /// From the layout of that revision.
+    pub settings: LayoutSettings,
+    /// The newest configuration that it durably knows to be active. A blank copy has none.
+    pub config: Option<Config>,
+    pub state: ReplicaState,
+    /// The committed volume table, with sizes.
+    pub volumes: Vec<(VolumeId, u64)>,
+    /// The committed fence state, for the volumes that have any.
+    pub fences: Vec<(VolumeId, FenceStatus)>,
+    /// The members that this copy has gone on without, while no witness could remove them.
+    pub omitted: Vec<NodeId>,
+    /// This shard's share, while its members lie in one site.
+    pub at_risk: Exposure,
+    /// The absent copies for which this one is the source.
+    pub resyncs: Vec<ResyncStatus>,
+    /// The shard's latest requested comparison. Only the sequencer reports it.
+    pub verify: Option<VerifyStatus>,
+    /// Only the sequencer reports it.
+    pub scrub: Option<ScrubStatus>,
+    /// It went on alone after a restart, with no position at the witness to check its disk
+    /// against. If that disk was old, writes have been lost.
+    pub unvouched: bool,
+    /// Bytes that failed their checksum and were fetched from another copy, since the node started.
+    pub repaired_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaState {
+    /// A member in an open view, holding the leases that it needs.
+    Serving,
+    /// A member, as far as it knows, that cannot serve yet.
+    Waiting(Wait),
+    /// Not current: removed, blank or rolled back.
+    Out,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wait {
+    /// For the witness to confirm or change the configuration, or for the one-site lease.
+    Witness,
+    /// For the link: each site has only some of the shards, so neither serves without the other.
+    OtherSite,
+    /// For these members to open a view.
+    Members(Vec<NodeId>),
+    /// For the operator: the log may lack writes, and no other copy can vouch for it.
+    Promotion,
+    /// For its own disk.
+    Disk,
+}
+
+/// Writes that only one site holds, and that may have been acknowledged; a lower bound.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Exposure {
+    pub writes: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResyncStatus {
+    pub joiner: NodeId,
+    pub state: ResyncState,
+    /// What is known to remain, zeros included. A comparison may find more.
+    pub remaining_bytes: u64,
+    /// The data that has been staged, zeros not included.
+    pub copied_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ResyncState {
+    /// The joiner is out of reach.
+    Away,
+    /// Other groups go first, or it rests until the group's other shards have caught up.
+    Queued,
+    /// The copies have no dirty map in common, so they are compared by checksum.
+    Comparing,
+    Copying,
+    Paused,
+    /// The joiner's disk is short of space for staging.
+    NoRoom {
+        needed: u64,
+        free: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VerifyStatus {
+    /// The [`crate::types::layout::Layout::verify`] that it answers.
+    pub request: u64,
+    pub done: bool,
+    /// How many copies took part.
+    pub copies: u32,
+    pub blocks_compared: u64,
+    /// Blocks that failed their checksum at some copy, and were good at all when read again.
+    pub blocks_repaired: u64,
+    /// Blocks that are good at one copy, and still failed their checksum at another after a repair.
+    pub blocks_unrepaired: u64,
+    /// Blocks that failed their checksum at every copy.
+    pub blocks_lost: u64,
+    /// Blocks with good checksums that differ between copies. Only a bug can cause these.
+    pub blocks_different: u64,
+}
+
+/// How far the scrub of one shard has got. A requested comparison counts as a pass.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScrubStatus {
+    /// How much of the shard's volumes the current pass has covered, holes included.
+    pub scrubbed_bytes: u64,
+    /// How far the current pass is behind the schedule that the period sets.
+    pub lag_seconds: u64,
+    /// How many passes have been completed.
+    pub passes: u64,
+    /// What the last complete pass found.
+    pub last_pass: Option<VerifyStatus>,
+}
+
+/// A witness's account of one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub group: GroupId,
+    pub config: Config,
+    /// Members whose promise it needs before it can decide anything.
+    pub waiting_for: Vec<NodeId>,
+    /// Members that it hears from now.
+    pub heard: Vec<NodeId>,
+    /// Summed over the shards. It outlives the survivor.
+    pub at_risk: Exposure,
+    /// For each site, the images that its promotion would take now, while there may be cause for one.
+    pub promoted_images: [Vec<PromotedImage>; 2],
+}
+
+/// An image that a promotion would go on from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PromotedImage {
+    pub placement: Placement,
+    pub age: ImageAge,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ImageAge {
+    /// It is a member's, and as new as the witness knows its log to be.
+    Current,
+    /// It is from the moment when its site dropped out, and so are those of the other shards.
+    LeftWithSite(WallTime),
+    /// It is from this moment, and is an [`OlderImage`].
+    LeftEarlier(WallTime),
+    /// Its disk has been rolled back or damaged, or the other members may have committed without it.
+    /// It is an [`OlderImage`] too.
+    Unknown,
+}
+
+/// An image that lacks writes from while its site was in sync.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OlderImage {
+    pub placement: Placement,
+    /// When it left, with all that had been acknowledged. None if it may lack some of that.
+    pub left: Option<WallTime>,
+}
+
+/// A configuration became active.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arbitration {
+    pub group: GroupId,
+    pub at: WallTime,
+    pub config: Config,
+    pub rule: Rule,
+}
+
+/// Why a configuration was chosen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[serde(rename_all = "kebab-case")]
+pub enum Rule {
+    /// Both sites answered but could not work together, so the preferred one won.
+    Preference,
+    /// The copies removed did not answer the witness.
+    Silence,
+    /// The copies removed had an old or empty disk, or nobody could vouch for them.
+    Unfit,
+    /// Two copies in one site could not work together.
+    LocalCut,
+    /// Each site had lost a different shard, so the group went on with what was left of both.
+    Crossed,
+    /// Copies that had caught up were added.
+    Admission,
+    /// The copies removed were on a node that was shutting down.
+    Handover,
+    /// Copies that had been replaced were retired, or the preferred site was changed.
+    Rearranged,
+    /// An empty shard was added.
+    NewShard,
+    /// The same members again, because a change did not go through.
+    Reissue,
+    /// Every member had accepted it under an earlier term.
+    Inherited,
+    /// Some member could reach no witness, so the others went on without one that had failed.
+    NoWitness,
+    /// The operator's word.
+    Promotion,
+}

@@ -1,0 +1,100 @@
+//! Collections that cost few cache misses, which is what a stampede is made of.
+//!
+//! The tables have a fixed hasher and iterate in the order of insertion, so a simulation replays.
+//! Their entries lie in that order too, so a pass over the groups reads memory from end to end.
+
+use indexmap::{IndexMap, IndexSet};
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+
+pub type Map<K, V> = IndexMap<K, V, FxBuildHasher>;
+pub type Set<T> = IndexSet<T, FxBuildHasher>;
+
+/// A list that lies inside its owner unless it has more than `N` items.
+pub type SmallVec<T, const N: usize = 2> = smallvec::SmallVec<[T; N]>;
+
+/// A map that lies inside its owner unless it has more than `N` entries. It iterates, and is
+/// encoded, as a `BTreeMap` would be.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct SmallMap<K, V, const N: usize = 2>(SmallVec<(K, V), N>);
+
+impl<K, V, const N: usize> Default for SmallMap<K, V, N> {
+    fn default() -> Self {
+        SmallMap(SmallVec::new())
+    }
+}
+
+impl<K: Copy + Ord, V, const N: usize> SmallMap<K, V, N> {
+    pub(crate) fn get(&self, key: K) -> Option<&V> {
+        self.iter().find(|(it, _)| *it == key).map(|(_, value)| value)
+    }
+
+    pub(crate) fn get_mut(&mut self, key: K) -> Option<&mut V> {
+        self.iter_mut().find(|(it, _)| *it == key).map(|(_, value)| value)
+    }
+
+    pub(crate) fn insert(&mut self, key: K, value: V) {
+        match self.find(key) {
+            Ok(at) => self.0[at].1 = value,
+            Err(at) => self.0.insert(at, (key, value)),
+        }
+    }
+
+    pub(crate) fn get_or_insert_with(&mut self, key: K, new: impl FnOnce() -> V) -> &mut V {
+        let at = self.find(key).inspect_err(|at| self.0.insert(*at, (key, new())));
+        &mut self.0[at.unwrap_or_else(|at| at)].1
+    }
+
+    pub(crate) fn remove(&mut self, key: K) {
+        self.0.retain(|(it, _)| *it != key);
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (K, &V)> {
+        self.0.iter().map(|(key, value)| (*key, value))
+    }
+
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (K, &mut V)> {
+        self.0.iter_mut().map(|(key, value)| (*key, value))
+    }
+
+    pub(crate) fn keys(&self) -> impl Iterator<Item = K> {
+        self.iter().map(|(key, _)| key)
+    }
+
+    pub(crate) fn values(&self) -> impl Iterator<Item = &V> {
+        self.iter().map(|(_, value)| value)
+    }
+
+    pub(crate) fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
+        self.iter_mut().map(|(_, value)| value)
+    }
+
+    fn find(&self, key: K) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&key, |(it, _)| *it)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::util::rng::Rng;
+
+    /// Group records that were saved with a `BTreeMap` must stay readable.
+    #[test]
+    fn a_few_map_is_encoded_as_a_tree_with_the_same_history() {
+        let (mut few, mut tree) = (SmallMap::<u32, u32>::default(), BTreeMap::new());
+        let mut rng = Rng::new(1);
+        for value in 0..1000 {
+            let key = rng.narrow() % 5;
+            match rng.narrow() % 3 {
+                0 => _ = (few.insert(key, value), tree.insert(key, value)),
+                1 => _ = (few.remove(key), tree.remove(&key)),
+                _ => assert_eq!(few.get_or_insert_with(key, || 0), tree.entry(key).or_default()),
+            }
+            assert_eq!(few.get(key), tree.get(&key));
+            assert_eq!(postcard::to_stdvec(&few), postcard::to_stdvec(&tree));
+        }
+    }
+}

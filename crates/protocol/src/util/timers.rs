@@ -1,0 +1,68 @@
+//! Wake-up calls for the few groups that are waiting for something. An idle group has none.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+
+use crate::types::ids::GroupId;
+use crate::types::time::Instant;
+
+/// Keeps each group's earliest timer. A group that wakes sets again whatever it still needs.
+///
+/// Timers for the same instant ring in the order in which they were set. After a cut that is the
+/// order in which the groups lie in memory, whereas their ids are random.
+#[derive(Default)]
+pub(crate) struct Timers {
+    by_time: BTreeMap<Slot, GroupId>,
+    by_group: FxHashMap<GroupId, Slot>,
+    last_serial: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Slot {
+    at: Instant,
+    serial: u64,
+}
+
+impl Timers {
+    pub(crate) fn set(&mut self, group: GroupId, at: Instant) {
+        if self.by_group.get(&group).is_some_and(|earlier| earlier.at <= at) {
+            return;
+        }
+        self.last_serial += 1;
+        let slot = Slot { at, serial: self.last_serial };
+        if let Some(later) = self.by_group.insert(group, slot) {
+            self.by_time.remove(&later);
+        }
+        self.by_time.insert(slot, group);
+    }
+
+    pub(crate) fn cancel(&mut self, group: GroupId) {
+        if let Some(slot) = self.by_group.remove(&group) {
+            self.by_time.remove(&slot);
+        }
+    }
+
+    pub(crate) fn pop_due(&mut self, now: Instant) -> Option<GroupId> {
+        let group = self.by_time.first_entry().filter(|first| first.key().at <= now)?.remove();
+        self.by_group.remove(&group);
+        Some(group)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_group_s_earliest_rings_by_time_and_then_in_the_order_set() {
+        let mut timers = Timers::default();
+        for (group, at) in [(7, 9), (5, 2), (3, 2), (5, 3), (7, 1), (4, 2), (6, 2), (8, 4)] {
+            timers.set(GroupId(group), Instant(at));
+        }
+        timers.cancel(GroupId(4));
+        let mut rung = |now| Vec::from_iter(std::iter::from_fn(|| timers.pop_due(Instant(now))));
+        assert_eq!(rung(3), [7, 5, 3, 6].map(GroupId));
+        assert_eq!(rung(9), [GroupId(8)]);
+    }
+}

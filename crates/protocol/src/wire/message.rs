@@ -1,0 +1,363 @@
+//! What peers say to each other.
+//!
+//! Most messages state the sender's whole position on a group rather than a step from the last one.
+//! They are sent whenever it changes and on every new connection, so nothing needs a retry timer.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::connections::Heartbeat;
+use crate::gateway::{Failure, Outcome};
+use crate::membership::{Announcement, Report};
+use crate::node::ReplicaSnapshot;
+use crate::types::config::{Config, ConfigId, Seal, Term, Timeline};
+use crate::types::extent::{Extent, Piece};
+use crate::types::fence::FencePolicy;
+use crate::types::ids::{GroupId, GroupKey, Incarnation, NodeId, Site, VolumeId, newtype};
+use crate::types::layout::Placement;
+use crate::types::log::{Entry, Index, Position, RequestId, SessionUpdate, Tail, View, Write};
+use crate::types::status::Exposure;
+use crate::types::store::Digests;
+use crate::types::time::Instant;
+use crate::util::tables::SmallVec;
+
+/// The most data that one request or one resync chunk carries.
+pub const PART_MAX: u64 = 256 << 10;
+
+/// The two ordered streams of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lane {
+    /// Heartbeats, which must never queue behind data.
+    Heartbeat,
+    Data,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Heartbeat(Heartbeat),
+    Group(GroupId, GroupMessage),
+    /// A copy of a heartbeat, for when the heartbeats' own lane may be stuck.
+    RedundantHeartbeat(Heartbeat),
+}
+
+impl Message {
+    /// No encoded message or journal record is longer than this.
+    pub const LEN_MAX: usize = 48 << 20;
+
+    pub fn lane(&self) -> Lane {
+        match self {
+            Message::Heartbeat(_) => Lane::Heartbeat,
+            Message::Group(..) | Message::RedundantHeartbeat(_) => Lane::Data,
+        }
+    }
+}
+
+/// A message about one group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum GroupMessage {
+    // Between a gateway and a node.
+    /// Asks for a [`GroupMessage::Route`] now and whenever it changes.
+    Watch {
+        site: Site,
+    },
+    Route(Route),
+    Request(RequestId, Request),
+    Reply(RequestId, Reply),
+
+    // Between a node and a witness. The key proves that the node has been given a placement.
+    Report(GroupKey, Box<Report>),
+    /// For every witness, so that a standby is never far behind.
+    Active {
+        key: GroupKey,
+        config: Config,
+        promised: Option<Term>,
+    },
+    Progress(Progress),
+    Announcement(Box<Announcement>),
+
+    // Between the copies of a shard.
+    /// `asks` for the receiver's in return.
+    PeerStatus {
+        peer_status: Box<PeerStatus>,
+        asks: bool,
+    },
+    Open(Box<Opening>),
+    InView(View, ViewMessage),
+    Resync(Attempt, Box<ResyncMessage>),
+    /// A resync chunk or a probe has arrived, whatever becomes of it.
+    Receipt,
+    /// Asks only for a receipt, to time the path.
+    Probe,
+}
+
+impl GroupMessage {
+    /// The key in a message that a witness takes from nodes that it has never heard of. A driver must
+    /// not deliver the message unless this is the group's key. Every other message that can change a group
+    /// is taken only from peers that the receiver's configuration or layout names.
+    pub fn group_key(&self) -> Option<GroupKey> {
+        match self {
+            GroupMessage::Report(key, _) | GroupMessage::Active { key, .. } => Some(*key),
+            _ => None,
+        }
+    }
+}
+
+/// Whether a copy takes a gateway's requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Route {
+    Open(Preference),
+    /// Not now, but it is worth waiting.
+    Soon,
+    Closed,
+}
+
+/// Which of a site's open copies a gateway should use, the best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Preference {
+    Leader,
+    /// Its writes pass through the lead, which costs one more hop within the site.
+    Sibling,
+    /// Its disk is nearly full, so it takes reads and trims but refuses data.
+    NearlyFull,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Read(VolumeId, Extent),
+    Map(VolumeId, Extent),
+    /// It must be numbered before `expires` on the receiver's clock, or not at all.
+    Write {
+        write: Write,
+        expires: Instant,
+    },
+    /// It expires as a write does.
+    Session {
+        update: Box<SessionUpdate>,
+        expires: Instant,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Done(Outcome),
+    Failed(Failure),
+    /// Send it again. A write may or may not be in the log.
+    Retry,
+}
+
+/// How far a shard has got. It lets a witness vouch for a disk, and outlives a survivor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub config: ConfigId,
+    /// Left out by a member that is not yet trusted, which would be vouching for its own disk.
+    pub committed: Option<Index>,
+    pub at_risk: Exposure,
+}
+
+/// Where a copy stands, as told to the other copies of its shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerStatus {
+    pub placement: Placement,
+    pub view_nonce: ViewNonce,
+    pub promised: Option<Term>,
+    pub active_config: Option<Config>,
+    /// Whether it has accepted a newer configuration, which may or may not have become active.
+    pub has_accepted: bool,
+    pub member_state: MemberState,
+    /// Whether its disk has no room for more data.
+    pub full: bool,
+    /// Whether a witness that can decide is within its reach.
+    pub has_witness: bool,
+}
+
+/// Good for entering one view. A newer view nonce says that its holder has left that view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewNonce {
+    pub incarnation: Incarnation,
+    pub serial: u64,
+}
+
+impl ViewNonce {
+    pub fn supersedes(self, other: ViewNonce) -> bool {
+        self.incarnation != other.incarnation || self.serial > other.serial
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemberState {
+    /// It is not current, and knows of no reason why the members should not serve.
+    Out,
+    /// It has not heard from a witness since it started, or is being promoted.
+    Unconfirmed,
+    Member {
+        readiness: Readiness,
+        credit: Credit,
+        log_end: Position,
+        /// The last entry of that log, so that the next view's opener need not send what it has.
+        last_entry: Position,
+        quorum: QuorumState,
+        /// The only member that it cannot work with, if the quorum allows it to go on without one.
+        suspect: Option<NodeId>,
+        /// The member that the view for which it offers its view nonce must omit.
+        omits: Option<NodeId>,
+        /// The number that this view must have, if the member may be omitted from others.
+        next_view: Option<u32>,
+    },
+}
+
+/// What a member's log says about how many members a view needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum QuorumState {
+    All,
+    /// A change is not known to be committed. The member may be omitted, but may omit no other.
+    Changing,
+    AllButOne,
+}
+
+/// How far a member's log can be believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Credit {
+    /// It is known to have lost records.
+    Damaged,
+    /// It looks whole, but the node has restarted and its disk may have been rolled back.
+    Unvouched,
+    Trusted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Readiness {
+    Ready,
+    /// It cannot reach some member.
+    Blocked,
+    /// A change of configuration is under way.
+    Busy,
+}
+
+/// The member with the newest log opens a view on it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Opening {
+    pub view: View,
+    pub view_nonces: Vec<(NodeId, ViewNonce)>,
+    /// The members that may lack some of this log's committed entries, or will miss this view's.
+    pub omitted: SmallVec<NodeId>,
+    /// The opener's last committed entry.
+    pub committed: Position,
+    /// The opener's log after that entry, or after the recipient's last one if the opener has it too.
+    pub suffix: Tail,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ViewMessage {
+    /// To the member that the sender gets its entries from, which answers each in turn with one of
+    /// the next two.
+    Forward {
+        entry: Entry,
+        expires: Instant,
+    },
+    Numbered(Index),
+    Expired,
+    Append(Index, Entry),
+    /// From each member to all the others.
+    Reached(Reached),
+    /// Asks for a good copy of what failed its checksum.
+    Fetch {
+        volume: VolumeId,
+        extents: Vec<Extent>,
+    },
+    Fetched(Vec<Piece>),
+    /// Asks the sequencer to log the deletion of a volume that the sender freed while it was out.
+    Deleted(VolumeId),
+    /// Asks the sequencer, which may not hear the manager, to log a volume's fence policy.
+    Fence(VolumeId, Box<FencePolicy>),
+    /// A member's answer to the [`Entry::Compare`] at this index.
+    Digests(Index, Digests),
+    /// Asks the sequencer to log an [`Entry::Rescrub`] for the sender.
+    Rescrub,
+}
+
+/// How far a member's log has got.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reached {
+    pub durable: Index,
+    /// It keeps the tail short at a member that does not hear from some third one.
+    pub committed: Index,
+}
+
+newtype! {
+    /// One unbroken conversation between a source and a joiner.
+    Attempt(u32)
+}
+newtype! {
+    /// Names a staged layer. It outlives attempts and restarts.
+    StagingId(u64)
+}
+newtype! {
+    /// Counts the chunks of a staged layer.
+    ChunkId(u64)
+}
+
+/// A point in the making of a staged layer. The count alone does not name one: a joiner that has
+/// lost chunks is sent others under the same numbers, and an old disk may bring the first back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResumePoint {
+    pub attempt: Attempt,
+    pub chunk: ChunkId,
+}
+
+/// What a dirty map is relative to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Basis {
+    /// The image as it was at this committed position.
+    Log(Timeline, Position),
+    /// Whatever the joiner's store holds, which is found out by comparing.
+    Store,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ResyncMessage {
+    // From the source.
+    /// Go on with `staging` if it has passed `staged`; else start it afresh on `basis`, if given.
+    Begin {
+        config: ConfigId,
+        staging: StagingId,
+        staged: Option<ResumePoint>,
+        basis: Option<Basis>,
+        /// The volumes that the source's log has, or has deleted.
+        volumes: BTreeSet<VolumeId>,
+    },
+    Survey {
+        volume: VolumeId,
+        from: u64,
+    },
+    /// `needs` is the room that the rest will take.
+    Chunk {
+        id: ChunkId,
+        volume: VolumeId,
+        pieces: Vec<Piece>,
+        needs: u64,
+    },
+    AskRoom,
+    /// The volumes whose deletion is committed in the source's log.
+    Deleted(BTreeSet<VolumeId>),
+    /// The staged layer is complete, and this goes with it.
+    Seal(Seal, Box<ReplicaSnapshot>),
+    /// The joiner is a member that was omitted, and may take this sealed layer as its image at once.
+    Readmit(Seal),
+
+    // From the joiner, each once it is durable. `room` is its free space.
+    Begun {
+        reached: ChunkId,
+        room: u64,
+        gives_up: bool,
+    },
+    Room(u64),
+    /// The dirty map says nothing about my image.
+    Unrelated,
+    Surveyed(Digests),
+    Staged {
+        id: ChunkId,
+        room: u64,
+    },
+    Sealed(Seal),
+}

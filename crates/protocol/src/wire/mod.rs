@@ -1,0 +1,3 @@
+//! The messages that processes exchange.
+
+pub mod message;

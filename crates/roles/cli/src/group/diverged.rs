@@ -1,0 +1,114 @@
+//! `twinsite group diverged`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use indicatif::ProgressBar;
+use serde::Serialize;
+use twinsite_api::Name;
+use twinsite_api::admin::{Client, Diverged, DivergedVolume, ReadDiverged};
+use twinsite_extents::{Place, Writer, sync_folder};
+
+use crate::confirm::Consent;
+use crate::output::{Format, table};
+use crate::progress::{self, BAR};
+use crate::size;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    name: Name,
+    /// Copy them into this new or empty folder: for each volume a sparse raw file and a list of
+    /// its extents.
+    #[arg(long, value_name = "DIR")]
+    export: Option<PathBuf>,
+    /// Delete them from the nodes, for good.
+    #[arg(long, conflicts_with = "export")]
+    discard: bool,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+#[derive(Serialize)]
+struct Discarded {
+    discarded: Diverged,
+}
+
+pub(crate) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result<()> {
+    let name = &args.name;
+    if args.discard {
+        args.consent.ask(name, || {
+            let bytes = size::show(client.diverged(name)?.bytes);
+            Ok(format!("The {bytes} that group {name} gave up will be erased from the nodes."))
+        })?;
+        let discarded = client.discard_diverged(name)?;
+        return format.print(&Discarded { discarded }, |Discarded { discarded }| {
+            format!("Discarded the {} that group {name} gave up.", size::show(discarded.bytes))
+        });
+    }
+    let mut diverged = client.diverged(name)?;
+    if let Some(dir) = &args.export {
+        ensure!(!diverged.volumes.is_empty(), "nothing was exported: {}", nothing(name, &diverged));
+        let is_unused = fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none());
+        ensure!(is_unused, "{} is not empty; name a new folder", dir.display());
+        let bar = progress::bar(format, BAR, diverged.volumes.iter().map(|it| it.bytes).sum());
+        diverged.volumes.iter_mut().try_for_each(|volume| export(client, volume, dir, &bar))?;
+    }
+    format.print(&diverged, |diverged| describe(name, diverged, args.export.is_some()))
+}
+
+/// Afterwards `volume` describes the exported files.
+fn export(
+    client: &Client,
+    volume: &mut DivergedVolume,
+    dir: &Path,
+    bar: &ProgressBar,
+) -> anyhow::Result<()> {
+    let folder = std::path::absolute(dir)?.join(&volume.node).join(volume.timeline.as_str());
+    let cannot_write = || format!("cannot write to {}", folder.display());
+    let place = Place { folder: folder.clone(), name: volume.volume.to_string() };
+    let create = || {
+        fs::create_dir_all(&folder)?;
+        // The operator may discard the originals next.
+        folder.ancestors().skip(1).take(3).try_for_each(sync_folder)?;
+        Writer::open(place)
+    };
+    let mut writer = create().with_context(cannot_write)?;
+    bar.set_message(format!("Exporting volume {}.", volume.volume));
+    let before = bar.position();
+    let mut position = Some(0);
+    while let Some(from) = position {
+        let excerpt = client.read_diverged(ReadDiverged { handle: volume.handle, from });
+        let excerpt = excerpt.with_context(|| format!("{} is incomplete", dir.display()))?;
+        writer.add(&excerpt.pieces).with_context(cannot_write)?;
+        bar.set_position(before + writer.totals().bytes);
+        position = excerpt.next;
+    }
+    volume.path = writer.place().list().display().to_string();
+    let totals = writer.finish().with_context(cannot_write)?;
+    (volume.bytes, volume.extents) = (totals.bytes, totals.extents);
+    Ok(())
+}
+
+fn describe(name: &Name, diverged: &Diverged, exported: bool) -> String {
+    if diverged.volumes.is_empty() {
+        return format!("Nothing: {}.", nothing(name, diverged));
+    }
+    let rows = diverged.volumes.iter().map(|it| {
+        let (bytes, extents) = (size::show(it.bytes), it.extents.to_string());
+        [it.volume.to_string(), bytes, extents, it.node.clone(), it.path.clone()]
+    });
+    let place = if exported { "EXPORTED TO" } else { "KEPT IN" };
+    let next = match (diverged.complete, exported) {
+        (false, _) => "The group is not in sync yet, so more may follow.",
+        (true, false) => "--export DIR copies them here, and --discard deletes them.",
+        (true, true) => "The nodes keep theirs until --discard.",
+    };
+    let table = table(["VOLUME", "BYTES", "EXTENTS", "NODE", place], rows);
+    format!("{table}\n\nThe data is in the .raw file beside each list. {next}")
+}
+
+fn nothing(name: &Name, diverged: &Diverged) -> String {
+    let yet = if diverged.complete { "" } else { ", but not all its copies are back in sync" };
+    format!("no node has reported extents that group {name} gave up{yet}")
+}

@@ -1,0 +1,98 @@
+//! Keeps the blocks that an ex-survivor gives up after a promotion, until the operator discards
+//! them. One thread saves them, and another reads them out for the manager.
+
+mod saver;
+mod shelf;
+
+use std::path::Path;
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::{io, thread};
+
+use tokio::sync::watch;
+use twinsite_api::sync::{Contact, DivergedStatus, Errand, Excerpt, Parcel, Porter};
+use twinsite_protocol::node::{Diverged, GiveUpId};
+use twinsite_protocol::types::ids::GroupId;
+use twinsite_settings::NodeSettings;
+
+use self::saver::{Job, Saver};
+use self::shelf::Shelf;
+use super::space::Space;
+
+const FOLDER: &str = "diverged";
+const EXCERPT_BYTES: u64 = 2 << 20;
+/// Each export has one read under way.
+const READS_MAX: usize = 64;
+
+type Read = (Errand, Parcel, u64);
+
+/// None of its methods block.
+#[derive(Clone)]
+pub(super) struct Keeper {
+    /// Bounded by the resync's window, which waits for the answers, and by the manager's orders.
+    jobs: Sender<Job>,
+    reads: SyncSender<Read>,
+    status: watch::Receiver<Vec<DivergedStatus>>,
+}
+
+impl Keeper {
+    /// The node's folder must have been claimed. `saved` hears of each save, in order.
+    pub(super) fn start(
+        settings: &NodeSettings,
+        manager: &Contact,
+        saved: impl Fn(GiveUpId) + Send + 'static,
+    ) -> io::Result<Keeper> {
+        let root = std::path::absolute(settings.dir.join(FOLDER))?;
+        let ((jobs, to_do), (reads, to_read)) = (mpsc::channel(), mpsc::sync_channel(READS_MAX));
+        let (publish, status) = watch::channel(Vec::new());
+        let (shelf, space) = (root.clone(), Space::new(settings));
+        thread::Builder::new().name("diverged".into()).spawn(move || {
+            let saver = Saver {
+                shelf: Shelf::load(shelf),
+                jobs: to_do,
+                status: publish,
+                check_not_full: Box::new(move || space.check_not_full()),
+                saved: Box::new(saved),
+            };
+            saver.run();
+        })?;
+        let porter = Porter::new(manager);
+        thread::Builder::new()
+            .name("export".into())
+            .spawn(move || export(&root, to_read, &porter))?;
+        Ok(Keeper { jobs, reads, status })
+    }
+
+    pub(super) fn save(&self, id: GiveUpId, diverged: Diverged) {
+        self.send(Job::Save(id, diverged));
+    }
+
+    pub(super) fn discard(&self, group: GroupId) {
+        self.send(Job::Discard(group));
+    }
+
+    pub(super) fn read(&self, errand: Errand, parcel: Parcel, from: u64) {
+        if self.reads.try_send((errand, parcel, from)).is_err() {
+            tracing::warn!("too many exports at once; one of them will time out");
+        }
+    }
+
+    pub(super) fn status(&self) -> Vec<DivergedStatus> {
+        self.status.borrow().clone()
+    }
+
+    fn send(&self, job: Job) {
+        self.jobs.send(job).expect("the saver outlives every keeper");
+    }
+}
+
+/// Needs no word with the saver, because a list only ever names data that is there.
+fn export(root: &Path, reads: Receiver<Read>, porter: &Porter) {
+    for (errand, parcel, from) in reads {
+        let place = shelf::place(root, parcel);
+        let excerpt = match place.read(from, EXCERPT_BYTES) {
+            Ok((pieces, next)) => Ok(Excerpt { pieces, next }),
+            Err(error) => Err(format!("{}: {error}", place.list().display())),
+        };
+        porter.deliver(&(errand, excerpt));
+    }
+}

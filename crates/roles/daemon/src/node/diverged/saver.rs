@@ -1,0 +1,153 @@
+//! The thread that owns the shelf. Whatever gathers during one sync shares the next.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
+
+use tokio::sync::watch;
+use twinsite_api::sync::{DivergedStatus, Parcel};
+use twinsite_protocol::node::{Diverged, GiveUpId};
+use twinsite_protocol::types::extent::Piece;
+use twinsite_protocol::types::ids::{GroupId, GroupKey};
+
+use super::shelf::Shelf;
+
+const RETRY: Duration = Duration::from_millis(250);
+
+pub(super) enum Job {
+    Save(GiveUpId, Diverged),
+    Discard(GroupId),
+}
+
+pub(super) struct Saver {
+    pub shelf: Shelf,
+    pub jobs: Receiver<Job>,
+    pub status: watch::Sender<Vec<DivergedStatus>>,
+    pub check_not_full: Box<dyn Fn() -> io::Result<()>>,
+    pub saved: Box<dyn Fn(GiveUpId)>,
+}
+
+impl Saver {
+    /// Nothing is acknowledged until it is durable, so while the disk refuses the resync waits and
+    /// the old image stays. Discarding goes on meanwhile, as it may be what makes room.
+    pub(super) fn run(mut self) {
+        let (mut unsaved, mut troubled) = (Vec::new(), false);
+        self.publish(&[], None);
+        loop {
+            let patience = if unsaved.is_empty() { Duration::MAX } else { RETRY };
+            let first = match self.jobs.recv_timeout(patience) {
+                Err(RecvTimeoutError::Disconnected) => return,
+                first => first.ok(),
+            };
+            for job in first.into_iter().chain(self.jobs.try_iter()) {
+                match job {
+                    Job::Save(id, diverged) => unsaved.push((id, diverged)),
+                    Job::Discard(group) => self.shelf.discard(group).unwrap_or_else(|error| {
+                        tracing::error!(?group, %error, "cannot discard diverged extents");
+                    }),
+                }
+            }
+            let trouble = self.save(&unsaved).err();
+            // Before the answers, so that a group in sync is never shown with only part of it.
+            self.publish(&unsaved, trouble.as_ref());
+            match &trouble {
+                None => unsaved.drain(..).for_each(|(id, _)| (self.saved)(id)),
+                Some(_) if troubled => {}
+                Some(error) => tracing::warn!(%error, "cannot save diverged extents; resync waits"),
+            }
+            troubled = trouble.is_some();
+        }
+    }
+
+    fn save(&mut self, unsaved: &[(GiveUpId, Diverged)]) -> io::Result<()> {
+        let mut parcels = BTreeMap::<Parcel, (GroupKey, Vec<&Piece>)>::new();
+        for (_, Diverged { group, key, timeline, volume, pieces }) in unsaved {
+            let parcel = Parcel { group: *group, timeline: *timeline, volume: *volume };
+            parcels.entry(parcel).or_insert((*key, Vec::new())).1.extend(pieces);
+        }
+        parcels.into_iter().try_for_each(|(parcel, (key, pieces))| {
+            (self.check_not_full)()?;
+            self.shelf.add(parcel, key, pieces)
+        })
+    }
+
+    fn publish(&self, unsaved: &[(GiveUpId, Diverged)], trouble: Option<&io::Error>) {
+        let mut groups = BTreeMap::new();
+        let blank = |group, key| DivergedStatus { group, key, parcels: Vec::new(), trouble: None };
+        for status in self.shelf.status() {
+            let group = status.parcel.group;
+            let Some(key) = self.shelf.key(group) else { continue };
+            groups.entry(group).or_insert_with(|| blank(group, key)).parcels.push(status);
+        }
+        for (_, Diverged { group, key, .. }) in unsaved {
+            let status = groups.entry(*group).or_insert_with(|| blank(*group, *key));
+            status.trouble = trouble.map(io::Error::to_string);
+        }
+        self.status.send_replace(groups.into_values().collect());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+    use std::sync::mpsc::channel;
+
+    use twinsite_protocol::types::config::{Term, Timeline};
+    use twinsite_protocol::types::extent::Content;
+    use twinsite_protocol::types::ids::VolumeId;
+
+    use super::*;
+
+    fn block(offset: u64) -> Diverged {
+        let pieces = vec![Piece { offset, content: Content::Data(vec![7; 4096].into()) }];
+        let timeline = Timeline {
+            promotions: 12,
+            term: Term { counter: 3, nonce: 0xfeed, ..Term::default() },
+        };
+        Diverged {
+            group: GroupId(0xab),
+            key: GroupKey([9; 16]),
+            timeline,
+            volume: VolumeId(0xcd),
+            pieces,
+        }
+    }
+
+    #[tokio::test]
+    async fn a_full_disk_delays_the_answers_and_loses_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let root = folder.path().join("diverged");
+        let ((send, jobs), (answer, answers)) = (channel(), channel());
+        let (status, mut shown) = watch::channel(Vec::new());
+        let full = Arc::new(AtomicBool::new(true));
+        let (shelf, is_full) = (Shelf::load(root.clone()), full.clone());
+        std::thread::spawn(move || {
+            let check_not_full = Box::new(move || match is_full.load(SeqCst) {
+                true => Err(io::ErrorKind::StorageFull.into()),
+                false => Ok(()),
+            });
+            let saved = Box::new(move |id| answer.send(id).unwrap());
+            Saver { shelf, jobs, status, check_not_full, saved }.run();
+        });
+
+        for (id, offset) in [(1, 0), (2, 8192), (3, 0)] {
+            send.send(Job::Save(GiveUpId(id), block(offset))).unwrap();
+        }
+        shown.wait_for(|all| all.iter().any(|it| it.trouble.is_some())).await.unwrap();
+        assert!(answers.try_recv().is_err());
+
+        full.store(false, SeqCst);
+        assert_eq!(Vec::from_iter(answers.iter().take(3)), [1, 2, 3].map(GiveUpId));
+        let saved = shown.wait_for(|all| all[0].trouble.is_none()).await.unwrap()[0].clone();
+        assert_eq!((saved.parcels[0].bytes, saved.parcels[0].extents), (8192, 2));
+        let reloaded = Shelf::load(root.clone());
+        assert_eq!(Vec::from_iter(reloaded.status()), saved.parcels);
+        assert_eq!([reloaded.key(saved.group), Some(saved.key)], [Some(block(0).key); 2]);
+
+        send.send(Job::Discard(GroupId(0xab))).unwrap();
+        shown.wait_for(Vec::is_empty).await.unwrap();
+        assert_eq!(std::fs::read_dir(root).unwrap().count(), 0);
+    }
+}

@@ -1,0 +1,128 @@
+//! The folder `diverged`, which holds `GROUP/TIMELINE/VOLUME.extents` and the data beside each list.
+//!
+//! `GROUP/key` holds the group's key. The node may drop its copy of the group, and still has to show
+//! the key when it tells the manager of these extents.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use twinsite_api::sync::{Parcel, ParcelStatus};
+use twinsite_extents::{LIST_SUFFIX, Place, Writer, sync_folder};
+use twinsite_protocol::types::config::{Term, Timeline};
+use twinsite_protocol::types::extent::Piece;
+use twinsite_protocol::types::ids::{GroupId, GroupKey, VolumeId, WitnessId};
+
+use crate::sealed::{self, unseal};
+
+const KEY_FILE: &str = "key";
+
+pub(super) struct Shelf {
+    keys: BTreeMap<GroupId, GroupKey>,
+    root: PathBuf,
+    parcels: BTreeMap<Parcel, Writer>,
+}
+
+impl Shelf {
+    /// What cannot be read is left alone, and does not keep the node from its work.
+    pub(super) fn load(root: PathBuf) -> Shelf {
+        let mut shelf = Shelf { root, keys: BTreeMap::new(), parcels: BTreeMap::new() };
+        let lists = children(&shelf.root).flat_map(|it| children(&it)).flat_map(|it| children(&it));
+        for path in lists.collect::<Vec<_>>() {
+            let Some(parcel) = parcel_at(&path) else { continue };
+            if let Err(error) = shelf.writer(parcel).map(drop).and(shelf.load_key(parcel.group)) {
+                tracing::error!(path = %path.display(), %error, "cannot read diverged extents");
+            }
+        }
+        shelf
+    }
+
+    pub(super) fn add<'a>(
+        &mut self,
+        parcel: Parcel,
+        key: GroupKey,
+        pieces: impl IntoIterator<Item = &'a Piece>,
+    ) -> io::Result<()> {
+        self.save_key(parcel.group, key)?;
+        self.writer(parcel)?.add(pieces)
+    }
+
+    pub(super) fn key(&self, group: GroupId) -> Option<GroupKey> {
+        self.keys.get(&group).copied()
+    }
+
+    fn load_key(&mut self, group: GroupId) -> io::Result<()> {
+        let bytes = fs::read(group_folder(&self.root, group).join(KEY_FILE))?;
+        self.keys.insert(group, unseal(&bytes).map_err(io::Error::other)?);
+        Ok(())
+    }
+
+    fn save_key(&mut self, group: GroupId, key: GroupKey) -> io::Result<()> {
+        if self.key(group) != Some(key) {
+            let folder = group_folder(&self.root, group);
+            fs::create_dir_all(&folder)?;
+            sealed::save(&folder.join(KEY_FILE), &key)?;
+            self.keys.insert(group, key);
+        }
+        Ok(())
+    }
+
+    pub(super) fn discard(&mut self, group: GroupId) -> io::Result<()> {
+        // Whatever fails below, a writer must not go on believing in its files.
+        self.parcels.retain(|parcel, _| parcel.group != group);
+        self.keys.remove(&group);
+        match fs::remove_dir_all(group_folder(&self.root, group)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed.and_then(|()| sync_folder(&self.root)),
+        }
+    }
+
+    pub(super) fn status(&self) -> impl Iterator<Item = ParcelStatus> {
+        let filled = self.parcels.iter().filter(|(_, writer)| writer.totals().extents > 0);
+        filled.map(|(parcel, writer)| ParcelStatus {
+            parcel: *parcel,
+            bytes: writer.totals().bytes,
+            extents: writer.totals().extents,
+            path: writer.place().list().display().to_string(),
+        })
+    }
+
+    fn writer(&mut self, parcel: Parcel) -> io::Result<&mut Writer> {
+        match self.parcels.entry(parcel) {
+            Entry::Occupied(entry) => Ok(entry.into_mut()),
+            Entry::Vacant(entry) => {
+                let place = place(&self.root, parcel);
+                fs::create_dir_all(&place.folder)?;
+                // The group's folder, the root and the node's own.
+                place.folder.ancestors().skip(1).take(3).try_for_each(sync_folder)?;
+                Ok(entry.insert(Writer::open(place)?))
+            }
+        }
+    }
+}
+
+pub(super) fn place(root: &Path, parcel: Parcel) -> Place {
+    let folder = group_folder(root, parcel.group).join(parcel.timeline_name().as_str());
+    Place { folder, name: format!("{:016x}", parcel.volume.0) }
+}
+
+fn group_folder(root: &Path, group: GroupId) -> PathBuf {
+    root.join(format!("{:016x}", group.0))
+}
+
+fn parcel_at(list: &Path) -> Option<Parcel> {
+    let mut names = list.iter().rev().map(|name| name.to_str());
+    let volume = u64::from_str_radix(names.next()??.strip_suffix(LIST_SUFFIX)?, 16).ok()?;
+    let mut words = names.next()??.strip_prefix("timeline-")?.split('-');
+    let (promotions, counter) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+    let witness = WitnessId(words.next()?.parse().ok()?);
+    let nonce = u32::from_str_radix(words.next()?, 16).ok()?;
+    let timeline = Timeline { promotions, term: Term { counter, witness, nonce } };
+    let group = u64::from_str_radix(names.next()??, 16).ok()?;
+    Some(Parcel { group: GroupId(group), timeline, volume: VolumeId(volume) })
+}
+
+fn children(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
+}

@@ -1,0 +1,54 @@
+//! What the nodes of a group keep from before a promotion.
+
+use std::collections::BTreeMap;
+
+use twinsite_api::Name;
+use twinsite_api::admin::{DivergedVolume, ParcelHandle};
+use twinsite_api::sync::ParcelStatus;
+use twinsite_protocol::types::ids::{NodeId, VolumeId};
+
+use crate::catalog::Group;
+use crate::state::State;
+
+/// As the nodes last said, however long ago.
+pub(crate) fn volumes(state: &State, group: &Group) -> Vec<DivergedVolume> {
+    let view = |node: NodeId, status: &ParcelStatus| DivergedVolume {
+        volume: volume_name(group, status.parcel.volume),
+        node: state.fleet.name(node),
+        timeline: status.parcel.timeline_name(),
+        bytes: status.bytes,
+        extents: status.extents,
+        path: status.path.clone(),
+        handle: ParcelHandle { node, parcel: status.parcel },
+    };
+    let mut volumes = Vec::new();
+    for (node, status) in state.reports.diverged(group) {
+        volumes.extend(status.parcels.iter().map(|parcel| view(node, parcel)));
+    }
+    volumes
+        .sort_by_cached_key(|it| (it.handle.parcel.timeline, it.volume.clone(), it.node.clone()));
+    volumes
+}
+
+/// Two copies in one site give up the same blocks, which count once.
+pub(crate) fn bytes<'a>(parcels: impl Iterator<Item = &'a ParcelStatus>) -> u64 {
+    let mut most = BTreeMap::new();
+    for status in parcels {
+        let bytes = most.entry(status.parcel).or_default();
+        *bytes = status.bytes.max(*bytes);
+    }
+    most.into_values().fold(0, u64::saturating_add)
+}
+
+/// A volume that is gone is told apart from any that has taken its name.
+fn volume_name(group: &Group, id: VolumeId) -> Name {
+    match group.volumes.iter().find(|volume| volume.spec.id == id) {
+        Some(volume) => volume.name.clone(),
+        None => {
+            let stem = format!("deleted-{:016x}", id.0);
+            let former = group.deleted_volumes.iter().find(|(deleted, _)| *deleted == id);
+            let named = former.and_then(|(_, name)| format!("{stem}-{name}").parse().ok());
+            named.unwrap_or_else(|| stem.parse().expect("that is a plain name"))
+        }
+    }
+}
