@@ -1,17 +1,22 @@
-//! Heartbeats and leases between a pair of processes.
+//! Heartbeats, failure detection and leases between pairs of processes.
 //!
-//! Each end of a connection sends a [`Heartbeat`] ten times a second, with a reading of its own clock
-//! and an echo of the other's. An echo of my reading `t` is a lease until `t + LEASE`: until then
-//! the peer will act on nothing that contradicts what it has told me. One lease covers every group
-//! that the pair shares. To take something back the peer says so with `Connections::revoke`, and its
-//! later heartbeats are void until I have received that message.
+//! Each end of a connection sends a [`Heartbeat`] ten times a second. It holds a reading of the
+//! sender's clock, and echoes the latest reading that the sender has received. When a process gets
+//! an echo of its own reading `t`, it holds a lease until `t + LEASE`: until then the peer does
+//! nothing that contradicts what it has said. The holder counts from before the grantor received
+//! the reading, and the grantor allows for clock drift, so the lease always ends at the holder
+//! first. One lease covers every group that the pair shares.
 //!
-//! Two lost packets in a row make TCP hold a stream back for most of a lease. So while echoes are
-//! late, each heartbeat also goes as a **spare** on the data lane, which is a stream of its own.
+//! To take a statement back, the grantor sends a message with `Connections::revoke`. Its later
+//! heartbeats extend the lease only once that message has arrived.
 //!
-//! A process heartbeats to all its peers in one **round**, and starts a round early if it hears a heartbeat
-//! when one is nearly due. So processes fall into step, and an idle one wakes for a few bunches of
-//! heartbeats instead of for each.
+//! Heartbeats and other messages travel on separate streams, called lanes. Two lost packets in a
+//! row make TCP stall a stream for most of a lease. So while echoes are late, each heartbeat is
+//! also sent on the data lane.
+//!
+//! A process sends heartbeats to all its peers in one round. It starts a round early if it receives
+//! a heartbeat when the round is nearly due. Processes thus synchronise their rounds, and an idle
+//! one wakes for a few batches of heartbeats instead of for each.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,40 +30,48 @@ use crate::{Effect, Event};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 
-/// How early a round may be. With any less, two sets of processes could stay out of step.
-const HASTE: Duration = Duration::from_millis(50);
+/// How early a round may start. With less than half a period, two sets of processes could stay out
+/// of phase.
+const ROUND_EARLY_MAX: Duration = Duration::from_millis(50);
 
-/// An echo comes back within two periods and a round trip, unless something is lost.
+/// An echo older than this is late. Without loss, one returns within two periods and a round trip.
 const ECHO_LATE: Duration = Duration::from_millis(250);
 
-/// A gap between ticks this long means that we were paused, so others' silence proves nothing.
+/// A gap this long between ticks means that this process was paused, so it cannot blame its peers
+/// for the silence.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(400);
 
-/// How long the data lane may deliver nothing of what the peer has sent on it.
-const DATA_PATIENCE: Duration = Duration::from_secs(3);
+/// A connection is closed if messages are outstanding on its data lane and none arrives for this
+/// long.
+const DATA_LANE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// How long a connection outlives its last use, so that parting words arrive.
+/// How long a connection stays open after its last user has released it, so that the last messages
+/// arrive.
 const LINGER: Duration = Duration::from_secs(5);
 
+/// The periodic message that shows a process to be alive and renews its peer's lease.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
+    /// The sender's clock at the time of sending.
     clock: Instant,
+    /// The latest reading of the receiver's clock that the sender has received.
     echo: Option<Instant>,
-    /// How long the sender had kept the echo. It serves only to measure the round trip.
+    /// How long ago the sender received that reading. It is used only to measure the round trip.
     echo_held: Duration,
-    /// How many messages the sender has sent on this connection.
+    /// How many group messages the sender has sent on this connection.
     sent: u64,
-    /// How many of them must have arrived for the echo to count as a lease.
+    /// How many of those messages must have arrived for the echo to count as a lease.
     barrier: u64,
 }
 
-/// What a machine hears once the heartbeats are taken out.
+/// An event that is left for a machine to handle once `Connections` has handled the heartbeats.
 pub(crate) enum Heard<Input> {
     Group(Peer, GroupId, GroupMessage),
     Tick,
     Local(Input),
 }
 
+/// A change in the state of a connection.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Change {
     /// The connection has carried traffic both ways.
@@ -66,29 +79,31 @@ pub(crate) enum Change {
     Down(Peer),
 }
 
+/// The state of one connection to a peer.
 #[derive(Default)]
 struct Connection {
     up: bool,
     /// The peer's latest reading of its clock, and when it reached us.
     peer_clock: Option<(Instant, Instant)>,
-    /// Our latest reading that came back; at first, when the connection opened.
+    /// The latest reading of our clock that the peer has echoed. It starts as the time at which the
+    /// connection opened.
     echoed: Instant,
     lease_until: Instant,
-    /// A lease that starts to count once this many messages have arrived.
+    /// A number of messages, and the end of a lease that becomes valid once they have arrived.
     lease_deferred: Option<(u64, Instant)>,
     round_trip: Option<Duration>,
     sent: u64,
     barrier: u64,
     received: u64,
-    /// Since when messages are known to be on their way while none arrives.
-    starved_since: Option<Instant>,
+    /// Since when messages have been outstanding on the data lane without any arriving.
+    data_stalled_since: Option<Instant>,
 }
 
 impl Connection {
-    fn hear_heartbeat(&mut self, now: Instant, heartbeat: Heartbeat) {
+    fn handle_heartbeat(&mut self, now: Instant, heartbeat: Heartbeat) {
         self.peer_clock = Some((heartbeat.clock, now));
         if heartbeat.sent > self.received {
-            self.starved_since.get_or_insert(now);
+            self.data_stalled_since.get_or_insert(now);
         }
         let Some(echo) = heartbeat.echo.filter(|echo| *echo <= now) else { return };
         self.echoed = self.echoed.max(echo);
@@ -100,9 +115,9 @@ impl Connection {
         }
     }
 
-    fn hear_message(&mut self) {
+    fn count_message(&mut self) {
         self.received += 1;
-        self.starved_since = None;
+        self.data_stalled_since = None;
         if let Some((_, until)) = self.lease_deferred.take_if(|(due, _)| *due <= self.received) {
             self.lease_until = self.lease_until.max(until);
         }
@@ -110,27 +125,31 @@ impl Connection {
 
     fn has_failed(&self, now: Instant) -> bool {
         now.since(self.echoed) > LEASE
-            || self.starved_since.is_some_and(|since| now.since(since) > DATA_PATIENCE)
+            || self.data_stalled_since.is_some_and(|since| now.since(since) > DATA_LANE_TIMEOUT)
     }
 }
 
-/// What is remembered of a peer across connections.
+/// What is remembered of a peer from one connection to the next.
 #[derive(Default)]
-struct Contact {
+struct PeerState {
     connection: Option<Connection>,
     dialling: Dialling,
-    heard: Instant,
-    /// Whether its last connection fell silent before it ended, unlike that of a process that dies.
-    faded: bool,
+    /// When a round trip to the peer last completed.
+    last_heard: Instant,
+    /// Whether the last connection went silent before it closed. That of a process that dies closes
+    /// at once.
+    went_silent: bool,
     granted_until: Instant,
 }
 
+/// Whether this process keeps dialling a peer.
 #[derive(Clone, Copy, Default)]
 enum Dialling {
     #[default]
     No,
-    /// For this many shards, at least one.
+    /// The connection has this many users, at least one.
     For(u32),
+    /// The last user has released the connection, which lingers until this time.
     Until(Instant),
 }
 
@@ -141,10 +160,12 @@ enum Outgoing {
     Send(Peer, Message),
 }
 
+/// A process's connections to all its peers.
 pub(crate) struct Connections {
-    contacts: BTreeMap<Peer, Contact>,
+    peers: BTreeMap<Peer, PeerState>,
     last_tick: Instant,
     next_round: Instant,
+    /// When this process last started, resumed from a pause, withdrew or came back.
     awake_since: Instant,
     withdrawn: bool,
     changes: Vec<Change>,
@@ -154,7 +175,7 @@ pub(crate) struct Connections {
 impl Connections {
     pub(crate) fn new(now: Instant) -> Connections {
         Connections {
-            contacts: BTreeMap::new(),
+            peers: BTreeMap::new(),
             last_tick: now,
             next_round: now,
             awake_since: now,
@@ -164,7 +185,8 @@ impl Connections {
         }
     }
 
-    /// The caller deals with [`Connections::take_changes`] first, and then with what is returned.
+    /// Handles connection events and heartbeats, and returns any other event. The caller must
+    /// handle [`Connections::take_changes`] before the returned event.
     pub(crate) fn handle<I>(&mut self, now: Instant, event: Event<I>) -> Option<Heard<I>> {
         if now.since(self.last_tick) > PAUSE_THRESHOLD {
             self.awake_since = now;
@@ -172,17 +194,17 @@ impl Connections {
         }
         match event {
             Event::Connected(peer) => self.open(now, peer),
-            Event::Disconnected(peer) => self.forget(peer),
+            Event::Disconnected(peer) => self.drop_connection(peer),
             Event::Message(
                 peer,
                 Message::Heartbeat(heartbeat) | Message::RedundantHeartbeat(heartbeat),
             ) => {
-                self.hear_heartbeat(now, peer, heartbeat);
+                self.handle_heartbeat(now, peer, heartbeat);
             }
             Event::Message(peer, Message::Group(group, message)) => {
-                self.contacts.get_mut(&peer)?.connection.as_mut()?.hear_message();
+                self.peers.get_mut(&peer)?.connection.as_mut()?.count_message();
                 // The peer sends messages only once it has heard us.
-                self.come_up(peer);
+                self.mark_up(peer);
                 return Some(Heard::Group(peer, group, message));
             }
             Event::Tick => {
@@ -209,12 +231,12 @@ impl Connections {
 
     /// Keeps a connection to `peer` until each call has been matched by [`Connections::release`].
     pub(crate) fn dial(&mut self, now: Instant, peer: Peer) {
-        let contact = self.contacts.entry(peer).or_default();
-        contact.dialling = match contact.dialling {
+        let state = self.peers.entry(peer).or_default();
+        state.dialling = match state.dialling {
             Dialling::For(users) => Dialling::For(users + 1),
             Dialling::Until(_) => Dialling::For(1),
             Dialling::No => {
-                contact.heard = now;
+                state.last_heard = now;
                 self.outgoing.push(Outgoing::Dial(peer));
                 Dialling::For(1)
             }
@@ -222,7 +244,7 @@ impl Connections {
     }
 
     pub(crate) fn release(&mut self, now: Instant, peer: Peer) {
-        let dialling = &mut self.contacts.entry(peer).or_default().dialling;
+        let dialling = &mut self.peers.entry(peer).or_default().dialling;
         *dialling = match *dialling {
             Dialling::For(1) => Dialling::Until(now + LINGER),
             Dialling::For(users) => Dialling::For(users - 1),
@@ -230,7 +252,8 @@ impl Connections {
         };
     }
 
-    /// Falls silent towards everybody, or comes back.
+    /// Closes every connection and refuses new ones, so that peers treat this process as failed.
+    /// Passing false ends that.
     pub(crate) fn withdraw(&mut self, now: Instant, withdrawn: bool) {
         self.withdrawn = withdrawn;
         self.awake_since = now;
@@ -243,7 +266,8 @@ impl Connections {
         self.withdrawn
     }
 
-    /// Sends a message if the peer is up. Whoever cares sends it again after [`Change::Up`].
+    /// Sends a message if the peer is up, and drops it otherwise. The caller must resend what
+    /// matters after [`Change::Up`].
     pub(crate) fn send(&mut self, peer: Peer, group: GroupId, message: GroupMessage) {
         if let Some(connection) = self.connection_mut(peer).filter(|connection| connection.up) {
             connection.sent += 1;
@@ -251,7 +275,7 @@ impl Connections {
         }
     }
 
-    /// Sends a message that the peer must have read before any later lease counts.
+    /// Sends a message that the peer must receive before later heartbeats extend its lease.
     pub(crate) fn revoke(&mut self, peer: Peer, group: GroupId, message: GroupMessage) {
         self.send(peer, group, message);
         if let Some(connection) = self.connection_mut(peer) {
@@ -263,8 +287,9 @@ impl Connections {
         self.connection(peer).is_some_and(|connection| connection.up)
     }
 
-    pub(crate) fn has_faded(&self, peer: Peer) -> bool {
-        self.contacts.get(&peer).is_some_and(|contact| contact.faded)
+    /// Whether the last connection to the peer went silent before it closed.
+    pub(crate) fn went_silent(&self, peer: Peer) -> bool {
+        self.peers.get(&peer).is_some_and(|state| state.went_silent)
     }
 
     pub(crate) fn round_trip(&self, peer: Peer) -> Option<Duration> {
@@ -277,61 +302,61 @@ impl Connections {
 
     /// When every lease given to `peer` so far will have run out.
     pub(crate) fn granted_until(&self, peer: Peer) -> Instant {
-        self.contacts.get(&peer).map(|contact| contact.granted_until).unwrap_or_default()
+        self.peers.get(&peer).map(|state| state.granted_until).unwrap_or_default()
     }
 
-    /// The start of the peer's silence, counting only time in which we were listening.
+    /// When the peer was last heard, or when this process last began to listen if that is later.
     pub(crate) fn silent_since(&self, peer: Peer) -> Instant {
-        let heard = self.contacts.get(&peer).map(|contact| contact.heard).unwrap_or_default();
-        heard.max(self.awake_since)
+        let last_heard = self.peers.get(&peer).map(|state| state.last_heard).unwrap_or_default();
+        last_heard.max(self.awake_since)
     }
 
     pub(crate) fn awake_since(&self) -> Instant {
         self.awake_since
     }
 
-    /// A reading that the peer's clock has already passed.
+    /// A lower bound on the peer's clock: its latest reading.
     pub(crate) fn peer_clock(&self, peer: Peer) -> Instant {
         let reading = self.connection(peer).and_then(|connection| connection.peer_clock);
         reading.map(|(clock, _)| clock).unwrap_or_default()
     }
 
-    /// About what the peer's clock reads now. It is late by the time that a heartbeat takes.
-    pub(crate) fn guess_peer_clock(&self, now: Instant, peer: Peer) -> Option<Instant> {
+    /// An estimate of the peer's clock. It is behind by the one-way delay of a heartbeat.
+    pub(crate) fn estimate_peer_clock(&self, now: Instant, peer: Peer) -> Option<Instant> {
         let (clock, arrived) = self.connection(peer)?.peer_clock?;
         Some(clock + now.since(arrived))
     }
 
     fn connection(&self, peer: Peer) -> Option<&Connection> {
-        self.contacts.get(&peer)?.connection.as_ref()
+        self.peers.get(&peer)?.connection.as_ref()
     }
 
     fn connection_mut(&mut self, peer: Peer) -> Option<&mut Connection> {
-        self.contacts.get_mut(&peer)?.connection.as_mut()
+        self.peers.get_mut(&peer)?.connection.as_mut()
     }
 
     fn open(&mut self, now: Instant, peer: Peer) {
-        self.forget(peer);
+        self.drop_connection(peer);
         if self.withdrawn {
             return self.outgoing.push(Outgoing::Close(peer));
         }
-        let contact = self.contacts.entry(peer).or_default();
-        contact.connection = Some(Connection { echoed: now, ..Connection::default() });
-        contact.heartbeat(now, peer, &mut self.outgoing);
+        let state = self.peers.entry(peer).or_default();
+        state.connection = Some(Connection { echoed: now, ..Connection::default() });
+        state.heartbeat(now, peer, &mut self.outgoing);
     }
 
-    fn forget(&mut self, peer: Peer) {
-        // What was meant for this connection must not reach the next.
+    fn drop_connection(&mut self, peer: Peer) {
+        // Messages queued for this connection must not be sent on the next one.
         self.outgoing
             .retain(|it| !matches!(it, Outgoing::Send(to, _) | Outgoing::Close(to) if *to == peer));
-        let Some(contact) = self.contacts.get_mut(&peer) else { return };
-        if contact.connection.take().is_some_and(|connection| connection.up) {
-            contact.faded = self.last_tick.since(contact.heard) > ECHO_LATE;
+        let Some(state) = self.peers.get_mut(&peer) else { return };
+        if state.connection.take().is_some_and(|connection| connection.up) {
+            state.went_silent = self.last_tick.since(state.last_heard) > ECHO_LATE;
             self.changes.push(Change::Down(peer));
         }
     }
 
-    fn come_up(&mut self, peer: Peer) {
+    fn mark_up(&mut self, peer: Peer) {
         if self
             .connection_mut(peer)
             .is_some_and(|connection| !std::mem::replace(&mut connection.up, true))
@@ -340,33 +365,34 @@ impl Connections {
         }
     }
 
-    fn hear_heartbeat(&mut self, now: Instant, peer: Peer, heartbeat: Heartbeat) {
-        let Some(contact) = self.contacts.get_mut(&peer) else { return };
-        let Some(connection) = &mut contact.connection else { return };
-        // The other lane has brought a later one.
+    fn handle_heartbeat(&mut self, now: Instant, peer: Peer, heartbeat: Heartbeat) {
+        let Some(state) = self.peers.get_mut(&peer) else { return };
+        let Some(connection) = &mut state.connection else { return };
+        // A newer heartbeat has already arrived on the other lane.
         if connection.peer_clock.is_some_and(|(latest, _)| heartbeat.clock < latest) {
             return;
         }
         let first = connection.peer_clock.is_none();
-        // Only a round trip counts as hearing: a peer behind a one-way cut still heartbeats.
+        // Only a new echo counts as hearing the peer, because its heartbeats still arrive when the
+        // link is cut in the other direction alone.
         if heartbeat.echo > Some(connection.echoed) || (heartbeat.echo.is_some() && !connection.up)
         {
-            contact.heard = now;
+            state.last_heard = now;
         }
-        connection.hear_heartbeat(now, heartbeat);
-        if now + HASTE >= self.next_round {
+        connection.handle_heartbeat(now, heartbeat);
+        if now + ROUND_EARLY_MAX >= self.next_round {
             self.heartbeat_round(now);
         } else if first {
-            contact.heartbeat(now, peer, &mut self.outgoing);
+            state.heartbeat(now, peer, &mut self.outgoing);
         }
         if heartbeat.echo.is_some() {
-            self.come_up(peer);
+            self.mark_up(peer);
         }
     }
 
     fn tick(&mut self, now: Instant) {
         self.last_tick = now;
-        self.hang_up_on_the_unused(now);
+        self.close_unused(now);
         self.close_where(|connection| connection.has_failed(now));
         if now >= self.next_round {
             self.heartbeat_round(now);
@@ -375,34 +401,32 @@ impl Connections {
 
     fn heartbeat_round(&mut self, now: Instant) {
         self.next_round = now + HEARTBEAT_PERIOD;
-        self.contacts
-            .iter_mut()
-            .for_each(|(peer, it)| it.heartbeat(now, *peer, &mut self.outgoing));
+        self.peers.iter_mut().for_each(|(peer, it)| it.heartbeat(now, *peer, &mut self.outgoing));
     }
 
-    /// The contact stays, since it knows of leases that may still run.
-    fn hang_up_on_the_unused(&mut self, now: Instant) {
-        let is_due =
-            |contact: &Contact| matches!(contact.dialling, Dialling::Until(at) if at <= now);
-        while let Some((&peer, contact)) = self.contacts.iter_mut().find(|(_, it)| is_due(it)) {
-            contact.dialling = Dialling::No;
-            self.forget(peer);
+    /// Closes the connections that have finished lingering. Their `PeerState` stays, because it
+    /// records leases that may still be running.
+    fn close_unused(&mut self, now: Instant) {
+        let is_due = |state: &PeerState| matches!(state.dialling, Dialling::Until(at) if at <= now);
+        while let Some((&peer, state)) = self.peers.iter_mut().find(|(_, it)| is_due(it)) {
+            state.dialling = Dialling::No;
+            self.drop_connection(peer);
             self.outgoing.extend([Outgoing::StopDialling(peer), Outgoing::Close(peer)]);
         }
     }
 
-    fn close_where(&mut self, doomed: impl Fn(&Connection) -> bool) {
-        let contacts = self.contacts.iter();
+    fn close_where(&mut self, should_close: impl Fn(&Connection) -> bool) {
+        let peers = self.peers.iter();
         let failed =
-            contacts.filter(|(_, contact)| contact.connection.as_ref().is_some_and(&doomed));
+            peers.filter(|(_, state)| state.connection.as_ref().is_some_and(&should_close));
         for peer in failed.map(|(peer, _)| *peer).collect::<Vec<_>>() {
-            self.forget(peer);
+            self.drop_connection(peer);
             self.outgoing.push(Outgoing::Close(peer));
         }
     }
 }
 
-impl Contact {
+impl PeerState {
     fn heartbeat(&mut self, now: Instant, peer: Peer, outgoing: &mut Vec<Outgoing>) {
         let Some(connection) = &self.connection else { return };
         if let Some((_, arrived)) = connection.peer_clock {

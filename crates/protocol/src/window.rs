@@ -1,31 +1,33 @@
-//! A cap on bytes in flight that follows the speed of whatever lies behind it.
+//! A congestion window: a limit on bytes in flight that adapts to the latency of the answers.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+/// The bytes by which a user with nothing in flight may exceed the limit.
 const RESERVE: u64 = 4 << 20;
 
-/// A third of the time in which a write expires.
-const STALE: Duration = Duration::from_millis(500);
+/// An answer that takes longer than this is very late. It is a third of a write's lifetime.
+const VERY_LATE: Duration = Duration::from_millis(500);
 
-/// It grows while it is in use and answers are prompt, and shrinks while they are late, so that a
-/// slow link or disk gets a short queue instead of requests that expire in a long one.
+/// A limit on bytes in flight. It grows while it is at least half used and answers meet the target
+/// latency, and shrinks while they miss it. A slow link or disk therefore gets a short queue,
+/// instead of a long one in which requests expire.
 ///
-/// What lies behind it may serve in turns, so that most answers are prompt while one busy volume's
-/// line grows without end. So a **stale** answer shrinks it much faster, and bars growth until a
-/// whole window has been prompt.
+/// The server may serve volumes round robin, so that most answers are quick while the queue of one
+/// busy volume keeps growing. A very late answer therefore shrinks the limit much faster, and
+/// prevents growth until a whole window of bytes has met the target.
 pub(crate) struct Window {
     in_flight: u64,
     limit: u64,
     bounds: RangeInclusive<u64>,
-    prompt: Duration,
-    /// The bytes that must yet be answered promptly before it may grow.
-    probation: u64,
+    target_latency: Duration,
+    /// The bytes that must still be answered within the target latency before the limit may grow.
+    recovery_bytes: u64,
 }
 
 impl Window {
-    pub(crate) fn new(bounds: RangeInclusive<u64>, prompt: Duration) -> Window {
-        Window { in_flight: 0, limit: *bounds.start(), bounds, prompt, probation: 0 }
+    pub(crate) fn new(bounds: RangeInclusive<u64>, target_latency: Duration) -> Window {
+        Window { in_flight: 0, limit: *bounds.start(), bounds, target_latency, recovery_bytes: 0 }
     }
 
     /// The window for hosts' requests.
@@ -41,8 +43,8 @@ impl Window {
         self.in_flight < self.limit
     }
 
-    /// A `use_reserve` user may go a little beyond the limit, so that one which is stuck with the whole
-    /// window does not stop the others.
+    /// With `use_reserve`, the caller may exceed the limit by [`RESERVE`]. This keeps a stalled
+    /// shard that holds the whole window from blocking the others.
     pub(crate) fn has_room_for(&self, use_reserve: bool) -> bool {
         self.in_flight < self.limit + if use_reserve { RESERVE } else { 0 }
     }
@@ -51,19 +53,20 @@ impl Window {
         self.in_flight += bytes;
     }
 
-    /// Gives back bytes whose fate says nothing about speed.
+    /// Releases bytes without taking a latency sample.
     pub(crate) fn cancel(&mut self, bytes: u64) {
-        self.in_flight = self.in_flight.checked_sub(bytes).expect("more given back than taken");
+        self.in_flight = self.in_flight.checked_sub(bytes).expect("more bytes released than taken");
     }
 
+    /// Releases bytes whose answer took `took`, and adjusts the limit.
     pub(crate) fn complete(&mut self, bytes: u64, took: Duration) {
-        if took > STALE {
+        if took > VERY_LATE {
             self.limit = self.limit.saturating_sub(4 * bytes);
-            self.probation = self.limit;
-        } else if took > self.prompt {
+            self.recovery_bytes = self.limit;
+        } else if took > self.target_latency {
             self.limit = self.limit.saturating_sub(bytes / 2);
-        } else if self.probation > 0 {
-            self.probation = self.probation.saturating_sub(bytes);
+        } else if self.recovery_bytes > 0 {
+            self.recovery_bytes = self.recovery_bytes.saturating_sub(bytes);
         } else if self.in_flight * 2 > self.limit {
             self.limit += bytes;
         }
@@ -72,7 +75,8 @@ impl Window {
     }
 }
 
-/// What a request with this much data counts for. Even an empty one takes room.
+/// The bytes that a request with this payload takes of a window. The fixed overhead bounds the
+/// number of empty requests.
 pub(crate) fn cost(payload: u64) -> u64 {
     payload + 512
 }
@@ -86,30 +90,30 @@ mod tests {
     use crate::types::class::BULK_PART;
     use crate::types::time::REQUEST_LIFE;
 
-    /// One volume takes whatever room there is, and has one turn in ten. A turn is a millisecond.
-    /// What expires is sent again, the oldest first.
+    /// The server serves one request each millisecond. One volume fills the window, but gets only
+    /// every tenth turn. Its writes that expire are resent, the oldest first.
     #[test]
-    fn prompt_answers_to_others_do_not_make_a_busy_volume_s_writes_expire_for_ever() {
-        let (mut window, mut line) = (Window::for_requests(), VecDeque::new());
-        let mut turned_back = BinaryHeap::new();
+    fn quick_answers_to_others_do_not_make_a_busy_volume_s_writes_expire_for_ever() {
+        let (mut window, mut queue) = (Window::for_requests(), VecDeque::new());
+        let mut expired = BinaryHeap::new();
         for now in 0..30_000 {
             while window.has_room() {
                 window.take(BULK_PART);
-                line.push_back((turned_back.pop().map_or(now, |Reverse(first)| first), now));
+                queue.push_back((expired.pop().map_or(now, |Reverse(first)| first), now));
             }
             if now % 10 > 0 {
                 window.take(BULK_PART);
                 window.complete(BULK_PART, Duration::from_millis(1));
                 continue;
             }
-            while let Some((first, sent)) = line.pop_front() {
+            while let Some((first, sent)) = queue.pop_front() {
                 assert!(now - first < 7500, "one that was first sent at {first} ms has failed");
                 let took = Duration::from_millis(now - sent);
                 window.complete(BULK_PART, took);
                 if took < REQUEST_LIFE {
                     break;
                 }
-                turned_back.push(Reverse(first));
+                expired.push(Reverse(first));
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Cutting a host's request into parts, and putting the answers together.
+//! Splitting a host's request into parts, and combining the results of the parts.
 
 use std::collections::BTreeMap;
 
@@ -7,18 +7,22 @@ use crate::types::class::BULK_PART;
 use crate::types::extent::{Content, Extent, Piece};
 use crate::wire::message::PART_MAX;
 
+/// A piece of a host's request that is small enough for one message.
 pub(super) struct Part {
     pub(super) tag: Tag,
     pub(super) command: Command,
+    /// Whether this is the first part, which lets statistics count the request once.
     pub(super) first: bool,
 }
 
+/// The progress of one request of a host.
 struct Job {
     parts_left: usize,
     result: Option<Result<Outcome, Failure>>,
     abandoned: bool,
 }
 
+/// The requests that are not yet answered, and the answers that the driver has yet to take.
 #[derive(Default)]
 pub(super) struct Jobs {
     open: BTreeMap<Tag, Job>,
@@ -42,12 +46,13 @@ impl Jobs {
         self.open.entry(tag).and_modify(|job| job.abandoned = true);
     }
 
-    /// Whether there is any point in sending more of it.
+    /// Whether parts of the request should still be sent: it has neither failed nor been abandoned.
     pub(super) fn is_wanted(&self, tag: Tag) -> bool {
         self.open.get(&tag).is_some_and(|job| !job.abandoned && !matches!(job.result, Some(Err(_))))
     }
 
-    /// The host is answered only when no part is left that could still land.
+    /// Records the result of one part. The request is answered only when all its parts have
+    /// finished, so that no part can still be ordered after the host has seen an error.
     pub(super) fn finish_part(&mut self, tag: Tag, result: Result<Outcome, Failure>) {
         let job = self.open.get_mut(&tag).expect("a part without a job");
         let mut result = match (job.result.take(), result) {
@@ -96,7 +101,7 @@ fn split(command: Command) -> Vec<Command> {
     }
 }
 
-/// Cuts at multiples of the part size, so that no block is shared by two parts.
+/// Splits an extent at multiples of the part size, so that no block is shared by two parts.
 fn cut(extent: Extent, part: u64) -> impl Iterator<Item = Extent> {
     (extent.offset / part..extent.end().div_ceil(part)).map(move |n| {
         let offset = extent.offset.max(n * part);

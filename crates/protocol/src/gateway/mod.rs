@@ -1,12 +1,13 @@
-//! The gateway, which takes a host's requests to a copy that can serve them.
+//! The gateway, which sends each request of a host to a replica that can serve it.
 //!
-//! It hides failures by sending a request again, to whichever copy then says that it is open. The
-//! log drops repeats. A write carries an expiry, and an error is given only once that has passed,
-//! so a write that failed cannot land on top of a later one.
+//! The gateway hides failures by sending a request again, to whichever replica then reports an open
+//! route. The log drops duplicates, so a resent write is applied once. Every write carries an
+//! expiry time, after which no sequencer accepts it. The gateway reports an error only after that
+//! time, so a write that failed cannot be ordered after a later one.
 //!
-//! A gateway that has been paused holds writes whose hosts may have given up long ago, and written
-//! the same blocks through another. So while it is **waking** it sends no write, and its driver has
-//! time to find out which hosts have left.
+//! A gateway whose process was paused may hold writes of hosts that gave up long ago and have since
+//! written the same blocks through another gateway. So it sends no write for a short time after it
+//! resumes, in which its driver finds out which hosts have disconnected.
 
 mod job;
 mod shard;
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use self::job::Jobs;
 pub use self::shard::SEND_DEADLINE;
-use self::shard::{Links, Shard, Turn, WindowWait};
+use self::shard::{Context, SendOutcome, Shard, WindowWait};
 use self::shards::Shards;
 use self::timeout_scan::TimeoutScan;
 use crate::connections::{Change, Connections, Heard};
@@ -39,11 +40,12 @@ use crate::util::rng::Rng;
 use crate::wire::message::GroupMessage;
 use crate::{Effect, Event, Machine};
 
-/// Ample for reading what the kernel holds of a socket, behind which its close may be stuck.
+/// How long writes are held after a pause. It is long enough for the driver to read what the kernel
+/// has buffered for each socket, and so to see a close that is queued behind that data.
 const RESUME_DELAY: Duration = Duration::from_millis(250);
 
 newtype! {
-    /// The driver's name for a request, unique among those not yet answered.
+    /// The driver's id for a request. It is unique among the requests that are not yet answered.
     Tag(u64)
 }
 
@@ -55,15 +57,17 @@ pub struct VolumeAddress {
     pub volume: VolumeId,
 }
 
-/// A host's request, of any size. The gateway cuts it into parts.
+/// A host's request, of any size. The gateway splits it into parts.
 #[derive(Clone, Debug)]
 pub enum Command {
     Read(Extent),
-    /// Data or zeros.
+    /// Writes data or zeros.
     Write(Piece, FencingToken),
+    /// Asks which ranges of the extent hold data.
     Map(Extent),
-    /// Answered by [`Outcome::Written`], or by [`Failure::Fenced`] if it opens a session that may
-    /// not write. The driver sends a volume's changes one at a time, to keep their order.
+    /// Opens, changes or closes a host's session on a volume. The answer is [`Outcome::Written`],
+    /// or [`Failure::Fenced`] if the command opens a session that may not write. The driver sends a
+    /// volume's session changes one at a time, to keep their order.
     Session(SessionNumber, SessionChange),
 }
 
@@ -73,16 +77,18 @@ impl Command {
     }
 }
 
+/// The result of a request that succeeded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Outcome {
     /// Data and zeros that cover the extent, in order.
     Read(Vec<Piece>),
     /// The write is durable at every member.
     Written,
-    /// Covers a prefix of the extent.
+    /// Runs that cover a prefix of the extent.
     Map(Vec<Run>),
 }
 
+/// Why a request failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Failure {
     #[error("no current copy serves this site")]
@@ -99,28 +105,32 @@ pub enum Failure {
     TooManySessions,
 }
 
+/// What the driver tells the gateway.
 #[derive(Debug)]
 pub enum GatewayInput {
-    /// Where a group's copies are, vacating ones included. It comes before the group's first
-    /// request, and again whenever they change.
+    /// The nodes that hold a group's replicas, including replicas that are being moved away. The
+    /// driver sends this before the group's first request, and again whenever it changes.
     Placements(GroupId, Vec<Placement>),
-    /// Answered by one [`GatewayOutput::Done`] within 10 seconds, less the time that it has waited
-    /// already. The driver bounds how many are outstanding.
+    /// A request, and how long it has already waited in the driver. One [`GatewayOutput::Done`]
+    /// answers it within 10 seconds, including that wait. The driver bounds the number of
+    /// outstanding requests.
     Request(Tag, VolumeAddress, Command, Duration),
-    /// The host has gone, so the request is not sent again. It is still answered, once it can no
-    /// longer land on top of a later write.
+    /// The host has disconnected, so the request is not sent again. It is still answered, once it
+    /// can no longer be ordered after a later write.
     Abandon(Tag),
 }
 
+/// What the gateway tells the driver.
 #[derive(Debug)]
 pub enum GatewayOutput {
     Done(Tag, Result<Outcome, Failure>),
 }
 
 type ShardId = (GroupId, ShardIndex);
-type Sender = (ShardId, Class);
+/// Identifies a queue of unsent requests. Each shard has one for each class.
+type QueueId = (ShardId, Class);
 
-fn senders_of(id: ShardId, shard: &Shard) -> impl Iterator<Item = Sender> {
+fn queues_of(id: ShardId, shard: &Shard) -> impl Iterator<Item = QueueId> {
     shard.waiting_classes().map(move |class| (id, class))
 }
 
@@ -128,46 +138,49 @@ fn placements_in(placements: &[Placement], shard: ShardIndex) -> Vec<Placement> 
     placements.iter().copied().filter(|placement| placement.shard == shard).collect()
 }
 
+/// The gateway's state machine.
 pub struct Gateway {
-    links: Links,
+    context: Context,
     last_event: Instant,
     resuming_until: Instant,
     jobs: Jobs,
     placements: BTreeMap<GroupId, Vec<Placement>>,
     shards: Shards,
-    /// Those with requests outstanding, and those that may have something to send.
+    /// The shards that have requests outstanding.
     busy: TimeoutScan<ShardId>,
-    senders: ReadyQueue<Sender>,
-    /// Those that are not looked at again until a window has room for them.
-    blocked: BTreeMap<WindowWait, ReadyQueue<Sender>>,
+    /// The queues that may have something to send.
+    ready: ReadyQueue<QueueId>,
+    /// The queues that wait for room in a window.
+    blocked: BTreeMap<WindowWait, ReadyQueue<QueueId>>,
 }
 
 impl Gateway {
-    /// `seed` is fresh at every start. A gateway keeps nothing on disk, so it sends no write
-    /// until those of its last run have expired.
+    /// The driver must pass a new `seed` at every start. A gateway keeps nothing on disk, so it
+    /// sends no write until all the writes of its previous incarnation have expired.
     pub fn new(id: GatewayId, site: Site, seed: u64, now: Instant) -> Gateway {
-        let links = Links {
+        let context = Context {
             id,
-            incarnation: Incarnation(Rng::new(seed).narrow()),
+            incarnation: Incarnation(Rng::new(seed).next_u32()),
             site,
             writes_from: now + with_drift(REQUEST_LIFE),
             connections: Connections::new(now),
             windows: BTreeMap::new(),
         };
         Gateway {
-            links,
+            context,
             last_event: now,
             resuming_until: now,
             jobs: Jobs::default(),
             placements: BTreeMap::new(),
             shards: Shards::default(),
             busy: TimeoutScan::default(),
-            senders: ReadyQueue::default(),
+            ready: ReadyQueue::default(),
             blocked: BTreeMap::new(),
         }
     }
 
-    /// Whether it has just been paused. The driver should abandon all that departed hosts have left.
+    /// Whether the process has just resumed from a pause. While this holds, the driver should
+    /// abandon the requests of hosts that have disconnected.
     pub fn is_resuming(&self, now: Instant) -> bool {
         self.was_paused(now) || now < self.resuming_until
     }
@@ -179,11 +192,11 @@ impl Gateway {
     fn handle_change(&mut self, now: Instant, change: Change) {
         for (id, shard) in self.shards.all() {
             match change {
-                Change::Up(Peer::Node(node)) => shard.watch(&mut self.links, node),
-                Change::Down(Peer::Node(node)) => shard.lose(now, &mut self.links, node),
+                Change::Up(Peer::Node(node)) => shard.watch(&mut self.context, node),
+                Change::Down(Peer::Node(node)) => shard.disconnect(now, &mut self.context, node),
                 Change::Up(_) | Change::Down(_) => return,
             }
-            self.senders.extend(senders_of(id, shard));
+            self.ready.extend(queues_of(id, shard));
         }
     }
 
@@ -195,22 +208,24 @@ impl Gateway {
         message: GroupMessage,
     ) {
         let mut shards = self.shards.of(group);
-        let Some((id, shard)) = shards.find(|(_, shard)| shard.has_copy_on(node)) else { return };
+        let Some((id, shard)) = shards.find(|(_, shard)| shard.has_replica_on(node)) else {
+            return;
+        };
         match message {
-            GroupMessage::Route(route) => shard.reroute(now, node, Some(route)),
+            GroupMessage::Route(route) => shard.set_route(now, node, Some(route)),
             GroupMessage::Reply(request, reply) => {
-                shard.handle_reply(now, &mut self.links, &mut self.jobs, node, request, reply);
+                shard.handle_reply(now, &mut self.context, &mut self.jobs, node, request, reply);
             }
             _ => return,
         }
-        self.senders.extend(senders_of(id, shard));
+        self.ready.extend(queues_of(id, shard));
     }
 
     fn handle_input(&mut self, now: Instant, input: GatewayInput) {
         match input {
             GatewayInput::Placements(group, placements) => {
                 for (id, shard) in self.shards.of(group) {
-                    shard.set_placements(now, &mut self.links, placements_in(&placements, id.1));
+                    shard.set_placements(now, &mut self.context, placements_in(&placements, id.1));
                 }
                 self.placements.insert(group, placements);
             }
@@ -222,7 +237,7 @@ impl Gateway {
                     let mut shard = Shard::new(now, address.group);
                     shard.set_placements(
                         now,
-                        &mut self.links,
+                        &mut self.context,
                         placements_in(placements, address.shard),
                     );
                     shard
@@ -231,7 +246,7 @@ impl Gateway {
                     shard.enqueue(now.before(waited), address.volume, part);
                 }
                 self.busy.insert(id);
-                self.senders.extend(senders_of(id, shard));
+                self.ready.extend(queues_of(id, shard));
             }
             GatewayInput::Abandon(tag) => self.jobs.abandon(tag),
         }
@@ -240,16 +255,17 @@ impl Gateway {
     fn handle_tick(&mut self, now: Instant) {
         self.busy.visit(|id| {
             let shard = self.shards.get_mut(id).expect("a busy shard is in use");
-            shard.give_up_overdue(now, &mut self.links, &mut self.jobs);
-            self.senders.extend(senders_of(id, shard));
+            shard.fail_overdue(now, &mut self.context, &mut self.jobs);
+            self.ready.extend(queues_of(id, shard));
             shard.is_busy()
         });
     }
 
-    /// Shards take turns, so that a busy one cannot keep a node's window to itself.
-    fn next_sender(&mut self) -> Option<Sender> {
-        let mut relieved = self.blocked.iter_mut().filter(|(it, _)| it.is_over(&self.links));
-        let Some((&wait, waiting)) = relieved.next() else { return self.senders.pop() };
+    /// Picks the next queue to send from, starting with those whose window has room again. Queues
+    /// are served round robin, so that a busy shard cannot keep a node's window to itself.
+    fn next_ready(&mut self) -> Option<QueueId> {
+        let mut unblocked = self.blocked.iter_mut().filter(|(it, _)| it.has_room(&self.context));
+        let Some((&wait, waiting)) = unblocked.next() else { return self.ready.pop() };
         let id = waiting.pop();
         if waiting.is_empty() {
             self.blocked.remove(&wait);
@@ -265,11 +281,11 @@ impl Machine for Gateway {
     fn handle(&mut self, now: Instant, event: Event<GatewayInput>) {
         if self.was_paused(now) {
             self.resuming_until = now + RESUME_DELAY;
-            self.links.writes_from = self.links.writes_from.max(self.resuming_until);
+            self.context.writes_from = self.context.writes_from.max(self.resuming_until);
         }
         self.last_event = now;
-        let heard = self.links.connections.handle(now, event);
-        for change in self.links.connections.take_changes() {
+        let heard = self.context.connections.handle(now, event);
+        for change in self.context.connections.take_changes() {
             self.handle_change(now, change);
         }
         match heard {
@@ -283,19 +299,19 @@ impl Machine for Gateway {
     }
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<GatewayOutput>>) {
-        while let Some(sender @ (id, class)) = self.next_sender() {
-            let shard = self.shards.get_mut(id).expect("a sender is in use");
-            match shard.take_turn(now, class, &mut self.links, &mut self.jobs) {
-                Turn::Done => {}
-                Turn::More => self.senders.push(sender),
-                Turn::NoRoom(wait) => self.blocked.entry(wait).or_default().push(sender),
+        while let Some(queue @ (id, class)) = self.next_ready() {
+            let shard = self.shards.get_mut(id).expect("a ready queue belongs to a known shard");
+            match shard.send_batch(now, class, &mut self.context, &mut self.jobs) {
+                SendOutcome::Done => {}
+                SendOutcome::More => self.ready.push(queue),
+                SendOutcome::WindowFull(wait) => self.blocked.entry(wait).or_default().push(queue),
             }
         }
-        self.links.connections.flush(effects);
+        self.context.connections.flush(effects);
         effects.extend(self.jobs.take_answers().map(Effect::Local));
     }
 
     fn round_trip(&self, peer: Peer) -> Option<Duration> {
-        self.links.connections.round_trip(peer)
+        self.context.connections.round_trip(peer)
     }
 }

@@ -1,4 +1,5 @@
-//! A gateway's requests to one shard: where they go, when they go again, and when they fail.
+//! A gateway's requests to one shard: which replica gets them, when they are resent, and when they
+//! fail.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,76 +15,82 @@ use crate::types::time::{Instant, REQUEST_LIFE, with_drift};
 use crate::window::{Window, cost};
 use crate::wire::message::{GroupMessage, PART_MAX, Reply, Request, Route};
 
-/// A request is not sent later than this after it came, so that it can fail within ten seconds.
+/// The latest time after its arrival at which a request is sent. It leaves time for the request to
+/// expire and fail within the promised 10 s.
 pub const SEND_DEADLINE: Duration = Duration::from_millis(8700);
+/// The time after its arrival at which an unanswered request fails.
 const DEADLINE: Duration = Duration::from_millis(9200);
 
-/// A shard with a request that has waited this long goes before those without. Equal turns could
-/// leave a busy one, which began its queue in better times, too slow to clear it.
+/// A queue whose next request has waited this long is served before the others. With plain round
+/// robin, a queue that built up while the node was faster might never be cleared in time.
 const URGENT_AFTER: Duration = Duration::from_secs(3);
 
-/// How long requests wait for a shard in which no copy is open.
-const NO_ROUTE: Duration = Duration::from_secs(6);
+/// How long requests wait while no replica of the shard has an open route.
+const NO_ROUTE_TIMEOUT: Duration = Duration::from_secs(6);
 
-/// How long a copy may be silent before the others' refusals are taken as final. A write that was
-/// in flight could not fail any sooner.
-const SILENCE: Duration = REQUEST_LIFE;
+/// How long a replica must be silent before the other replicas' closed routes make requests fail. A
+/// write that was in flight to it could not fail any sooner.
+const SILENCE_TIMEOUT: Duration = REQUEST_LIFE;
 
-/// How long refusals are sat out if every copy is in touch, once none is open any more. A moment's
-/// silence between two nodes is enough to put one out, and then it is back at once.
-const FENCE_GRACE: Duration = Duration::from_secs(2);
+/// How long requests wait after the last open route has closed, if every replica is connected. A
+/// brief silence between two nodes can remove a replica, which then returns at once.
+const CLOSED_GRACE: Duration = Duration::from_secs(2);
 
-/// What a gateway's shards share.
-pub(super) struct Links {
+/// The state that all of a gateway's shards share.
+pub(super) struct Context {
     pub(super) id: GatewayId,
     pub(super) incarnation: Incarnation,
     pub(super) site: Site,
-    /// No write is sent before this, after a start or a pause.
+    /// No write is sent before this time, which follows a start or a pause.
     pub(super) writes_from: Instant,
     pub(super) connections: Connections,
     pub(super) windows: BTreeMap<(NodeId, Class), Window>,
 }
 
-impl Links {
+impl Context {
     fn window(&mut self, node: NodeId, class: Class) -> &mut Window {
         self.windows.entry((node, class)).or_insert_with(Window::for_requests)
     }
 }
 
-pub(super) enum Turn {
+/// Why [`Shard::send_batch`] stopped.
+pub(super) enum SendOutcome {
     Done,
     More,
-    NoRoom(WindowWait),
+    WindowFull(WindowWait),
 }
 
-/// Of room in a node's window. A shard with nothing in flight is favoured.
+/// What a blocked queue waits for: room in the window of one node and class.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct WindowWait {
     node: NodeId,
     class: Class,
-    /// The urgent ones sort first, and so are relieved first.
+    /// False if the queue has waited for [`URGENT_AFTER`]. Such queues sort first, and so are
+    /// unblocked first.
     can_wait: bool,
+    /// Whether the shard has nothing in flight, which lets it use the window's reserve.
     use_reserve: bool,
 }
 
 impl WindowWait {
-    pub(super) fn is_over(self, links: &Links) -> bool {
-        links
+    pub(super) fn has_room(self, context: &Context) -> bool {
+        context
             .windows
             .get(&(self.node, self.class))
             .is_none_or(|window| window.has_room_for(self.use_reserve))
     }
 }
 
+/// A part of a request, from its arrival until it succeeds or fails.
 struct Pending {
     part: Part,
     volume: VolumeId,
     arrived: Instant,
-    /// Where it has been sent and when, until that copy answers.
-    flight: Option<(NodeId, Instant)>,
-    /// Until then a write that was sent might still be numbered.
+    /// The replica that the part was sent to and the time of sending, until that replica answers.
+    in_flight: Option<(NodeId, Instant)>,
+    /// Until this time a sequencer may still accept a write that was sent.
     live_until: Instant,
-    /// The error to give once it is safe to.
+    /// The error to report once `live_until` has passed.
     failure: Option<Failure>,
 }
 
@@ -105,13 +112,17 @@ impl Pending {
     }
 }
 
+/// The routes to one shard's replicas, and the requests that are outstanding for the shard.
 pub(super) struct Shard {
     group: GroupId,
-    /// What each copy last said on its present connection. Those of our own site come first.
+    /// The route that each replica last reported on its current connection. Replicas in the
+    /// gateway's own site come first.
     routes: Vec<(NodeId, Option<Route>)>,
-    /// How many of the copies are in our own site.
-    local_copies: usize,
+    /// How many of the replicas are in the gateway's own site.
+    local_replicas: usize,
+    /// When a route was last known to be open. [`NO_ROUTE_TIMEOUT`] counts from this time.
     routed_until: Instant,
+    /// The end of the [`CLOSED_GRACE`] period.
     grace_until: Instant,
     last_id: RequestId,
     pending: BTreeMap<RequestId, Pending>,
@@ -123,7 +134,7 @@ impl Shard {
         Shard {
             group,
             routes: Vec::new(),
-            local_copies: 0,
+            local_replicas: 0,
             routed_until: now,
             grace_until: now,
             last_id: RequestId(0),
@@ -135,62 +146,67 @@ impl Shard {
     pub(super) fn set_placements(
         &mut self,
         now: Instant,
-        links: &mut Links,
+        context: &mut Context,
         mut placements: Vec<Placement>,
     ) {
-        placements.sort_by_key(|placement| placement.site != links.site);
-        self.local_copies =
-            placements.iter().filter(|placement| placement.site == links.site).count();
+        placements.sort_by_key(|placement| placement.site != context.site);
+        self.local_replicas =
+            placements.iter().filter(|placement| placement.site == context.site).count();
         for (node, _) in self.routes.clone() {
             if placements.iter().all(|placement| placement.node != node) {
-                self.lose(now, links, node);
-                links.connections.release(now, Peer::Node(node));
+                self.disconnect(now, context, node);
+                context.connections.release(now, Peer::Node(node));
             }
         }
         let known: BTreeMap<_, _> = std::mem::take(&mut self.routes).into_iter().collect();
         if placements.iter().all(|placement| !known.contains_key(&placement.node)) {
-            // None of them has had a chance to open.
+            // All the replicas are new, so they get the full timeout to open a route.
             self.routed_until = now;
         }
         for Placement { node, .. } in placements {
             self.routes.push((node, known.get(&node).copied().flatten()));
             if !known.contains_key(&node) {
-                links.connections.dial(now, Peer::Node(node));
-                self.watch(links, node);
+                context.connections.dial(now, Peer::Node(node));
+                self.watch(context, node);
             }
         }
     }
 
-    pub(super) fn has_copy_on(&self, node: NodeId) -> bool {
-        self.routes.iter().any(|(copy, _)| *copy == node)
+    pub(super) fn has_replica_on(&self, node: NodeId) -> bool {
+        self.routes.iter().any(|(replica, _)| *replica == node)
     }
 
     pub(super) fn is_busy(&self) -> bool {
         !self.pending.is_empty()
     }
 
-    pub(super) fn watch(&self, links: &mut Links, node: NodeId) {
-        if self.has_copy_on(node) {
-            links.connections.send(
+    /// Asks `node`, if it has a replica of this shard, to report its route and every change of it.
+    pub(super) fn watch(&self, context: &mut Context, node: NodeId) {
+        if self.has_replica_on(node) {
+            context.connections.send(
                 Peer::Node(node),
                 self.group,
-                GroupMessage::Watch { site: links.site },
+                GroupMessage::Watch { site: context.site },
             );
         }
     }
 
-    pub(super) fn reroute(&mut self, now: Instant, node: NodeId, route: Option<Route>) {
+    pub(super) fn set_route(&mut self, now: Instant, node: NodeId, route: Option<Route>) {
         if self.target().is_some() {
-            (self.routed_until, self.grace_until) = (now, now + FENCE_GRACE);
+            (self.routed_until, self.grace_until) = (now, now + CLOSED_GRACE);
         }
-        self.routes.iter_mut().filter(|(copy, _)| *copy == node).for_each(|entry| entry.1 = route);
+        self.routes
+            .iter_mut()
+            .filter(|(replica, _)| *replica == node)
+            .for_each(|entry| entry.1 = route);
     }
 
-    pub(super) fn lose(&mut self, now: Instant, links: &mut Links, node: NodeId) {
-        self.reroute(now, node, None);
+    /// Forgets the node's route, and queues the requests that were in flight to it for resending.
+    pub(super) fn disconnect(&mut self, now: Instant, context: &mut Context, node: NodeId) {
+        self.set_route(now, node, None);
         for (id, pending) in &mut self.pending {
-            if pending.flight.take_if(|(to, _)| *to == node).is_some() {
-                links.window(node, pending.class()).cancel(pending.cost());
+            if pending.in_flight.take_if(|(to, _)| *to == node).is_some() {
+                context.window(node, pending.class()).cancel(pending.cost());
                 self.unsent[pending.class()].insert(*id);
             }
         }
@@ -198,33 +214,34 @@ impl Shard {
 
     pub(super) fn enqueue(&mut self, arrived: Instant, volume: VolumeId, part: Part) {
         self.last_id.0 += 1;
-        let (flight, failure) = (None, None);
-        let pending = Pending { part, volume, arrived, flight, live_until: arrived, failure };
+        let (in_flight, failure) = (None, None);
+        let pending = Pending { part, volume, arrived, in_flight, live_until: arrived, failure };
         self.unsent[pending.class()].insert(self.last_id);
         self.pending.insert(self.last_id, pending);
     }
 
-    /// The best open copy in our own site, or else in the other.
+    /// The most preferred open replica in the gateway's own site, or else in the other site.
     fn target(&self) -> Option<NodeId> {
-        let ranked = self.routes.iter().enumerate().filter_map(|(place, entry)| match *entry {
+        let ranked = self.routes.iter().enumerate().filter_map(|(position, entry)| match *entry {
             (node, Some(Route::Open(preference))) => {
-                Some((place >= self.local_copies, preference, node))
+                Some((position >= self.local_replicas, preference, node))
             }
             _ => None,
         });
         ranked.min().map(|(.., node)| node)
     }
 
-    /// Whether waiting for a copy to open is pointless.
-    fn is_fenced(&self, now: Instant, connections: &Connections) -> bool {
+    /// Whether requests should fail instead of waiting for a route to open.
+    fn is_unavailable(&self, now: Instant, connections: &Connections) -> bool {
         let closed = |route: &Option<Route>| *route == Some(Route::Closed);
-        let gone =
-            |peer| !connections.is_up(peer) && now.since(connections.silent_since(peer)) > SILENCE;
+        let gone = |peer| {
+            !connections.is_up(peer) && now.since(connections.silent_since(peer)) > SILENCE_TIMEOUT
+        };
         let refused = self.routes.iter().any(|(_, route)| closed(route))
             && self.routes.iter().all(|(node, route)| closed(route) || gone(Peer::Node(*node)));
         let in_grace = now < self.grace_until && self.routes.iter().all(|(_, route)| closed(route));
         (refused && !in_grace)
-            || now.since(self.routed_until.max(connections.awake_since())) > NO_ROUTE
+            || now.since(self.routed_until.max(connections.awake_since())) > NO_ROUTE_TIMEOUT
     }
 
     /// The classes that have something to send.
@@ -232,57 +249,64 @@ impl Shard {
         Class::BOTH.into_iter().filter(|class| !self.unsent[*class].is_empty())
     }
 
-    /// Sends up to a part's worth of one class, or fails all of it.
-    pub(super) fn take_turn(
+    /// Sends about [`PART_MAX`] bytes of requests of one class. If the shard is unavailable, it
+    /// fails all the unsent requests of that class instead.
+    pub(super) fn send_batch(
         &mut self,
         now: Instant,
         class: Class,
-        links: &mut Links,
+        context: &mut Context,
         jobs: &mut Jobs,
-    ) -> Turn {
+    ) -> SendOutcome {
         let Some(target) = self.target() else {
-            if !self.unsent[class].is_empty() && self.is_fenced(now, &links.connections) {
+            if !self.unsent[class].is_empty() && self.is_unavailable(now, &context.connections) {
                 for id in std::mem::take(&mut self.unsent[class]) {
                     self.fail(now, jobs, id, Failure::Unavailable);
                 }
             }
-            return Turn::Done;
+            return SendOutcome::Done;
         };
         let mut sent = 0;
-        while let Some(id) = self.next_to_send(now, class, links) {
+        while let Some(id) = self.next_to_send(now, class, context) {
             let pending = &self.pending[&id];
             let use_reserve =
                 self.unsent.iter().map(BTreeSet::len).sum::<usize>() == self.pending.len();
             if now.since(pending.arrived) > SEND_DEADLINE || !jobs.is_wanted(pending.part.tag) {
                 self.fail(now, jobs, id, Failure::Unavailable);
-            } else if !links.window(target, class).has_room_for(use_reserve) {
+            } else if !context.window(target, class).has_room_for(use_reserve) {
                 let can_wait = now.since(pending.arrived) < URGENT_AFTER;
-                return Turn::NoRoom(WindowWait { node: target, class, can_wait, use_reserve });
+                return SendOutcome::WindowFull(WindowWait {
+                    node: target,
+                    class,
+                    can_wait,
+                    use_reserve,
+                });
             } else if sent >= PART_MAX {
-                return Turn::More;
+                return SendOutcome::More;
             } else {
-                sent += self.send(now, links, id, target);
+                sent += self.send(now, context, id, target);
             }
         }
-        Turn::Done
+        SendOutcome::Done
     }
 
-    fn next_to_send(&self, now: Instant, class: Class, links: &Links) -> Option<RequestId> {
+    fn next_to_send(&self, now: Instant, class: Class, context: &Context) -> Option<RequestId> {
         let is_write = |id| self.pending[id].part.command.is_logged();
-        self.unsent[class].iter().find(|id| now >= links.writes_from || !is_write(id)).copied()
+        self.unsent[class].iter().find(|id| now >= context.writes_from || !is_write(id)).copied()
     }
 
-    fn send(&mut self, now: Instant, links: &mut Links, id: RequestId, to: NodeId) -> u64 {
+    fn send(&mut self, now: Instant, context: &mut Context, id: RequestId, to: NodeId) -> u64 {
         let low_water = self.pending.first_key_value().map_or(id, |(oldest, _)| *oldest);
         let pending = self.pending.get_mut(&id).expect("an unsent request is pending");
         self.unsent[pending.class()].remove(&id);
         let volume = pending.volume;
-        let origin = Origin { gateway: links.id, incarnation: links.incarnation, id, low_water };
+        let origin =
+            Origin { gateway: context.id, incarnation: context.incarnation, id, low_water };
         let mut expiry = || {
-            // It must have expired by its deadline, or its error would have to wait.
+            // The write must expire by its deadline, or its error would be late.
             let life = REQUEST_LIFE.min((pending.arrived + DEADLINE).since(now));
             pending.live_until = pending.live_until.max(now + with_drift(life));
-            links.connections.peer_clock(Peer::Node(to)) + life
+            context.connections.peer_clock(Peer::Node(to)) + life
         };
         let request = match pending.part.command.clone() {
             Command::Read(extent) => Request::Read(volume, extent),
@@ -296,16 +320,16 @@ impl Shard {
                 expires: expiry(),
             },
         };
-        links.connections.send(Peer::Node(to), self.group, GroupMessage::Request(id, request));
-        pending.flight = Some((to, now));
-        links.window(to, pending.class()).take(pending.cost());
+        context.connections.send(Peer::Node(to), self.group, GroupMessage::Request(id, request));
+        pending.in_flight = Some((to, now));
+        context.window(to, pending.class()).take(pending.cost());
         pending.cost()
     }
 
     pub(super) fn handle_reply(
         &mut self,
         now: Instant,
-        links: &mut Links,
+        context: &mut Context,
         jobs: &mut Jobs,
         from: NodeId,
         id: RequestId,
@@ -317,14 +341,15 @@ impl Shard {
             reply => reply,
         };
         let Some(pending) = self.pending.get_mut(&id) else { return };
-        let Some((_, sent)) = pending.flight.take_if(|(to, _)| *to == from) else { return };
-        links.window(from, pending.class()).complete(pending.cost(), now.since(sent));
+        let Some((_, sent)) = pending.in_flight.take_if(|(to, _)| *to == from) else { return };
+        context.window(from, pending.class()).complete(pending.cost(), now.since(sent));
         match reply {
             Reply::Done(outcome) => {
                 jobs.finish_part(pending.part.tag, Ok(outcome));
                 self.pending.remove(&id);
             }
-            // The log will refuse any other copy of it too, so none has to expire first.
+            // The log refuses every duplicate of this write too, so there is no need to wait for
+            // them to expire.
             Reply::Failed(failure @ Failure::Fenced(_)) => {
                 pending.live_until = now;
                 self.fail(now, jobs, id, failure);
@@ -334,7 +359,8 @@ impl Shard {
         }
     }
 
-    /// Gives the error now if that is safe, and otherwise leaves it for a later tick.
+    /// Reports the error now if the request can no longer be accepted. Otherwise a later timeout
+    /// scan reports it.
     fn fail(&mut self, now: Instant, jobs: &mut Jobs, id: RequestId, failure: Failure) {
         let pending = self.pending.get_mut(&id).expect("a request fails once");
         self.unsent[pending.class()].remove(&id);
@@ -345,16 +371,16 @@ impl Shard {
         }
     }
 
-    pub(super) fn give_up_overdue(&mut self, now: Instant, links: &mut Links, jobs: &mut Jobs) {
-        let verdict = |(id, pending): (&RequestId, &Pending)| {
+    pub(super) fn fail_overdue(&mut self, now: Instant, context: &mut Context, jobs: &mut Jobs) {
+        let failure_of = |(id, pending): (&RequestId, &Pending)| {
             let overdue = now.since(pending.arrived) > DEADLINE;
             Some((*id, pending.failure.or(overdue.then_some(Failure::Unavailable))?))
         };
-        for (id, failure) in self.pending.iter().filter_map(verdict).collect::<Vec<_>>() {
+        for (id, failure) in self.pending.iter().filter_map(failure_of).collect::<Vec<_>>() {
             if let Some(pending) = self.pending.get_mut(&id)
-                && let Some((node, sent)) = pending.flight.take()
+                && let Some((node, sent)) = pending.in_flight.take()
             {
-                links.window(node, pending.class()).complete(pending.cost(), now.since(sent));
+                context.window(node, pending.class()).complete(pending.cost(), now.since(sent));
             }
             self.fail(now, jobs, id, failure);
         }

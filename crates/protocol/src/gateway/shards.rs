@@ -1,4 +1,4 @@
-//! The shards that a gateway has used. The rest cost no connection.
+//! The shards that a gateway has had requests for. It opens no connection for any other shard.
 
 use super::ShardId;
 use super::shard::Shard;

@@ -1,4 +1,4 @@
-//! When a read fails, at a gateway whose two nodes are played by hand.
+//! When a read fails, at a gateway whose two nodes are scripted by the test.
 
 use super::*;
 use crate::types::time::TICK;
@@ -15,7 +15,7 @@ const REFUSED: Routes = [Some(Route::Closed), Some(Route::Closed)];
 const OWN_NODE_SILENT: Routes = [None, Some(Route::Closed)];
 const CUT_OFF: Routes = [Some(Route::Closed), None];
 
-struct Scene {
+struct Fixture {
     now: Instant,
     gateway: Gateway,
     nodes: [Connections; 2],
@@ -24,19 +24,20 @@ struct Scene {
     answer: Option<Result<Outcome, Failure>>,
 }
 
-impl Scene {
-    /// With one read answered.
-    fn new(routes: Routes) -> Scene {
+impl Fixture {
+    /// A gateway that has answered one read.
+    fn new(routes: Routes) -> Fixture {
         let now = Instant(0);
         let mut gateway = Gateway::new(GatewayId(0), Site::A, 0, now);
         let placement = |site, node| Placement { shard: ShardIndex(0), site, node: NodeId(node) };
         let placements = vec![placement(Site::A, 0), placement(Site::B, 1)];
         gateway.handle(now, Event::Local(GatewayInput::Placements(GROUP, placements)));
         let nodes = [(); 2].map(|()| Connections::new(now));
-        let mut scene = Scene { now, gateway, nodes, connected: [false; 2], routes, answer: None };
-        scene.read();
-        scene.run(routes, 500);
-        scene
+        let mut fixture =
+            Fixture { now, gateway, nodes, connected: [false; 2], routes, answer: None };
+        fixture.read();
+        fixture.run(routes, 500);
+        fixture
     }
 
     fn read(&mut self) {
@@ -106,33 +107,33 @@ impl Scene {
     }
 }
 
-/// The scene 1.2 s into some trouble, with a read waiting.
-fn troubled_by(trouble: Routes) -> Scene {
-    let mut scene = Scene::new(IN_SYNC);
-    assert_eq!(scene.run(trouble, 100), Some(true));
-    scene.read();
-    assert_eq!(scene.run(trouble, 1100), None);
-    scene
+/// A fixture 1.2 s into an outage, with a read waiting.
+fn during_outage(outage: Routes) -> Fixture {
+    let mut fixture = Fixture::new(IN_SYNC);
+    assert_eq!(fixture.run(outage, 100), Some(true));
+    fixture.read();
+    assert_eq!(fixture.run(outage, 1100), None);
+    fixture
 }
 
 #[test]
-fn a_copy_that_is_out_or_silent_for_a_moment_costs_no_error() {
-    for trouble in [REFUSED, OWN_NODE_SILENT, CUT_OFF] {
-        assert_eq!(troubled_by(trouble).run(IN_SYNC, 500), Some(true));
+fn a_briefly_closed_or_silent_replica_causes_no_error() {
+    for outage in [REFUSED, OWN_NODE_SILENT, CUT_OFF] {
+        assert_eq!(during_outage(outage).run(IN_SYNC, 500), Some(true));
     }
 }
 
 #[test]
-fn trouble_that_lasts_gives_an_error_and_then_gives_them_at_once() {
-    for (trouble, millis) in [(REFUSED, 900), (OWN_NODE_SILENT, 400), (CUT_OFF, 400)] {
-        let mut scene = troubled_by(trouble);
-        assert_eq!(scene.run(trouble, millis), Some(false));
-        scene.read();
-        assert_eq!(scene.run(trouble, 25), Some(false));
+fn a_long_outage_fails_a_read_and_then_fails_new_ones_at_once() {
+    for (outage, millis) in [(REFUSED, 900), (OWN_NODE_SILENT, 400), (CUT_OFF, 400)] {
+        let mut fixture = during_outage(outage);
+        assert_eq!(fixture.run(outage, millis), Some(false));
+        fixture.read();
+        assert_eq!(fixture.run(outage, 25), Some(false));
     }
 }
 
 #[test]
-fn a_shard_that_was_never_open_has_no_reprieve() {
-    assert_eq!(Scene::new(REFUSED).run(REFUSED, 0), Some(false));
+fn a_shard_that_was_never_open_has_no_grace_period() {
+    assert_eq!(Fixture::new(REFUSED).run(REFUSED, 0), Some(false));
 }

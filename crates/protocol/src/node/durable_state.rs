@@ -335,7 +335,7 @@ impl DurableReplica {
         self.refused.clear();
         while self.log.committed().index < index {
             let Some(applied) = self.log.apply_next() else { continue };
-            self.dirty_logs.values_mut().for_each(|dirty_log| dirty_log.note(&applied));
+            self.dirty_logs.values_mut().for_each(|dirty_log| dirty_log.note_applied(&applied));
             match applied {
                 Applied::Write(view, write) => {
                     self.at_risk.count(view, &write);

@@ -197,13 +197,13 @@ impl Node {
 
     fn handle_tick(&mut self, now: Instant) {
         let clock =
-            |witness: &_| self.shared.connections.guess_peer_clock(now, Peer::Witness(*witness));
-        self.shared.resync.keep_time(now, self.shared.witnesses.iter().find_map(clock));
+            |witness: &_| self.shared.connections.estimate_peer_clock(now, Peer::Witness(*witness));
+        self.shared.resync.sync_clock(now, self.shared.witnesses.iter().find_map(clock));
         for _ in 0..TIMERS_PER_TICK {
             let Some(group) = self.shared.timers.pop_due(now) else { break };
             self.wake(now, group);
         }
-        for group in self.shared.quiesce_limiter.call() {
+        for group in self.shared.quiesce_limiter.take_waiting() {
             self.wake(now, group);
         }
         if let Some(shutdown) = &mut self.shutdown {

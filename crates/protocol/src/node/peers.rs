@@ -124,7 +124,7 @@ impl PeerReplica {
 
     fn may_be_a_blip(&self, cx: &Cx) -> bool {
         let site = self.placement.site;
-        cx.shared.connections.has_faded(self.id())
+        cx.shared.connections.went_silent(self.id())
             && (site == cx.durable.placement.site || cx.shared.hears_a_node_at(site))
     }
 }

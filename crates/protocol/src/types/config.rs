@@ -148,7 +148,7 @@ impl Config {
         Config::from(ConfigInner {
             id: ConfigId::default(),
             prefer: layout.prefer,
-            leader_seed: Rng::new(layout.group.0).narrow(),
+            leader_seed: Rng::new(layout.group.0).next_u32(),
             members,
             absent: SmallVec::new(),
             removed_replicas: SmallVec::new(),
@@ -241,8 +241,9 @@ impl Config {
     /// The copy that a site's gateways use for a shard, if they can. It has most of the work, so it is drawn
     /// by lot, and every node leads about half of the groups in which it has a sibling.
     pub fn site_leader(&self, shard: ShardIndex, site: Site) -> Option<NodeId> {
-        let draw =
-            |node: &NodeId| Rng::new(u64::from(self.leader_seed) << 32 | u64::from(node.0)).wide();
+        let draw = |node: &NodeId| {
+            Rng::new(u64::from(self.leader_seed) << 32 | u64::from(node.0)).next_u64()
+        };
         let at_site = self.members_of(shard).filter(|placement| placement.site == site);
         at_site.map(|placement| placement.node).min_by_key(draw)
     }

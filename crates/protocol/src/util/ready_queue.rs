@@ -5,6 +5,7 @@ use std::hash::Hash;
 
 use rustc_hash::FxHashSet;
 
+/// A first-in, first-out queue that ignores an item that it already holds.
 pub(crate) struct ReadyQueue<T> {
     order: VecDeque<T>,
     queued: FxHashSet<T>,

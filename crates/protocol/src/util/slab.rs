@@ -1,8 +1,9 @@
-//! Where the data of a write is put when it is decoded.
+//! Slab allocation for the data of writes as they are decoded.
 //!
-//! A node keeps that data until the next checkpoint, so the memory is always cold. Laid end to end
-//! it is prefetched, and is allocated and freed many writes at a time. A slab lives as long as any
-//! write in it, which is why nothing but writes is put there. See `journal/slabs.md`.
+//! A node keeps that data until the next checkpoint, so it always goes to memory that is not in the
+//! CPU's cache. Placing writes end to end lets the CPU prefetch that memory, and one allocation
+//! serves many writes. A slab is freed only when all its contents are, so it holds nothing but
+//! writes, which have similar lifetimes. See `journal/slabs.md`.
 
 use std::cell::RefCell;
 
@@ -13,15 +14,16 @@ use crate::types::extent::{Content, Piece};
 
 const SLAB_LEN: usize = 128 << 10;
 
-/// Anything longer would leave too much of a slab unused.
+/// Data longer than this many bytes gets its own allocation, because it could leave too much of a
+/// slab unused.
 const DATA_LEN_MAX: usize = SLAB_LEN / 8;
 
 thread_local! {
-    /// What is left of the slab that is being filled.
-    static ROOM: RefCell<BytesMut> = RefCell::default();
+    /// The unused end of the slab that is being filled.
+    static CURRENT_SLAB: RefCell<BytesMut> = RefCell::default();
 }
 
-/// A [`Content`] that is still in the buffer that it came in.
+/// A [`Content`] whose data is still in the receive buffer.
 #[derive(Deserialize)]
 enum Borrowed<'a> {
     Data(&'a [u8]),
@@ -29,26 +31,27 @@ enum Borrowed<'a> {
     Lost(u64),
 }
 
+/// Deserialises a [`Piece`] and copies its data into a slab.
 pub(crate) fn piece<'de, D: Deserializer<'de>>(from: D) -> Result<Piece, D::Error> {
     let (offset, content) = Deserialize::deserialize(from)?;
     let content = match content {
-        Borrowed::Data(data) => Content::Data(keep(data)),
+        Borrowed::Data(data) => Content::Data(copy_to_slab(data)),
         Borrowed::Zero(len) => Content::Zero(len),
         Borrowed::Lost(len) => Content::Lost(len),
     };
     Ok(Piece { offset, content })
 }
 
-fn keep(data: &[u8]) -> Bytes {
+fn copy_to_slab(data: &[u8]) -> Bytes {
     if data.len() > DATA_LEN_MAX {
         return Bytes::copy_from_slice(data);
     }
-    ROOM.with_borrow_mut(|room| {
-        if room.capacity() < data.len() {
-            *room = BytesMut::with_capacity(SLAB_LEN);
+    CURRENT_SLAB.with_borrow_mut(|slab| {
+        if slab.capacity() < data.len() {
+            *slab = BytesMut::with_capacity(SLAB_LEN);
         }
-        room.extend_from_slice(data);
-        room.split().freeze()
+        slab.extend_from_slice(data);
+        slab.split().freeze()
     })
 }
 

@@ -1,7 +1,8 @@
-//! Collections that cost few cache misses, which is what a stampede is made of.
+//! Collections that cause few cache misses, which dominate the time of a stampede.
 //!
-//! The tables have a fixed hasher and iterate in the order of insertion, so a simulation replays.
-//! Their entries lie in that order too, so a pass over the groups reads memory from end to end.
+//! [`Map`] and [`Set`] have a fixed hasher and iterate in insertion order, so a simulation is
+//! reproducible. Their entries are stored in that order too, so a pass over all groups reads memory
+//! sequentially.
 
 use indexmap::{IndexMap, IndexSet};
 use rustc_hash::FxBuildHasher;
@@ -10,11 +11,11 @@ use serde::{Deserialize, Serialize};
 pub type Map<K, V> = IndexMap<K, V, FxBuildHasher>;
 pub type Set<T> = IndexSet<T, FxBuildHasher>;
 
-/// A list that lies inside its owner unless it has more than `N` items.
+/// A vector that is stored inline unless it has more than `N` items.
 pub type SmallVec<T, const N: usize = 2> = smallvec::SmallVec<[T; N]>;
 
-/// A map that lies inside its owner unless it has more than `N` entries. It iterates, and is
-/// encoded, as a `BTreeMap` would be.
+/// A sorted map that is stored inline unless it has more than `N` entries. Its iteration order and
+/// its encoding are those of a `BTreeMap`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct SmallMap<K, V, const N: usize = 2>(SmallVec<(K, V), N>);
 
@@ -83,18 +84,18 @@ mod tests {
 
     /// Group records that were saved with a `BTreeMap` must stay readable.
     #[test]
-    fn a_few_map_is_encoded_as_a_tree_with_the_same_history() {
-        let (mut few, mut tree) = (SmallMap::<u32, u32>::default(), BTreeMap::new());
+    fn a_small_map_is_encoded_like_a_btree_map() {
+        let (mut small, mut tree) = (SmallMap::<u32, u32>::default(), BTreeMap::new());
         let mut rng = Rng::new(1);
         for value in 0..1000 {
-            let key = rng.narrow() % 5;
-            match rng.narrow() % 3 {
-                0 => _ = (few.insert(key, value), tree.insert(key, value)),
-                1 => _ = (few.remove(key), tree.remove(&key)),
-                _ => assert_eq!(few.get_or_insert_with(key, || 0), tree.entry(key).or_default()),
+            let key = rng.next_u32() % 5;
+            match rng.next_u32() % 3 {
+                0 => _ = (small.insert(key, value), tree.insert(key, value)),
+                1 => _ = (small.remove(key), tree.remove(&key)),
+                _ => assert_eq!(small.get_or_insert_with(key, || 0), tree.entry(key).or_default()),
             }
-            assert_eq!(few.get(key), tree.get(&key));
-            assert_eq!(postcard::to_stdvec(&few), postcard::to_stdvec(&tree));
+            assert_eq!(small.get(key), tree.get(&key));
+            assert_eq!(postcard::to_stdvec(&small), postcard::to_stdvec(&tree));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Wake-up calls for the few groups that are waiting for something. An idle group has none.
+//! A timer queue with at most one timer for each group. An idle group has none.
 
 use std::collections::BTreeMap;
 
@@ -7,10 +7,12 @@ use rustc_hash::FxHashMap;
 use crate::types::ids::GroupId;
 use crate::types::time::Instant;
 
-/// Keeps each group's earliest timer. A group that wakes sets again whatever it still needs.
+/// Keeps only the earliest timer of each group. When that fires, the group must set any later timer
+/// again.
 ///
-/// Timers for the same instant ring in the order in which they were set. After a cut that is the
-/// order in which the groups lie in memory, whereas their ids are random.
+/// Timers for the same instant fire in the order in which they were set. After a partition that is
+/// the order of the groups in memory, which causes fewer cache misses than the order of their
+/// random ids.
 #[derive(Default)]
 pub(crate) struct Timers {
     by_time: BTreeMap<Slot, GroupId>,
@@ -55,14 +57,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_group_s_earliest_rings_by_time_and_then_in_the_order_set() {
+    fn each_group_s_earliest_timer_fires_by_time_and_then_in_the_order_set() {
         let mut timers = Timers::default();
         for (group, at) in [(7, 9), (5, 2), (3, 2), (5, 3), (7, 1), (4, 2), (6, 2), (8, 4)] {
             timers.set(GroupId(group), Instant(at));
         }
         timers.cancel(GroupId(4));
-        let mut rung = |now| Vec::from_iter(std::iter::from_fn(|| timers.pop_due(Instant(now))));
-        assert_eq!(rung(3), [7, 5, 3, 6].map(GroupId));
-        assert_eq!(rung(9), [GroupId(8)]);
+        let mut fired = |now| Vec::from_iter(std::iter::from_fn(|| timers.pop_due(Instant(now))));
+        assert_eq!(fired(3), [7, 5, 3, 6].map(GroupId));
+        assert_eq!(fired(9), [GroupId(8)]);
     }
 }

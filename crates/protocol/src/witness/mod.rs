@@ -240,7 +240,7 @@ impl Witness {
         act: impl FnOnce(&mut Proposer, &StepContext) -> T,
     ) -> Option<T> {
         let connected = &|node| self.connections.is_up(Peer::Node(node));
-        let (witness, nonce, wall) = (self.id, self.rng.narrow(), self.wall);
+        let (witness, nonce, wall) = (self.id, self.rng.next_u32(), self.wall);
         let GroupState { proposer, group_record, .. } = &mut **self.groups.get_mut(&group)?;
         let watermarks = &|node| group_record.as_ref()?.log_point(node);
         Some(act(proposer, &StepContext { witness, nonce, wall, connected, watermarks, timeout }))

@@ -189,8 +189,10 @@ impl Replica {
         self.needs_reconcile |= cx.durable.log.quorums().next() != quorum;
         self.tail_in_doubt &= !view.is_established();
         view.serve(cx, may_serve);
-        view.repair_in_turn(cx, |cx| self.unrepaired.pop().or_else(|| self.sources.next_doubt(cx)));
-        let repairing = view.is_repairing_unasked() || !self.unrepaired.is_empty();
+        view.repair_in_background(cx, |cx| {
+            self.unrepaired.pop().or_else(|| self.sources.next_unconfirmed(cx))
+        });
+        let repairing = view.has_background_repair() || !self.unrepaired.is_empty();
         self.needs_reconcile |= std::mem::replace(&mut self.repairing, repairing) != repairing;
         if may_serve {
             view.follow_layout(cx);
@@ -210,10 +212,8 @@ impl Replica {
         if policy == WritePolicy::Wait {
             return;
         }
-        if let Some(view) = self
-            .view
-            .as_mut()
-            .filter(|view| !self.sources.holds_writes_back(cx, view.uncommitted()))
+        if let Some(view) =
+            self.view.as_mut().filter(|view| !self.sources.blocks_writes(cx, view.uncommitted()))
         {
             view.admit_writes(cx, class, policy == WritePolicy::RefuseData);
         }
@@ -252,7 +252,7 @@ impl Replica {
     }
 
     pub(super) fn may_be_dropped(&mut self, cx: &mut Cx) -> bool {
-        self.is_redundant(cx.durable) && self.joiner.part(cx)
+        self.is_redundant(cx.durable) && self.joiner.export_whole_image(cx)
     }
 
     /// Whether the copy has lost its placement, and the witness agrees that the group has no use for it.
@@ -309,7 +309,7 @@ impl Replica {
                 let is_member = cx.membership().is_some_and(|config| config.has(node));
                 if is_member && self.omission.member != Some(node) {
                     self.leave_view(cx);
-                    self.sources.doubt_losses(cx);
+                    self.sources.recheck_bad_sectors(cx);
                 }
             }
             Change::Up(_) | Change::Down(_) => return false,
@@ -369,7 +369,7 @@ impl Replica {
                 }
             }
             GroupMessage::Resync(attempt, message) => match *message {
-                ResyncMessage::Readmit(seal) if self.joiner.is_fed_by(from, attempt) => {
+                ResyncMessage::Readmit(seal) if self.joiner.is_current_attempt(from, attempt) => {
                     self.handle_readmission(cx, seal);
                 }
                 message @ (ResyncMessage::Begin { .. }

@@ -36,7 +36,7 @@ impl Replica {
     pub(super) fn leave_view(&mut self, cx: &mut Cx) {
         if let Some(view) = self.view.take() {
             self.left_view_unannounced = true;
-            view.bequeath_damage(&mut self.unrepaired);
+            view.save_unfinished_repairs(&mut self.unrepaired);
             self.repairing = !self.unrepaired.is_empty();
             view.close(cx);
         }
@@ -100,7 +100,7 @@ impl Replica {
         if number <= ours.view.number || numbers.iter().any(|promised| *promised != number) {
             return None;
         }
-        let view = View { number, nonce: cx.shared.rng.narrow() };
+        let view = View { number, nonce: cx.shared.rng.next_u32() };
         let omitted = cx.durable.omitted.iter().copied().chain(self.omission.member).collect();
         let (committed, suffix) = (cx.durable.log.committed(), cx.durable.log.tail().clone());
         let opening = Opening { view, view_nonces, omitted, committed, suffix };

@@ -1,101 +1,113 @@
-//! When a resync is nearly done, and how it is made to end.
+//! Decides when a resync has converged, and slows hosts' writes if it otherwise would not, like
+//! QEMU's auto-converge.
 //!
-//! Live writes **outrun** a resync if a pass fails to halve what remains, or if what remains grows
-//! although copying goes on. From then on they wait whenever more remains than a falling ceiling.
+//! Writes outpace a resync if a pass fails to halve the remaining bytes, or if those keep growing
+//! during copying. From then on there is a **ceiling**, and writes wait whenever more than the
+//! ceiling remains. Each staged chunk lowers the ceiling, so the resync must converge.
 
 use std::time::Duration;
 
 use crate::types::time::Instant;
 
-/// A resync that has staged no data for this long is stuck, queued or sending zeros. Live writes do not wait for
-/// it, and what they add meanwhile is not held against them.
-const MOVING: Duration = Duration::from_secs(1);
+/// A resync that has staged no data for this long is stalled, queued or sending zeros. Writes do
+/// not wait for it, and what they dirty meanwhile raises the ceiling.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Growth is put down to a burst unless it lasts this long, and adds a quarter to what remains.
+/// Growth of the remaining bytes counts as a mere burst unless it lasts this long and adds a
+/// quarter to them.
 const BURST: Duration = Duration::from_secs(2);
 
+/// The progress of one resync against its shard's writes.
 #[derive(Default)]
 pub(super) struct AutoConverge {
-    /// Little enough to send while the shard stands still.
-    little: u64,
-    /// What remained when the present pass began.
+    /// The bytes that can be sent during a freeze.
+    freeze_bytes: u64,
+    /// The bytes that remained when the current pass began.
     pass_began_with: u64,
     passes: u32,
-    /// The least that has remained in this spell of steady copying, and when.
+    /// The fewest bytes that have remained since copying was last interrupted, and when that was.
     best: Option<(u64, Instant)>,
-    /// Set once the resync is outrun. Live writes wait while more than this remains.
+    /// Set once writes have outpaced the resync. They wait while more than this many bytes remain.
     ceiling: Option<u64>,
     last_staged: Instant,
-    /// Whether other shards wait for this one, and copy their own hosts' writes meanwhile.
-    pub(super) in_group_backlog: bool,
+    /// Whether other shards wait for this one, and must keep copying their own new writes
+    /// meanwhile.
+    pub(super) in_lockstep: bool,
     comparing: bool,
-    near: bool,
+    converged: bool,
 }
 
 impl AutoConverge {
-    pub(super) fn begin(remaining: u64, little: u64) -> AutoConverge {
-        AutoConverge { little, pass_began_with: remaining, ..AutoConverge::default() }
+    pub(super) fn begin(remaining: u64, freeze_bytes: u64) -> AutoConverge {
+        AutoConverge { freeze_bytes, pass_began_with: remaining, ..AutoConverge::default() }
     }
 
     pub(super) fn end_pass(&mut self, remaining: u64) {
         self.passes = self.passes.saturating_add(1);
         let began_with = std::mem::replace(&mut self.pass_began_with, remaining);
-        if remaining > self.little.max(began_with / 2) {
+        if remaining > self.freeze_bytes.max(began_with / 2) {
             self.ceiling.get_or_insert(remaining);
         }
     }
 
-    /// A quarter of what is copied lowers the ceiling, or a third in a group backlog, and the rest makes
-    /// room for live writes. A chunk without data makes them no room, so it must not keep them waiting.
+    /// Accounts for a staged chunk. A quarter of its bytes lower the ceiling, or a third in
+    /// lockstep, and the rest make room for writes. A chunk without data makes no room, so it does
+    /// not count as progress for which writes must wait.
     pub(super) fn note_staged(&mut self, now: Instant, bytes: u64, remaining: u64) {
         if bytes == 0 {
             return;
         }
-        let moving = now.since(std::mem::replace(&mut self.last_staged, now)) < MOVING;
-        let gained = bytes / if self.in_group_backlog { 3 } else { 4 };
-        self.ceiling = self.ceiling.map(|ceiling| match moving {
-            true => ceiling.saturating_sub(gained).max(self.little / 2),
+        let progressing =
+            now.since(std::mem::replace(&mut self.last_staged, now)) < PROGRESS_TIMEOUT;
+        let gained = bytes / if self.in_lockstep { 3 } else { 4 };
+        self.ceiling = self.ceiling.map(|ceiling| match progressing {
+            true => ceiling.saturating_sub(gained).max(self.freeze_bytes / 2),
             false => ceiling.max(remaining),
         });
 
-        // What a comparison turns up is not the writers' doing.
-        let steady = moving && !self.comparing;
+        // Blocks that a comparison finds were not dirtied by writes.
+        let steady = progressing && !self.comparing;
         let unbeaten = self.best.filter(|(least, _)| steady && *least < remaining);
         let (least, at) = *self.best.insert(unbeaten.unwrap_or((remaining, now)));
-        if now.since(at) > BURST && remaining - least > self.little.max(least / 4) {
+        if now.since(at) > BURST && remaining - least > self.freeze_bytes.max(least / 4) {
             self.ceiling.get_or_insert(remaining);
         }
     }
 
-    /// Whether live writes are at the ceiling, or nearly.
-    pub(super) fn is_pressing(&self, remaining: u64) -> bool {
-        self.ceiling.is_some_and(|ceiling| ceiling.saturating_sub(remaining) < self.little)
+    /// Whether the remaining bytes are at or near the ceiling, so that writes wait or soon will.
+    pub(super) fn is_blocking_writes(&self, remaining: u64) -> bool {
+        self.ceiling.is_some_and(|ceiling| ceiling.saturating_sub(remaining) < self.freeze_bytes)
     }
 
-    /// Whether it has been over everything once, or has been outrun on the way.
+    /// Whether a pass has finished, or writes have outpaced the first.
     pub(super) fn has_had_a_pass(&self) -> bool {
         self.passes > 0 || self.ceiling.is_some()
     }
 
-    /// The operator has slowed the resync, or it rests, which live writes must not pay for.
-    pub(super) fn relent(&mut self) {
+    /// Removes the ceiling. Writes must not wait for a resync that is capped, blocked or yielding
+    /// to other shards.
+    pub(super) fn release_writes(&mut self) {
         (self.ceiling, self.best) = (None, None);
     }
 
-    /// Until when live writes have to wait, if they do.
+    /// If writes must wait, returns the time at which they may go on even without further progress.
     pub(super) fn holds_writes_until(&self, remaining: u64) -> Option<Instant> {
-        self.ceiling.filter(|ceiling| remaining > *ceiling).map(|_| self.last_staged + MOVING)
+        self.ceiling
+            .filter(|ceiling| remaining > *ceiling)
+            .map(|_| self.last_staged + PROGRESS_TIMEOUT)
     }
 
-    pub(super) fn update(&mut self, remaining: u64, little: u64, comparing: bool) {
-        (self.little, self.comparing) = (little, comparing);
-        // Once the witness has been told, it takes more to call it off.
-        let limit = if self.near { (4 * little).max(4 << 20) } else { little };
-        self.near = self.passes > 0 && !comparing && remaining <= limit;
+    pub(super) fn update(&mut self, remaining: u64, freeze_bytes: u64, comparing: bool) {
+        (self.freeze_bytes, self.comparing) = (freeze_bytes, comparing);
+        // Hysteresis: once the witness has been told of convergence, a higher limit applies.
+        let limit = if self.converged { (4 * freeze_bytes).max(4 << 20) } else { freeze_bytes };
+        self.converged = self.passes > 0 && !comparing && remaining <= limit;
     }
 
-    pub(super) fn is_near(&self) -> bool {
-        self.near
+    /// Whether a pass has finished, no comparison is under way, and little enough remains to
+    /// freeze.
+    pub(super) fn is_converged(&self) -> bool {
+        self.converged
     }
 }
 
@@ -106,7 +118,7 @@ mod tests {
     const MIB: u64 = 1 << 20;
     const STEP: Duration = Duration::from_millis(100);
 
-    /// One endless pass that copies 1 MiB in each step.
+    /// Models one endless pass that copies 1 MiB in each step.
     struct Race {
         auto_converge: AutoConverge,
         now: Instant,
@@ -159,7 +171,7 @@ mod tests {
     fn growth_while_queued_or_comparing_is_not_held_against_writers() {
         let mut race = Race::begin(100 * MIB);
         race.run(1, 0);
-        (race.now, race.remaining) = (race.now + 10 * MOVING, 200 * MIB);
+        (race.now, race.remaining) = (race.now + 10 * PROGRESS_TIMEOUT, 200 * MIB);
         race.run(30, 1);
         race.auto_converge.update(race.remaining, MIB, true);
         race.run(200, 2);
@@ -170,7 +182,7 @@ mod tests {
     fn writers_do_not_stand_still_for_what_they_wrote_during_a_gap() {
         let mut race = Race::begin(100 * MIB);
         race.run(50, 2);
-        (race.now, race.remaining) = (race.now + 10 * MOVING, 500 * MIB);
+        (race.now, race.remaining) = (race.now + 10 * PROGRESS_TIMEOUT, 500 * MIB);
         race.run(1, 0);
         assert_eq!(race.auto_converge.holds_writes_until(race.remaining), None);
         race.run(2100, 2);
@@ -178,11 +190,11 @@ mod tests {
     }
 
     #[test]
-    fn it_stops_pressing_once_the_writers_ease_off() {
+    fn it_stops_blocking_writes_once_they_slow_down() {
         let mut race = Race::begin(100 * MIB);
         race.run(50, 2);
-        assert!(race.auto_converge.is_pressing(race.remaining));
+        assert!(race.auto_converge.is_blocking_writes(race.remaining));
         race.run(10, 0);
-        assert!(!race.auto_converge.is_pressing(race.remaining));
+        assert!(!race.auto_converge.is_blocking_writes(race.remaining));
     }
 }

@@ -1,7 +1,8 @@
-//! The sectors that a joiner was sent as lost.
+//! The sectors that a source could not read, and so sent to the joiner as lost.
 //!
-//! Each is in **doubt** until it has been repaired or written, so that it is sent again, or until
-//! every other member has been found to lack it too. No layer is sealed while one is.
+//! Such a sector is **unconfirmed** until it is repaired or overwritten, which makes it dirty
+//! again, or until every other member has been found to lack it too. No layer is sealed while a
+//! sector is unconfirmed, so a resync never spreads a loss that could have been repaired.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,6 +14,7 @@ use crate::types::extent::{Extent, SECTOR};
 use crate::types::ids::VolumeId;
 use crate::wire::message::PART_MAX;
 
+/// The sectors that one joiner was sent as lost, by volume.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(in crate::node) struct BadSectors {
     volumes: BTreeMap<VolumeId, Sectors>,
@@ -21,7 +23,7 @@ pub(in crate::node) struct BadSectors {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Sectors {
     sent: RoaringTreemap,
-    in_doubt: RoaringTreemap,
+    unconfirmed: RoaringTreemap,
 }
 
 fn sectors(extent: Extent) -> Range<u64> {
@@ -44,41 +46,41 @@ impl BadSectors {
         self.volumes.is_empty()
     }
 
-    pub(in crate::node) fn has_doubts(&self) -> bool {
-        self.volumes.values().any(|it| !it.in_doubt.is_empty())
+    pub(in crate::node) fn has_unconfirmed(&self) -> bool {
+        self.volumes.values().any(|it| !it.unconfirmed.is_empty())
     }
 
-    /// As much of what is in doubt as one fetch can ask for.
-    pub(super) fn next_doubt(&self) -> Option<(VolumeId, Vec<Extent>)> {
-        let (volume, it) = self.volumes.iter().find(|(_, it)| !it.in_doubt.is_empty())?;
-        Some((*volume, runs(it.in_doubt.iter().take((PART_MAX / SECTOR) as usize))))
+    /// As many unconfirmed sectors as one fetch can ask for.
+    pub(super) fn next_unconfirmed(&self) -> Option<(VolumeId, Vec<Extent>)> {
+        let (volume, it) = self.volumes.iter().find(|(_, it)| !it.unconfirmed.is_empty())?;
+        Some((*volume, runs(it.unconfirmed.iter().take((PART_MAX / SECTOR) as usize))))
     }
 
     pub(super) fn encoded_len(&self) -> usize {
-        let len = |it: &Sectors| it.sent.serialized_size() + it.in_doubt.serialized_size();
+        let len = |it: &Sectors| it.sent.serialized_size() + it.unconfirmed.serialized_size();
         self.volumes.values().map(len).sum()
     }
 
-    /// What is sent again raises no new doubt. Else writes to the rest of its block would keep
-    /// every freeze from ending in a seal.
+    /// Records sectors as sent. A confirmed sector that is sent again stays confirmed. Otherwise
+    /// writes to the rest of its block could prevent every seal.
     pub(super) fn note_sent(&mut self, volume: VolumeId, extent: Extent) {
         let it = self.volumes.entry(volume).or_default();
         let mut new = RoaringTreemap::new();
         new.insert_range(sectors(extent));
         new -= &it.sent;
         it.sent |= &new;
-        it.in_doubt |= new;
+        it.unconfirmed |= new;
     }
 
     pub(super) fn confirm(&mut self, volume: VolumeId, extent: Extent) {
         if let Some(it) = self.volumes.get_mut(&volume) {
-            it.in_doubt.remove_range(sectors(extent));
+            it.unconfirmed.remove_range(sectors(extent));
         }
     }
 
     pub(super) fn note_written(&mut self, volume: VolumeId, extent: Extent) {
         let Some(it) = self.volumes.get_mut(&volume) else { return };
-        it.in_doubt.remove_range(sectors(extent));
+        it.unconfirmed.remove_range(sectors(extent));
         it.sent.remove_range(sectors(extent));
         if it.sent.is_empty() {
             self.remove_volume(volume);
@@ -101,17 +103,17 @@ mod tests {
     const VOLUME: VolumeId = VolumeId(1);
 
     #[test]
-    fn a_confirmed_loss_is_doubted_again_only_after_a_write() {
+    fn a_confirmed_sector_becomes_unconfirmed_again_only_after_a_write() {
         let (mut bad_sectors, lost) = (BadSectors::default(), Extent { offset: 512, len: 1024 });
         bad_sectors.note_sent(VOLUME, lost);
-        assert_eq!(bad_sectors.next_doubt(), Some((VOLUME, vec![lost])));
+        assert_eq!(bad_sectors.next_unconfirmed(), Some((VOLUME, vec![lost])));
         bad_sectors.confirm(VOLUME, lost);
         bad_sectors.note_sent(VOLUME, lost);
-        assert!(!bad_sectors.has_doubts());
+        assert!(!bad_sectors.has_unconfirmed());
 
         let written = Extent { offset: 1024, len: 512 };
         bad_sectors.note_written(VOLUME, written);
         bad_sectors.note_sent(VOLUME, lost);
-        assert_eq!(bad_sectors.next_doubt(), Some((VOLUME, vec![written])));
+        assert_eq!(bad_sectors.next_unconfirmed(), Some((VOLUME, vec![written])));
     }
 }

@@ -1,16 +1,17 @@
-//! The blocks that an absent copy lacks, sorted by whether they hold data or have been zeroed.
+//! The dirty blocks of an absent replica, separated into those that hold data and those that are
+//! zeroed.
 //!
-//! Zeroed blocks take no room at the joiner and hardly any on the link, so a resync's need for room
-//! and its pace go by the data alone. The kind of a block decides nothing else: every block is read
-//! from the store when it is sent.
+//! Zeroed blocks take no space at the joiner and almost no bandwidth, so the space that a resync
+//! needs and its progress are measured in data alone. A wrong kind cannot corrupt anything, because
+//! every block is read from the store when it is sent.
 
 use serde::{Deserialize, Serialize};
 
-use super::dirty::DirtyMap;
+use super::dirty_map::DirtyMap;
 use crate::types::extent::{BLOCK, Content, Extent, Piece};
 use crate::types::ids::VolumeId;
 
-/// In the order in which a pass sends them.
+/// What a dirty block holds. A pass sends the kinds in this order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum BlockKind {
     #[default]
@@ -18,7 +19,7 @@ pub enum BlockKind {
     Data,
 }
 
-/// No block is in both maps.
+/// A set of dirty blocks for each [`BlockKind`]. No block is in both.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct DirtyBlocks {
     zeros: DirtyMap,

@@ -1,7 +1,9 @@
-//! What a member durably knows of what an absent copy lacks.
+//! A member's durable record of the blocks that an absent replica lacks.
 //!
-//! It is derived from entries as they apply and saved with each checkpoint, so a write pays
-//! nothing for it.
+//! The record is derived from log entries as they are applied, and is saved with each checkpoint,
+//! so it adds no I/O to a write. A block is dirty until it is read for a chunk, and then in flight
+//! until the joiner has stored that chunk. A write in the meantime makes the block dirty again, and
+//! so does the start of a new attempt.
 
 use std::collections::BTreeMap;
 
@@ -16,55 +18,46 @@ use crate::types::log::{Applied, Log};
 use crate::types::store::Digests;
 use crate::wire::message::{Basis, ChunkId, ResumePoint, StagingId};
 
+/// A journalled change to a dirty log, other than those that follow from applied entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DirtyLogStep {
-    /// Names the staged layer that the map is about to be copied into.
+    /// Records the id of the staged layer that the dirty blocks will be copied into.
     Name(StagingId),
-    /// Forgets the map. It is built anew by comparing every volume.
+    /// Clears the dirty log, which is then rebuilt by comparing every volume.
     Compare(StagingId),
-    Compared {
-        volume: VolumeId,
-        differing: Vec<(BlockKind, Extent)>,
-        next: u64,
-    },
-    Sent {
-        id: ChunkId,
-        kind: BlockKind,
-        volume: VolumeId,
-        extents: Vec<Extent>,
-    },
-    /// These did not fit in their chunk after all.
-    Unsent {
-        id: ChunkId,
-        volume: VolumeId,
-        extents: Vec<Extent>,
-    },
+    /// A step of the comparison has found these blocks to differ. The next starts at block `next`.
+    Compared { volume: VolumeId, differing: Vec<(BlockKind, Extent)>, next: u64 },
+    /// These blocks are being read for a chunk, and are now in flight.
+    Sent { id: ChunkId, kind: BlockKind, volume: VolumeId, extents: Vec<Extent> },
+    /// These blocks did not fit in their chunk, and are dirty again.
+    Unsent { id: ChunkId, volume: VolumeId, extents: Vec<Extent> },
     /// The chunks up to this one are durable at the joiner.
-    Staged {
-        upto: ResumePoint,
-        payload: u64,
-    },
-    /// The chunks in flight may have been lost, and what no member had, a new one may have.
-    Recall,
-    /// These failed their checksum as they were read for a chunk.
+    Staged { upto: ResumePoint, payload: u64 },
+    /// A new attempt begins. Blocks in flight become dirty again, since they may not have arrived.
+    /// So do bad sectors, since a new member may have them.
+    Requeue,
+    /// These sectors failed their checksum when they were read for a chunk.
     SentLost(VolumeId, Vec<Extent>),
-    /// Every other member lacks these too.
+    /// No other member can read these sectors either.
     LostEverywhere(VolumeId, Vec<Extent>),
 }
 
+/// The blocks that one absent replica lacks, and the state of its disk that they are relative to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(in crate::node) struct DirtyLog {
-    /// What the map is relative to, if an empty staged layer would do.
+    /// The image that the dirty blocks are relative to, as long as a resync could start from an
+    /// empty staged layer.
     pub(super) basis: Option<Basis>,
-    /// Otherwise it is relative to this layer, from the time that it held `staged`.
+    /// Otherwise they are relative to this staged layer, as of the resume point `staged`.
     pub(super) staging: Option<StagingId>,
     pub(super) staged: Option<ResumePoint>,
     pub(super) dirty: DirtyBlocks,
     in_flight: BTreeMap<ChunkId, InFlight>,
-    /// By [`BlockKind`].
+    /// The bytes in flight, indexed by [`BlockKind`].
     in_flight_bytes: [u64; 2],
     pub(in crate::node) bad_sectors: BadSectors,
-    /// Whether the map comes from comparing, and the block that each volume has got to.
+    /// Set if the dirty blocks come from a comparison. It holds the next block to compare in each
+    /// unfinished volume.
     pub(super) uncompared: Option<BTreeMap<VolumeId, u64>>,
     pub(super) copied_bytes: u64,
 }
@@ -82,7 +75,8 @@ fn total(extents: &[Extent]) -> u64 {
 }
 
 impl DirtyLogStep {
-    /// Losing one only means copying again. Now and then one is synced, to keep that short.
+    /// Whether the step may be journalled without a sync. Losing such a step only causes blocks to
+    /// be copied again. Every 32nd chunk is synced, to limit how many.
     pub(in crate::node) fn is_lazy(&self) -> bool {
         match self {
             DirtyLogStep::Sent { .. } | DirtyLogStep::Unsent { .. } => true,
@@ -102,7 +96,7 @@ impl DirtyLog {
         self.dirty.bytes() + self.in_flight_bytes.iter().sum::<u64>()
     }
 
-    /// The space that staging the rest will take.
+    /// The bytes of data that remain to be staged, which excludes zeros.
     pub(super) fn data_bytes(&self) -> u64 {
         self.dirty.of(BlockKind::Data).bytes() + self.in_flight_bytes[BlockKind::Data as usize]
     }
@@ -111,13 +105,14 @@ impl DirtyLog {
         self.uncompared.as_ref()?.first_key_value().map(|(volume, from)| (*volume, *from))
     }
 
-    pub(in crate::node) fn note(&mut self, applied: &Applied) {
+    /// Updates the dirty blocks for an entry that has been applied.
+    pub(in crate::node) fn note_applied(&mut self, applied: &Applied) {
         match applied {
             Applied::Write(_, write) => {
                 self.dirty.note_written(write.volume, &write.piece);
                 self.bad_sectors.note_written(write.volume, write.piece.extent());
             }
-            // A copy from another history may know this volume already, with other contents.
+            // A replica from another timeline may already have this volume, with other contents.
             Applied::Created(volume) => {
                 _ = self.uncompared.as_mut().map(|it| it.insert(*volume, 0))
             }
@@ -130,7 +125,7 @@ impl DirtyLog {
         }
     }
 
-    /// The absent copy may have been sent these as lost.
+    /// Marks repaired sectors dirty, because the joiner may have been sent them as lost.
     pub(in crate::node) fn note_repaired(&mut self, volume: VolumeId, pieces: &[Piece]) {
         for piece in pieces.iter().filter(|_| self.staging.is_some()) {
             self.dirty.note_written(volume, piece);
@@ -178,9 +173,9 @@ impl DirtyLog {
                     }
                 }
             }
-            DirtyLogStep::Recall => {
+            DirtyLogStep::Requeue => {
                 self.in_flight_bytes = [0; 2];
-                // The newest chunk with a block in it knows best what kind of block that is.
+                // The newest chunk that contains a block has its current kind, so it goes first.
                 for chunk in std::mem::take(&mut self.in_flight).into_values().rev() {
                     self.mark(chunk.kind, chunk.volume, &chunk.extents, log);
                 }

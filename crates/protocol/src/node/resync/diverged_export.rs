@@ -1,12 +1,13 @@
-//! What an ex-survivor gives up.
+//! Saving a joiner's diverged blocks before a resync replaces them.
 //!
-//! It returns after a promotion with acknowledged writes that the group has gone on without. Before
-//! it says that a chunk is staged, the blocks that the chunk will replace are handed to the driver
-//! to keep. Its image does not change until admission, so handing them over twice is harmless.
+//! A replica that ran alone and returns after another was promoted holds acknowledged writes that
+//! the group lacks. Before it acknowledges a chunk, it reads the blocks that the chunk will replace
+//! and has the driver save them. Its image does not change until admission, so exporting a block
+//! again after an interruption is harmless.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::beyond;
+use super::unread_extents;
 use crate::membership::Image;
 use crate::node::Step;
 use crate::node::replica::Purpose;
@@ -17,12 +18,12 @@ use crate::types::ids::{GroupId, GroupKey, VolumeId};
 use crate::types::store::Query;
 use crate::wire::message::{Attempt, ChunkId};
 
-/// Blocks of a copy's image that are about to be replaced by those of a later timeline.
+/// Blocks of a replica's image that are about to be replaced by those of a later timeline.
 #[derive(Clone, Debug)]
 pub struct Diverged {
     pub group: GroupId,
     pub key: GroupKey,
-    /// The timeline that they belong to.
+    /// The timeline that the blocks belong to.
     pub timeline: Timeline,
     pub volume: VolumeId,
     pub pieces: Vec<Piece>,
@@ -30,22 +31,24 @@ pub struct Diverged {
 
 const READ_BUDGET: u64 = 1 << 20;
 
-/// Staged chunks, up to and including `last`, whose old blocks have not all been kept.
+/// The old blocks that remain to be saved for a series of chunks, of which `last` is the last.
 struct Batch {
     last: ChunkId,
     volume: VolumeId,
     extents: Vec<Extent>,
 }
 
+/// The queue of old blocks that a joiner has yet to save.
 #[derive(Default)]
 pub(super) struct DivergedExport {
     batches: VecDeque<Batch>,
-    /// Whether part of the first lot is being read or saved.
+    /// Whether part of the first batch is being read or saved.
     busy: bool,
-    kept: ChunkId,
+    /// The old blocks of this chunk and all earlier ones have been saved.
+    saved: ChunkId,
 }
 
-/// Whether it ran in one site alone, or an image older than its own was promoted.
+/// Whether this replica served in one site alone, or an image older than its own was promoted.
 fn has_unique_writes(cx: &Cx) -> bool {
     let removed_replica = cx
         .durable
@@ -57,8 +60,8 @@ fn has_unique_writes(cx: &Cx) -> bool {
         || removed_replica.is_some_and(|removed_replica| removed_replica.passed_over)
 }
 
-/// Whether the shard has started again empty since this image was current. The image is then the
-/// only one of its volumes, which the operator gave up as lost.
+/// Whether the shard has been restarted empty since this image was current. The image is then the
+/// only copy of volumes that the operator declared lost.
 pub(super) fn has_lost_volumes(cx: &Cx) -> bool {
     let acceptor = &cx.durable.acceptor;
     let mut restarts = acceptor.active_config.iter().flat_map(|config| &config.restarts);
@@ -69,36 +72,41 @@ pub(super) fn has_lost_volumes(cx: &Cx) -> bool {
 }
 
 impl DivergedExport {
-    pub(super) fn if_due(cx: &Cx) -> Option<DivergedExport> {
+    /// Returns an empty export if this replica may hold writes that the current timeline lacks.
+    pub(super) fn if_needed(cx: &Cx) -> Option<DivergedExport> {
         let acceptor = &cx.durable.acceptor;
         let config = acceptor.active_config.as_ref()?;
-        let outlived = cx.durable.timeline != config.id.timeline;
-        // One that had merely been left behind has nothing that the group lacks. The fallback ends
-        // when any copy at this site is admitted, so a survivor must not depend on it.
+        let superseded = cx.durable.timeline != config.id.timeline;
+        // A replica that was merely behind has nothing that the group lacks. `fallback` is cleared
+        // when any replica in this site is admitted, so a survivor is recognised by its unique
+        // writes instead.
         let deposed = cx.durable.deposed && config.fallback.contains(&cx.shared.id);
         let ahead = deposed || has_unique_writes(cx);
-        (outlived && ahead && acceptor.image != Image::Blank).then(DivergedExport::default)
+        (superseded && ahead && acceptor.image != Image::Blank).then(DivergedExport::default)
     }
 
-    /// For an ex-survivor that has been replaced, or an image of lost volumes. No resync will show
-    /// where it differs.
+    /// Exports every volume of a former survivor that has been replaced, or of an image of lost
+    /// volumes. No resync will show which of its blocks differ. For other replicas the export is
+    /// empty.
     pub(super) fn of_whole_image(cx: &mut Cx) -> DivergedExport {
         let acceptor = &cx.durable.acceptor;
-        let outlived =
+        let superseded =
             acceptor.active_config.as_ref().is_some_and(|it| it.id.timeline != cx.durable.timeline);
         let is_unique = has_unique_writes(cx) || has_lost_volumes(cx);
-        if !outlived || !is_unique || acceptor.image == Image::Blank {
+        if !superseded || !is_unique || acceptor.image == Image::Blank {
             return DivergedExport::default();
         }
-        // The tail may hold acknowledged writes, and only what is in the store is handed over.
+        // The log's tail may hold acknowledged writes. They are applied first, because the export
+        // reads only the store.
         cx.record(Step::Commit(cx.durable.log.end().index));
         let mut diverged_export = DivergedExport::default();
         diverged_export.add_volumes_other_than(cx, &BTreeSet::new());
         diverged_export
     }
 
-    /// Keeps these volumes whole. Admission drops a volume that the source has never had, and no
-    /// chunk names it. The catalog may have forgotten it, so nothing need create it there.
+    /// Queues the whole of every volume that is not in `known`. Admission drops a volume that the
+    /// source has never had, and no chunk refers to it. The catalog may have forgotten the volume
+    /// too, so the source may never create it.
     pub(super) fn add_volumes_other_than(&mut self, cx: &Cx, known: &BTreeSet<VolumeId>) {
         let others = cx.durable.log.volumes().iter().filter(|(volume, _)| !known.contains(volume));
         self.batches.extend(others.map(|(volume, size)| Batch {
@@ -108,12 +116,12 @@ impl DivergedExport {
         }));
     }
 
-    pub(super) fn is_over(&self) -> bool {
+    pub(super) fn is_finished(&self) -> bool {
         self.batches.is_empty()
     }
 
-    pub(super) fn has_kept(&self, chunk: ChunkId) -> bool {
-        chunk <= self.kept
+    pub(super) fn has_saved(&self, chunk: ChunkId) -> bool {
+        chunk <= self.saved
     }
 
     pub(super) fn add(&mut self, id: ChunkId, volume: VolumeId, pieces: &[Piece]) {
@@ -136,7 +144,7 @@ impl DivergedExport {
         while let Some(batch) =
             self.batches.pop_front_if(|batch| !self.busy && batch.extents.is_empty())
         {
-            self.kept = batch.last;
+            self.saved = batch.last;
         }
         if let Some(Batch { volume, extents, .. }) = self.batches.front().filter(|_| !self.busy) {
             let read =
@@ -147,8 +155,8 @@ impl DivergedExport {
     }
 
     pub(super) fn handle_read(&mut self, cx: &mut Cx, attempt: Attempt, pieces: Vec<Piece>) {
-        let batch = self.batches.front_mut().expect("a read without a lot");
-        batch.extents = beyond(&batch.extents, &pieces);
+        let batch = self.batches.front_mut().expect("a read without a batch");
+        batch.extents = unread_extents(&batch.extents, &pieces);
         let diverged = Diverged {
             group: cx.group,
             key: cx.durable.layout.key,

@@ -1,9 +1,9 @@
-//! The side of a resync that is being caught up.
+//! The joiner's side of a resync: it stages the chunks that the source sends.
 
 use std::collections::VecDeque;
 
 use super::diverged_export::{DivergedExport, has_lost_volumes};
-use super::{StagingStep, survey};
+use super::{StagingStep, digest_compare};
 use crate::membership::Image;
 use crate::node::Step;
 use crate::node::replica::Purpose;
@@ -16,25 +16,28 @@ use crate::wire::message::{
     Attempt, Basis, ChunkId, GroupMessage, ResumePoint, ResyncMessage, StagingId,
 };
 
-/// The joiner's end of an attempt.
-struct Intake {
+/// The joiner's state for the current attempt.
+struct CurrentAttempt {
     source: NodeId,
     attempt: Attempt,
-    /// Answers that wait for a record to be durable. The source's window bounds them.
+    /// Answers to the source, each waiting for a record to be durable. The source's window bounds
+    /// their number.
     answers: VecDeque<(Lsn, ResyncMessage)>,
     diverged_export: Option<DivergedExport>,
 }
 
+/// The state of a replica as the target of a resync.
 #[derive(Default)]
 pub(in crate::node) struct Joiner {
-    intake: Option<Intake>,
-    /// Of a copy that is to be dropped instead. A parting may be called off and begun again while
-    /// the disk is still busy with the first, so each has a name of its own.
-    parting: Option<(Attempt, DivergedExport)>,
-    /// A source's request to begin, which waits until an image of lost volumes has been handed over.
+    current: Option<CurrentAttempt>,
+    /// An export of the whole image, before the replica is dropped or its lost volumes are
+    /// replaced. One can be cancelled and another begun while the disk is still busy with the
+    /// first, so each has its own id.
+    whole_export: Option<(Attempt, DivergedExport)>,
+    /// A source's `Begin` message, which waits until an image of lost volumes has been exported.
     postponed: Option<(NodeId, Attempt, ResyncMessage)>,
-    /// The timeline of the last such image that this run has handed over.
-    handed_over: Option<Timeline>,
+    /// The timeline of the last image of lost volumes that this process has exported.
+    exported_timeline: Option<Timeline>,
 }
 
 fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, message: ResyncMessage) {
@@ -43,50 +46,54 @@ fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, message: ResyncMessage) {
 
 impl Joiner {
     pub(in crate::node) fn stop(&mut self) {
-        (self.intake, self.postponed) = (None, None);
+        (self.current, self.postponed) = (None, None);
     }
 
-    pub(in crate::node) fn is_fed_by(&self, source: NodeId, attempt: Attempt) -> bool {
-        self.intake.as_ref().is_some_and(|it| (it.source, it.attempt) == (source, attempt))
+    pub(in crate::node) fn is_current_attempt(&self, source: NodeId, attempt: Attempt) -> bool {
+        self.current.as_ref().is_some_and(|it| (it.source, it.attempt) == (source, attempt))
     }
 
-    /// Hands over whatever only this copy has, and says whether it may now be dropped.
-    pub(in crate::node) fn part(&mut self, cx: &mut Cx) -> bool {
-        let (attempt, diverged_export) = self.parting.get_or_insert_with(|| {
-            (Attempt(cx.shared.rng.narrow()), DivergedExport::of_whole_image(cx))
+    /// Exports the whole image if it holds data that no other replica has. Returns whether that is
+    /// finished, so that the image may be dropped.
+    pub(in crate::node) fn export_whole_image(&mut self, cx: &mut Cx) -> bool {
+        let (attempt, diverged_export) = self.whole_export.get_or_insert_with(|| {
+            (Attempt(cx.shared.rng.next_u32()), DivergedExport::of_whole_image(cx))
         });
         diverged_export.advance(cx, *attempt);
-        diverged_export.is_over()
+        diverged_export.is_finished()
     }
 
     fn diverged_export(&mut self, attempt: Attempt) -> Option<&mut DivergedExport> {
-        match (&mut self.parting, &mut self.intake) {
+        match (&mut self.whole_export, &mut self.current) {
             (Some((ours, diverged_export)), _) if *ours == attempt => Some(diverged_export),
-            (_, Some(intake)) if intake.attempt == attempt => intake.diverged_export.as_mut(),
+            (_, Some(current)) if current.attempt == attempt => current.diverged_export.as_mut(),
             _ => None,
         }
     }
 
     pub(in crate::node) fn advance(&mut self, cx: &mut Cx) {
-        if self.postponed.is_some() && self.part(cx) {
-            self.handed_over = Some(cx.durable.timeline);
+        if self.postponed.is_some() && self.export_whole_image(cx) {
+            self.exported_timeline = Some(cx.durable.timeline);
             let (source, attempt, begin) = self.postponed.take().expect("it was just seen");
             self.handle_message(cx, source, attempt, begin);
         }
-        let Some(Intake { source, attempt, answers, diverged_export }) = &mut self.intake else {
+        let Some(CurrentAttempt { source, attempt, answers, diverged_export }) = &mut self.current
+        else {
             return;
         };
         if let Some(diverged_export) = diverged_export {
             diverged_export.advance(cx, *attempt);
         }
-        let kept = |answer: &ResyncMessage| match (answer, &diverged_export) {
-            (ResyncMessage::Begun { .. }, Some(diverged_export)) => diverged_export.is_over(),
+        let is_exported = |answer: &ResyncMessage| match (answer, &diverged_export) {
+            (ResyncMessage::Begun { .. }, Some(diverged_export)) => diverged_export.is_finished(),
             (ResyncMessage::Staged { id, .. }, Some(diverged_export)) => {
-                diverged_export.has_kept(*id)
+                diverged_export.has_saved(*id)
             }
             _ => true,
         };
-        while let Some((_, it)) = answers.pop_front_if(|(lsn, it)| cx.is_synced(*lsn) && kept(it)) {
+        while let Some((_, it)) =
+            answers.pop_front_if(|(lsn, it)| cx.is_synced(*lsn) && is_exported(it))
+        {
             send(cx, *source, *attempt, it);
         }
     }
@@ -99,37 +106,41 @@ impl Joiner {
         message: ResyncMessage,
     ) {
         if let ResyncMessage::Begin { config, staging, staged, basis, ref volumes } = message {
-            // Knowing the source's configuration, we know whether our last seal was admitted.
+            // A joiner that knows the source's configuration also knows whether its last seal was
+            // admitted, so only then may it change its layer.
             let known =
                 cx.durable.acceptor.active_config.as_ref().is_some_and(|it| it.id == config);
-            if known && has_lost_volumes(cx) && self.handed_over != Some(cx.durable.timeline) {
-                // A parting from before the promotion was known has nothing to hand over.
-                self.parting.take_if(|(_, diverged_export)| diverged_export.is_over());
+            if known && has_lost_volumes(cx) && self.exported_timeline != Some(cx.durable.timeline)
+            {
+                // An export that began before the promotion was known was empty, and must be
+                // redone.
+                self.whole_export.take_if(|(_, diverged_export)| diverged_export.is_finished());
                 self.postponed = Some((from, attempt, message));
             } else if known && cx.membership().is_none() {
-                self.parting = None;
-                self.intake = Intake::begin(cx, from, attempt, staging, staged, basis);
+                self.whole_export = None;
+                self.current = CurrentAttempt::begin(cx, from, attempt, staging, staged, basis);
                 if let Some(diverged_export) = self.diverged_export(attempt) {
                     diverged_export.add_volumes_other_than(cx, volumes);
                 }
-                if self.intake.is_none() {
+                if self.current.is_none() {
                     send(cx, from, attempt, ResyncMessage::Unrelated);
                 }
             }
             return;
         }
-        let Some(intake) =
-            self.intake.as_mut().filter(|it| (it.source, it.attempt) == (from, attempt))
+        let Some(current) =
+            self.current.as_mut().filter(|it| (it.source, it.attempt) == (from, attempt))
         else {
             return;
         };
         let (step, answer) = match message {
             ResyncMessage::AskRoom => {
-                let room = cx.shared.room.offer(cx.now, from);
+                let room = cx.shared.room.available_to(cx.now, from);
                 return send(cx, from, attempt, ResyncMessage::Room(room));
             }
-            // The source's log is believed where a layout is not: the members may never act on an
-            // order from the catalog, and the source would then not send the volume's blocks again.
+            // The joiner deletes a volume when the source's log says so, but not when a layout
+            // does. The members might never act on the layout, and the source would then not resend
+            // the volume's blocks.
             ResyncMessage::Deleted(volumes) => {
                 for volume in volumes {
                     if cx.durable.stores(volume) {
@@ -139,14 +150,14 @@ impl Joiner {
                 return;
             }
             ResyncMessage::Survey { volume, from } => {
-                return cx.query(survey::query(volume, from), Purpose::Survey(attempt));
+                return cx.query(digest_compare::query(volume, from), Purpose::Survey(attempt));
             }
             ResyncMessage::Chunk { id, volume, pieces, needs } => {
-                if let Some(diverged_export) = &mut intake.diverged_export {
+                if let Some(diverged_export) = &mut current.diverged_export {
                     diverged_export.add(id, volume, &pieces);
                 }
-                cx.shared.room.claim(cx.now, from, needs);
-                let room = cx.shared.room.offer(cx.now, from);
+                cx.shared.room.reserve(cx.now, from, needs);
+                let room = cx.shared.room.available_to(cx.now, from);
                 let at = ResumePoint { attempt, chunk: id };
                 (StagingStep::Chunk { at, volume, pieces }, ResyncMessage::Staged { id, room })
             }
@@ -155,14 +166,14 @@ impl Joiner {
             }
             _ => return,
         };
-        intake.answers.push_back((cx.record_and_wait(Step::Staging(step)), answer));
+        current.answers.push_back((cx.record_and_wait(Step::Staging(step)), answer));
     }
 
     pub(in crate::node) fn handle_answer(&mut self, cx: &mut Cx, attempt: Attempt, answer: Answer) {
         match answer {
             Answer::Digest(ours) => {
-                if let Some(intake) = self.intake.as_ref().filter(|it| it.attempt == attempt) {
-                    send(cx, intake.source, attempt, ResyncMessage::Surveyed(ours));
+                if let Some(current) = self.current.as_ref().filter(|it| it.attempt == attempt) {
+                    send(cx, current.source, attempt, ResyncMessage::Surveyed(ours));
                 }
             }
             Answer::Read(pieces) => {
@@ -170,7 +181,7 @@ impl Joiner {
                     diverged_export.handle_read(cx, attempt, pieces);
                 }
             }
-            Answer::Map(_) => unreachable!("the store answered another question"),
+            Answer::Map(_) => unreachable!("the answer does not match the query"),
         }
     }
 
@@ -181,8 +192,9 @@ impl Joiner {
     }
 }
 
-impl Intake {
-    /// Goes on with our layer, or starts one, if the source's map fits it or our image.
+impl CurrentAttempt {
+    /// Resumes the staged layer, or starts a new one. Returns `None` if the source's dirty log is
+    /// relative neither to that layer nor to this replica's image.
     fn begin(
         cx: &mut Cx,
         source: NodeId,
@@ -190,13 +202,14 @@ impl Intake {
         id: StagingId,
         staged: Option<ResumePoint>,
         basis: Option<Basis>,
-    ) -> Option<Intake> {
-        let (durable, diverged_export) = (&*cx.durable, DivergedExport::if_due(cx));
+    ) -> Option<CurrentAttempt> {
+        let (durable, diverged_export) = (&*cx.durable, DivergedExport::if_needed(cx));
         let resumable = durable.staging.as_ref().filter(|it| it.can_resume(id, staged));
         let start = |committed| (Step::Staging(StagingStep::Begin { id, committed }), ChunkId(0));
         let (step, reached) = match (resumable, basis) {
             (Some(staging), _) => (Step::Probe, staging.reached()),
-            // The tail may hold acknowledged writes, and only what is in the store is handed over.
+            // The log's tail may hold acknowledged writes. They are applied first, because the
+            // export reads only the store.
             (None, Some(Basis::Store)) if diverged_export.is_some() => {
                 start(durable.log.end().index)
             }
@@ -208,9 +221,9 @@ impl Intake {
             }
             (None, None) => return None,
         };
-        let room = cx.shared.room.offer(cx.now, source);
+        let room = cx.shared.room.available_to(cx.now, source);
         let begun = ResyncMessage::Begun { reached, room, gives_up: diverged_export.is_some() };
         let answers = VecDeque::from([(cx.record_and_wait(step), begun)]);
-        Some(Intake { source, attempt, answers, diverged_export })
+        Some(CurrentAttempt { source, attempt, answers, diverged_export })
     }
 }

@@ -1,60 +1,69 @@
-//! A shard's place in its group's [`GroupBacklog`]. See `journal/shards-in-convoy.md`.
+//! Keeps the resyncs of a group's shards at about the same stage, using the [`GroupBacklog`] that
+//! the witness reports. See `journal/shards-in-convoy.md`.
 //!
-//! A shard that is ahead of the others can only copy its hosts' writes over and over, since it is
-//! not admitted before them. So once it has had a pass it **rests** while another is waiting, or has
-//! more than twice as much left: it copies nothing, and its writes run free. And when one shard
-//! presses for the link, all do, or it would starve the others.
+//! The shards are admitted together, so one that is ahead would only copy new writes over and over.
+//! After its first pass it therefore **yields** while another shard is waiting (queued or blocked)
+//! or has more than twice as much left. A shard that yields copies nothing and does not slow its
+//! writes. Also, when one shard's writes wait for its resync, all the shards raise their urgency,
+//! or that one would take the link from the others.
 //!
-//! Two things keep shards from waiting for one another for ever:
-//! - A shard that rests is not waiting, and one that is waiting does not rest. So when none is
-//!   waiting, at least the one with the most left goes on.
-//! - All of a group's shards take the group backlog's rank, so all nodes put the groups in the same order.
-//!   The first has its turn on each of its nodes.
+//! Two rules prevent deadlock:
+//!
+//! - A shard that yields does not count as waiting, and one that is waiting does not yield. So when
+//!   none is waiting, at least the shard with the most left continues.
+//! - All the shards of a group use the group's rank, so all nodes order the groups alike. The first
+//!   group then runs on each of its nodes.
 
 use std::time::Duration;
 
 use crate::membership::{Backlog, GroupBacklog};
 use crate::types::time::Instant;
 
-/// The witness is not told of a change in what is left of less than this, or of an eighth.
-const GRAIN: u64 = 1 << 20;
+/// The witness is told of a change in the remaining bytes only if it exceeds both this and an
+/// eighth of them.
+const REPORT_STEP: u64 = 1 << 20;
 
-/// Nor of a break in pressing that is shorter than this.
-const PRESSURE_LASTS: Duration = Duration::from_secs(1);
+/// How long a shard goes on reporting that its writes wait for the resync, after they last did.
+const BLOCKING_HOLD: Duration = Duration::from_secs(1);
 
+/// One shard's state in the lockstep of its group.
 #[derive(Default)]
 pub(super) struct ShardLockstep {
-    /// What the witness last said, if it can be heard.
+    /// The backlog that the witness last reported, if it is reachable.
     pub(super) group_backlog: Option<GroupBacklog>,
-    pub(super) resting: bool,
-    pub(super) last_rest: Option<Instant>,
-    pub(super) presses_until: Option<Instant>,
-    /// Whether the others have caught up with it during a rest. It then rests again only for one
-    /// that is waiting, since after each rest it has to find out anew that it is outrun.
-    joined: bool,
+    pub(super) yielding: bool,
+    pub(super) last_yield: Option<Instant>,
+    pub(super) blocks_writes_until: Option<Instant>,
+    /// Whether the other shards have caught up while this one yielded. It then yields again only to
+    /// a shard that is waiting. Each yield resets auto-converge, which must then detect again that
+    /// writes outpace copying.
+    others_caught_up: bool,
 }
 
 impl ShardLockstep {
-    /// Begins or ends a rest.
-    pub(super) fn keep(&mut self, now: Instant, may_rest: bool, own: Backlog) {
-        let rested = std::mem::take(&mut self.resting);
-        self.last_rest = rested.then_some(now).or(self.last_rest);
+    /// Decides whether the shard yields, given its `own` backlog.
+    pub(super) fn update(&mut self, now: Instant, may_yield: bool, own: Backlog) {
+        let yielded = std::mem::take(&mut self.yielding);
+        self.last_yield = yielded.then_some(now).or(self.last_yield);
         let Some(group_backlog) = self.group_backlog else { return };
-        let leads = !self.joined && group_backlog.most_left / 2 > own.left.saturating_add(GRAIN);
-        self.resting =
-            may_rest && !own.waiting && !own.comparing && (group_backlog.waiting || leads);
-        self.joined = !group_backlog.waiting && (self.joined || rested && !self.resting);
+        let leads = !self.others_caught_up
+            && group_backlog.most_left / 2 > own.left.saturating_add(REPORT_STEP);
+        self.yielding =
+            may_yield && !own.waiting && !own.comparing && (group_backlog.waiting || leads);
+        self.others_caught_up =
+            !group_backlog.waiting && (self.others_caught_up || yielded && !self.yielding);
     }
 
-    pub(super) fn note_pressure(&mut self, now: Instant, pressing: bool) {
-        let until = pressing.then_some(now + PRESSURE_LASTS).or(self.presses_until);
-        self.presses_until = until.filter(|_| !self.resting);
+    pub(super) fn note_blocking_writes(&mut self, now: Instant, pressing: bool) {
+        let until = pressing.then_some(now + BLOCKING_HOLD).or(self.blocks_writes_until);
+        self.blocks_writes_until = until.filter(|_| !self.yielding);
     }
 }
 
-/// What to tell the witness, so that it does not hear of every write.
+/// The backlog to report to the witness. It keeps the remaining bytes that were last `told` if they
+/// are close, so that not every write causes a report.
 pub(super) fn quantize(backlog: Backlog, told: Option<Backlog>) -> Backlog {
-    let close = |told: &u64| told.abs_diff(backlog.left) <= GRAIN.max(told / 8);
+    let close = |told: &u64| told.abs_diff(backlog.left) <= REPORT_STEP.max(told / 8);
     Backlog { left: told.map(|told| told.left).filter(close).unwrap_or(backlog.left), ..backlog }
 }
 
@@ -68,39 +77,39 @@ mod tests {
         Backlog { left, protects: 1 << 40, ..Backlog::default() }
     }
 
-    fn rests(lockstep: &mut ShardLockstep, own: Backlog, other: Option<Backlog>) -> bool {
+    fn yields(lockstep: &mut ShardLockstep, own: Backlog, other: Option<Backlog>) -> bool {
         lockstep.group_backlog = Some(GroupBacklog::of([Some(own), other]));
-        lockstep.keep(Instant(0), true, own);
-        lockstep.resting
+        lockstep.update(Instant(0), true, own);
+        lockstep.yielding
     }
 
     #[test]
-    fn a_shard_rests_for_one_that_waits_unless_it_waits_itself() {
+    fn a_shard_yields_to_one_that_waits_unless_it_waits_itself() {
         let (busy, waiting) = (backlog(MIB), Backlog { waiting: true, ..backlog(MIB) });
         let lockstep = &mut ShardLockstep::default();
-        assert!(rests(lockstep, busy, Some(waiting)));
-        assert!(!rests(lockstep, busy, Some(busy)));
-        assert!(rests(lockstep, busy, None));
-        assert!(!rests(lockstep, waiting, Some(waiting)));
+        assert!(yields(lockstep, busy, Some(waiting)));
+        assert!(!yields(lockstep, busy, Some(busy)));
+        assert!(yields(lockstep, busy, None));
+        assert!(!yields(lockstep, waiting, Some(waiting)));
     }
 
     #[test]
-    fn a_shard_rests_once_for_one_that_is_far_behind() {
+    fn a_shard_yields_once_to_one_that_is_far_behind() {
         let lockstep = &mut ShardLockstep::default();
-        assert!(rests(lockstep, backlog(0), Some(backlog(100 * MIB))));
-        assert!(!rests(lockstep, backlog(30 * MIB), Some(backlog(60 * MIB))));
-        assert!(!rests(lockstep, backlog(0), Some(backlog(50 * MIB))));
+        assert!(yields(lockstep, backlog(0), Some(backlog(100 * MIB))));
+        assert!(!yields(lockstep, backlog(30 * MIB), Some(backlog(60 * MIB))));
+        assert!(!yields(lockstep, backlog(0), Some(backlog(50 * MIB))));
     }
 
     #[test]
-    fn the_shard_with_the_most_left_never_rests_for_what_it_said_before() {
+    fn the_shard_with_the_most_left_never_yields_to_its_own_old_report() {
         let (mut left, mut told, mut reports) = (1 << 40, None, 0);
         while left > 0 {
             left -= (left / 100).max(1);
-            let blurred = Some(quantize(backlog(left), told));
-            reports += u32::from(std::mem::replace(&mut told, blurred) != blurred);
+            let quantized = Some(quantize(backlog(left), told));
+            reports += u32::from(std::mem::replace(&mut told, quantized) != quantized);
             assert!(
-                !rests(&mut ShardLockstep::default(), backlog(left), told),
+                !yields(&mut ShardLockstep::default(), backlog(left), told),
                 "{left} left, {told:?}"
             );
         }

@@ -1,48 +1,65 @@
-//! Catching an absent copy up.
+//! Resync: bringing an absent replica up to date while the shard keeps serving.
 //!
-//! Every member keeps a map of the blocks that the copy has [`DirtyLog`]. One of them, the source,
-//! copies those blocks in passes while the shard carries on. The joiner puts them in a [`Staging`]
-//! layer beside its old image, which stays whole. When little remains, and the witness finds the
-//! same in every shard, the source **freezes** the shard, sends the rest and **seals** the layer
-//! with a copy of its log. The witness then proposals the admission, and its coming into force is the
-//! one commit point for the whole group. If that takes too long, the source thaws and tries later.
+//! # How it works
 //!
-//! The shards of a group keep together on the way: see [`lockstep`].
+//! Every member keeps a [`DirtyLog`] of the blocks that the absent replica lacks. One member, the
+//! **source**, copies them to that replica, the **joiner**. This resembles the pre-copy migration
+//! of a virtual machine:
 //!
-//! What the source cannot read it sends as lost, and it seals nothing until it has asked the other
-//! members for that: see [`bad_sectors`].
+//! 1. If the dirty log does not fit the joiner's disk, the two rebuild it by comparing digests
+//!    ([`digest_compare`]).
+//! 2. The source copies the dirty blocks in passes. The joiner stores them in a [`Staging`] layer
+//!    beside its old image. If hosts dirty blocks too quickly, [`auto_converge`] slows them down.
+//! 3. When little remains in every shard of the group, the source **freezes** its shard, which
+//!    holds new writes. It sends the rest, and **seals** the layer by sending a snapshot of its
+//!    log.
+//! 4. The witness proposes a configuration that includes the joiner. When that becomes active, the
+//!    joiner adopts the layer and the snapshot. This is the one commit point for the whole group.
+//!    If it takes too long, the source thaws the shard and tries again later.
 //!
-//! A chunk is read in order with the writes that apply, and a later write marks its block again.
-//! So chunks never race with live writes, and the joiner needs no part in commits.
+//! The [`scheduler`] orders a node's resyncs, a [`throttle`] limits their share of the link, and
+//! [`lockstep`] keeps the shards of a group at about the same stage.
+//!
+//! # Why it is safe
+//!
+//! - Copying never races with live writes. A chunk is read in order with the writes that are
+//!   applied, and a later write marks its block dirty again. The joiner takes no part in commits.
+//! - The joiner's old image is not overwritten before admission, so an interrupted resync leaves a
+//!   consistent image.
+//! - A seal is offered to the witness only while the shard has been frozen ever since it was made.
+//! - The source sends sectors that it cannot read as lost, and does not seal until it has asked the
+//!   other members for them ([`bad_sectors`]).
+//! - Acknowledged writes that only the joiner has are saved before they are replaced
+//!   ([`diverged_export`]).
 
 mod auto_converge;
 mod bad_sectors;
 mod blocks;
-mod dirty;
+mod digest_compare;
 mod dirty_log;
+mod dirty_map;
 mod diverged_export;
 mod joiner;
 mod lockstep;
 mod path;
 mod probe_rtt;
 mod quiesce_limiter;
-mod room;
+mod reservations;
 mod scheduler;
 mod source;
 mod sources;
 mod staging;
-mod survey;
 #[cfg(test)]
 mod tests;
 mod throttle;
 
-pub use self::dirty::DirtyMap;
 pub(super) use self::dirty_log::DirtyLog;
 pub use self::dirty_log::DirtyLogStep;
+pub use self::dirty_map::DirtyMap;
 pub use self::diverged_export::Diverged;
 pub(super) use self::joiner::Joiner;
 pub(super) use self::quiesce_limiter::QuiesceLimiter;
-pub(super) use self::room::Room;
+pub(super) use self::reservations::SpaceReservations;
 pub(super) use self::scheduler::Scheduler;
 pub(super) use self::source::SourceQuery;
 pub(super) use self::sources::Sources;
@@ -50,8 +67,8 @@ pub(super) use self::staging::Staging;
 pub use self::staging::{ReplicaSnapshot, StagingStep};
 use crate::types::extent::{Extent, Piece};
 
-/// What is left of ascending `extents` after a read that stopped at the last of `pieces`.
-fn beyond(extents: &[Extent], pieces: &[Piece]) -> Vec<Extent> {
+/// The parts of `extents`, which must be ascending, that lie after the last of the `pieces` read.
+fn unread_extents(extents: &[Extent], pieces: &[Piece]) -> Vec<Extent> {
     let reached = pieces.last().map_or(0, |last| last.extent().end());
     let trimmed = |extent: &Extent| {
         let offset = reached.max(extent.offset);

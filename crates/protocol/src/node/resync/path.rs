@@ -1,4 +1,4 @@
-//! One connection's worth of resync traffic.
+//! The queue of chunks for one joiner node, and the throttle that paces them.
 
 use std::collections::VecDeque;
 
@@ -8,6 +8,7 @@ use crate::types::ids::{GroupId, Peer};
 use crate::types::time::Instant;
 use crate::wire::message::GroupMessage;
 
+/// A chunk that has been read, and waits for the throttle.
 pub(super) struct QueuedChunk {
     pub(super) group: GroupId,
     pub(super) message: GroupMessage,
@@ -15,12 +16,14 @@ pub(super) struct QueuedChunk {
     pub(super) urgency: Urgency,
 }
 
+/// The resync traffic from this node to one other node, for all groups.
 pub(super) struct Path {
-    /// Those of frozen shards come first. The node's resync window bounds it.
+    /// The chunks of frozen shards come first. The node's resync window bounds the queue.
     waiting: VecDeque<QueuedChunk>,
     pub(super) throttle: Throttle,
+    /// Whether the joiner is in the other site.
     pub(super) crosses_link: bool,
-    /// The space that the joiner last said it has for staging.
+    /// The bytes that the joiner last reported as available for staging.
     pub(super) room: u64,
 }
 
@@ -37,24 +40,26 @@ impl Default for Path {
 
 impl Path {
     pub(super) fn enqueue(&mut self, chunk: QueuedChunk) {
-        let lockstep = match chunk.urgency {
+        let position = match chunk.urgency {
             Urgency::Frozen => self.waiting.partition_point(|it| it.urgency == Urgency::Frozen),
             _ => self.waiting.len(),
         };
-        self.waiting.insert(lockstep, chunk);
+        self.waiting.insert(position, chunk);
     }
 
-    /// The shard has frozen, so hosts now wait for the chunks that it read before.
-    pub(super) fn hasten(&mut self, group: GroupId) {
-        let parcels = self.waiting.make_contiguous();
-        for chunk in parcels.iter_mut().filter(|chunk| chunk.group == group) {
+    /// Moves the chunks of a shard that has just frozen to the front, since hosts now wait for
+    /// them.
+    pub(super) fn prioritize(&mut self, group: GroupId) {
+        let chunks = self.waiting.make_contiguous();
+        for chunk in chunks.iter_mut().filter(|chunk| chunk.group == group) {
             chunk.urgency = Urgency::Frozen;
         }
-        parcels.sort_by_key(|chunk| chunk.urgency != Urgency::Frozen);
+        chunks.sort_by_key(|chunk| chunk.urgency != Urgency::Frozen);
     }
 
-    /// The attempt has ended, so the joiner would ignore them, and the window no longer counts them.
-    pub(super) fn recall(&mut self, group: GroupId) {
+    /// Drops the chunks of an attempt that has ended. The joiner would ignore them, and the window
+    /// no longer counts them.
+    pub(super) fn cancel(&mut self, group: GroupId) {
         self.waiting.retain(|chunk| chunk.group != group);
     }
 
@@ -97,7 +102,7 @@ mod tests {
         for bytes in [10, 20, 11, 21, 12] {
             path.enqueue(chunk(bytes, Urgency::Background));
         }
-        path.hasten(GroupId(2));
+        path.prioritize(GroupId(2));
         path.enqueue(chunk(22, Urgency::Frozen));
         assert!(path.waiting.iter().map(|chunk| chunk.bytes).eq([20, 21, 22, 10, 11, 12]));
     }

@@ -1,7 +1,7 @@
-//! Keeps the number of shards that stand still at once small.
+//! A semaphore that limits how many shards a node freezes at once.
 //!
-//! When thousands of groups are admitted together, each waits for all the others' work. A few at a
-//! time, they take as long in all, but each is frozen only briefly.
+//! If thousands of groups are frozen together, each stays frozen for the work of all. Admitting a
+//! few at a time takes as long in total, but freezes each only briefly.
 
 use std::collections::BTreeSet;
 
@@ -10,6 +10,7 @@ use crate::util::ready_queue::ReadyQueue;
 
 const FROZEN_MAX: usize = 128;
 
+/// The groups that are frozen on this node, and those that wait to be.
 #[derive(Default)]
 pub(in crate::node) struct QuiesceLimiter {
     frozen: BTreeSet<GroupId>,
@@ -17,24 +18,25 @@ pub(in crate::node) struct QuiesceLimiter {
 }
 
 impl QuiesceLimiter {
-    /// Whether the group may freeze. If not, it is called when it might.
-    pub(super) fn enter(&mut self, group: GroupId) -> bool {
+    /// Returns whether the group may freeze. If it may not, it is queued for
+    /// [`Self::take_waiting`].
+    pub(super) fn try_acquire(&mut self, group: GroupId) -> bool {
         if self.frozen.len() < FROZEN_MAX {
             self.frozen.insert(group);
         }
-        let entered = self.frozen.contains(&group);
-        if !entered {
+        let acquired = self.frozen.contains(&group);
+        if !acquired {
             self.waiting.push(group);
         }
-        entered
+        acquired
     }
 
-    pub(super) fn leave(&mut self, group: GroupId) {
+    pub(super) fn release(&mut self, group: GroupId) {
         self.frozen.remove(&group);
     }
 
-    /// As many waiting groups as there is room for.
-    pub(in crate::node) fn call(&mut self) -> Vec<GroupId> {
+    /// Dequeues as many waiting groups as could freeze now. The caller wakes them.
+    pub(in crate::node) fn take_waiting(&mut self) -> Vec<GroupId> {
         std::iter::from_fn(|| self.waiting.pop()).take(FROZEN_MAX - self.frozen.len()).collect()
     }
 }

@@ -1,4 +1,8 @@
-//! Which of a node's resyncs goes next, and how much they may all take.
+//! The order in which a node runs its resyncs, and the limits that they share.
+//!
+//! Three limits apply. The operator's rate cap is a token bucket. A window bounds the bytes that
+//! have been read and not yet staged, and so adapts to the disks. The throttle of each [`Path`]
+//! adapts to the link.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,36 +16,37 @@ use crate::types::layout::ResyncLimit;
 use crate::types::time::Instant;
 use crate::window::Window;
 
-/// The most that a cap lets build up while nothing is copied.
-const SAVINGS: Duration = Duration::from_millis(50);
+/// The depth of the rate cap's token bucket, as time at the capped rate.
+const CAP_BURST: Duration = Duration::from_millis(50);
 
-/// A cap that has held nothing back for this long is not what limits the resync.
+/// If the rate cap has delayed nothing for this long, it is not what limits the resyncs.
 const SLACK_AFTER: Duration = Duration::from_secs(1);
 
-/// How long resync goes on making way after the last mirrored write.
-const COMPANY: Duration = Duration::from_secs(5);
+/// How long foreground traffic counts as active after the last mirrored write.
+const FOREGROUND_HOLD: Duration = Duration::from_secs(5);
 
-/// The least goes first. A group keeps its turn until it is done or outranked, so groups regain
-/// protection one after another.
+/// A resync's position in the queue. The lowest rank runs first, until it is done or outranked, so
+/// that groups regain their redundancy one after another instead of all at the end.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Rank {
-    /// Hosts are waiting.
+    /// The shard is frozen, so hosts are waiting.
     Frozen,
-    /// By the operator's priority, and then by what is left to copy per million bytes protected:
-    /// in the whole group, and then for this joiner.
+    /// Ordered by the operator's priority, and then by the bytes left to copy per million bytes of
+    /// volume: first for the whole group, then for this joiner.
     Live(Reverse<i32>, u64, u64),
 }
 
+/// The queue and the limits of all the resyncs for which a node is the source.
 pub(in crate::node) struct Scheduler {
     pub(super) limit: ResyncLimit,
-    /// The bytes that the cap allows, as of when.
-    allowance: (i64, Instant),
+    /// The bytes in the rate cap's token bucket, and when it was last refilled.
+    tokens: (i64, Instant),
     last_held_by_cap: Option<Instant>,
     last_mirrored_write: Option<Instant>,
-    /// What hosts' writes have sent over the link since the paths were last told.
+    /// The bytes of hosts' writes sent over the link since the throttles were last told.
     live_bytes: u64,
     probe_rtt: ProbeRtt,
-    /// Bytes read and not yet staged. It follows the disks, as each throttle follows the link.
+    /// Limits the bytes that have been read and not yet staged.
     pub(super) window: Window,
     queue: BTreeSet<(Rank, GroupId)>,
     ranks: BTreeMap<GroupId, Rank>,
@@ -52,7 +57,7 @@ impl Scheduler {
     pub(in crate::node) fn new(now: Instant, limit: ResyncLimit) -> Scheduler {
         Scheduler {
             limit,
-            allowance: (0, now),
+            tokens: (0, now),
             last_held_by_cap: None,
             last_mirrored_write: None,
             live_bytes: 0,
@@ -68,13 +73,14 @@ impl Scheduler {
         self.limit = limit;
     }
 
-    pub(super) fn ask_turn(&mut self, group: GroupId, rank: Rank) {
+    pub(super) fn enqueue(&mut self, group: GroupId, rank: Rank) {
         if let Some(old) = self.ranks.insert(group, rank) {
             self.queue.remove(&(old, group));
         }
         self.queue.insert((rank, group));
     }
 
+    /// Dequeues the group with the lowest rank, if the limits let it read now.
     pub(in crate::node) fn next_turn(&mut self, now: Instant) -> Option<GroupId> {
         let (rank, group) = *self.queue.first()?;
         self.may_read(now, rank).then(|| {
@@ -84,11 +90,13 @@ impl Scheduler {
         })
     }
 
+    /// Whether the window and the rate cap allow another read. A frozen shard ignores the cap, and
+    /// may use the window's reserve.
     pub(super) fn may_read(&mut self, now: Instant, rank: Rank) -> bool {
-        let (allowed, as_of) = &mut self.allowance;
+        let (allowed, as_of) = &mut self.tokens;
         *allowed = self.limit.bytes_per_second.map_or(i64::MAX / 2, |rate| {
-            let worth = |span: Duration| (rate as f64 * span.as_secs_f64()).ceil() as i64;
-            allowed.saturating_add(worth(now.since(*as_of))).min(worth(SAVINGS))
+            let bytes_in = |span: Duration| (rate as f64 * span.as_secs_f64()).ceil() as i64;
+            allowed.saturating_add(bytes_in(now.since(*as_of))).min(bytes_in(CAP_BURST))
         });
         *as_of = now;
         if *allowed <= 0 {
@@ -104,40 +112,42 @@ impl Scheduler {
 
     /// Counts bytes against the cap, or gives them back if negative.
     pub(super) fn charge(&mut self, bytes: i64) {
-        self.allowance.0 = self.allowance.0.saturating_sub(bytes);
+        self.tokens.0 = self.tokens.0.saturating_sub(bytes);
     }
 
     pub(super) fn path(&mut self, joiner: NodeId) -> &mut Path {
         self.paths.entry(joiner).or_default()
     }
 
-    pub(super) fn recall(&mut self, joiner: NodeId, group: GroupId) {
-        self.paths.entry(joiner).and_modify(|path| path.recall(group));
+    pub(super) fn cancel(&mut self, joiner: NodeId, group: GroupId) {
+        self.paths.entry(joiner).and_modify(|path| path.cancel(group));
     }
 
     pub(in crate::node) fn handle_receipt(&mut self, now: Instant, from: NodeId) {
         self.paths.entry(from).and_modify(|path| path.throttle.handle_receipt(now));
     }
 
-    pub(in crate::node) fn make_way(&mut self, now: Instant) {
+    pub(in crate::node) fn on_foreground_write(&mut self, now: Instant) {
         self.last_mirrored_write = Some(now);
     }
 
-    /// A host's write is on its way over the link from this node.
+    /// Counts a host's write that this node is sending over the link.
     pub(in crate::node) fn note_live(&mut self, bytes: u64) {
         self.live_bytes += bytes;
     }
 
-    pub(in crate::node) fn keep_time(&mut self, now: Instant, witness_time: Option<Instant>) {
-        self.probe_rtt.follow(now, witness_time);
+    pub(in crate::node) fn sync_clock(&mut self, now: Instant, witness_time: Option<Instant>) {
+        self.probe_rtt.sync_clock(now, witness_time);
     }
 
     pub(in crate::node) fn lose(&mut self, node: NodeId) {
         self.paths.remove(&node);
     }
 
+    /// Sends the queued chunks that the throttles allow.
     pub(in crate::node) fn send(&mut self, now: Instant, connections: &mut Connections) {
-        let in_company = self.last_mirrored_write.is_some_and(|at| now.since(at) < COMPANY);
+        let foreground_active =
+            self.last_mirrored_write.is_some_and(|at| now.since(at) < FOREGROUND_HOLD);
         let on_link = self.paths.values().filter(|path| path.is_on_link()).count() as u64;
         let live_bytes = std::mem::take(&mut self.live_bytes);
         for (joiner, path) in &mut self.paths {
@@ -145,7 +155,7 @@ impl Scheduler {
                 path.throttle.note_live(now, live_bytes / on_link);
             }
             path.throttle.probe_rtt = self.probe_rtt;
-            path.throttle.unopposed = !(path.crosses_link && in_company);
+            path.throttle.no_foreground = !(path.crosses_link && foreground_active);
             path.send(now, Peer::Node(*joiner), connections);
         }
     }

@@ -1,4 +1,4 @@
-//! One attempt to catch one joiner up.
+//! The source's side of one attempt to resync one joiner.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use super::auto_converge::AutoConverge;
 use super::blocks::BlockKind;
-use super::dirty::Address;
+use super::digest_compare::{self, DigestCompare};
+use super::dirty_map::Address;
 use super::lockstep::ShardLockstep;
 use super::path::QueuedChunk;
 use super::scheduler::Rank;
-use super::survey::{self, Survey};
 use super::throttle::Urgency;
-use super::{DirtyLog, DirtyLogStep, beyond};
+use super::{DirtyLog, DirtyLogStep, unread_extents};
 use crate::membership::{Backlog, GroupBacklog};
 use crate::mutants::{self, Mutant};
 use crate::node::Step;
@@ -29,35 +29,41 @@ use crate::wire::message::{
     Attempt, ChunkId, GroupMessage, PART_MAX, ResumePoint, ResyncMessage, StagingId, ViewNonce,
 };
 
-/// Zeros cross as addresses, so a chunk of them takes this many blocks, and this many runs for each
-/// block that a chunk of data would take.
+/// Zeroed blocks are sent as ranges without data, so a chunk of them can be much larger. It covers
+/// at most this many blocks.
 const ZERO_CHUNK_BLOCKS: u64 = 1 << 18;
+/// A chunk of zeros may have this many ranges for each block that a chunk of data may have.
 const ZERO_RUNS_PER_BLOCK: u64 = 64;
 
-/// What a step of a comparison counts for in the window.
-const SURVEY_COST: u64 = PART_MAX;
+/// The bytes that one step of a digest comparison takes of the resync window.
+const COMPARISON_COST: u64 = PART_MAX;
 
-/// How often a joiner that is short of space is asked again.
-const ROOM_PERIOD: Duration = Duration::from_millis(500);
+/// How often the source asks a joiner that is short of space for its free space.
+const ASK_SPACE_PERIOD: Duration = Duration::from_millis(500);
 
-/// A resync that has had no turn for this long is shown as queued.
+/// A resync that the scheduler has not run for this long is reported as queued.
 const QUEUED_AFTER: Duration = Duration::from_millis(500);
 
+/// Why a source sent a query to the store.
 pub(in crate::node) enum SourceQuery {
     Chunk(ChunkId),
-    Survey,
+    DigestCompare,
 }
 
+/// How far an attempt has got.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    Greeting,
+    /// The source has sent `Begin`, and waits for the joiner's answer.
+    Handshake,
     Copying,
+    /// The source has sent the seal, and waits for the joiner to store it.
     Sealing(Seal),
+    /// The seal is durable at the joiner.
     Sealed(Seal),
 }
 
-/// A chunk that is being read, or is on its way.
-struct Flight {
+/// A chunk that is being read from the store, or that the joiner has yet to acknowledge.
+struct PendingChunk {
     id: ChunkId,
     kind: BlockKind,
     volume: VolumeId,
@@ -65,39 +71,43 @@ struct Flight {
     cost: u64,
     began: Instant,
     pieces: Option<Vec<Piece>>,
-    /// How much of it turned out to be data.
+    /// The bytes of data that the read returned.
     payload: u64,
 }
 
+/// The state of one attempt at the source. It is not durable: a new attempt resumes from the
+/// [`DirtyLog`].
 pub(super) struct Source {
     joiner: NodeId,
-    /// The joiner's, when the attempt began. A new one means that it has given up.
+    /// The joiner's nonce when the attempt began. A new nonce means that the joiner has abandoned
+    /// the attempt.
     pub(super) view_nonce: ViewNonce,
     pub(super) attempt: Attempt,
     phase: Phase,
     urgency: Urgency,
-    /// The size of the shard's volumes.
-    protects: u64,
-    /// Whether the joiner also needs room for what it gives up.
-    gives_up: bool,
-    /// Why it does not ask for a turn, if it has work.
-    obstacle: Option<ResyncState>,
-    /// Whether the joiner has been sent something as lost that another member may have.
-    in_doubt: bool,
-    ask_room_at: Instant,
+    /// The total size of the shard's volumes, in bytes.
+    shard_bytes: u64,
+    /// Whether the joiner also needs space to save its diverged blocks.
+    joiner_exports: bool,
+    /// Set while the resync is paused by the operator, or the joiner lacks space.
+    blocked_by: Option<ResyncState>,
+    /// Whether the joiner has been sent a sector as lost that another member may still have.
+    has_unconfirmed: bool,
+    ask_space_at: Instant,
     /// A joiner whose disk is full is not admitted, even with nothing to stage.
     pub(super) joiner_is_full: bool,
     /// How many deleted volumes the joiner has been told of.
     deletions_sent: usize,
     last_turn: Option<Instant>,
-    /// Set if the joiner can be admitted only together with copies of other shards.
+    /// Set if the joiner can be admitted only together with replicas of other shards.
     pub(super) lockstep: Option<ShardLockstep>,
     last_chunk: ChunkId,
-    /// A pass sends all the zeros and then all the data, so that no data waits among zeros.
+    /// How far the current pass has got. A pass sends all the zeros and then all the data, so that
+    /// no data waits between chunks of zeros.
     cursor: (BlockKind, Address),
-    reading: VecDeque<Flight>,
-    sent: VecDeque<Flight>,
-    survey: Option<Survey>,
+    reading: VecDeque<PendingChunk>,
+    sent: VecDeque<PendingChunk>,
+    comparison: Option<DigestCompare>,
     pub(super) auto_converge: AutoConverge,
 }
 
@@ -106,14 +116,14 @@ impl Source {
         let source = Source {
             joiner,
             view_nonce,
-            attempt: Attempt(cx.shared.rng.narrow()),
-            phase: Phase::Greeting,
+            attempt: Attempt(cx.shared.rng.next_u32()),
+            phase: Phase::Handshake,
             urgency: Urgency::Background,
-            protects: cx.durable.log.size(),
-            gives_up: false,
-            obstacle: None,
-            in_doubt: false,
-            ask_room_at: cx.now,
+            shard_bytes: cx.durable.log.size(),
+            joiner_exports: false,
+            blocked_by: None,
+            has_unconfirmed: false,
+            ask_space_at: cx.now,
             joiner_is_full: false,
             deletions_sent: 0,
             last_turn: None,
@@ -122,25 +132,26 @@ impl Source {
             cursor: Default::default(),
             reading: VecDeque::new(),
             sent: VecDeque::new(),
-            survey: None,
+            comparison: None,
             auto_converge: AutoConverge::default(),
         };
-        let staging = StagingId(cx.shared.rng.wide());
+        let staging = StagingId(cx.shared.rng.next_u64());
         let step = match cx.durable.dirty_logs.get(&joiner) {
             None => DirtyLogStep::Compare(staging),
             Some(dirty_log) if dirty_log.staging.is_none() => DirtyLogStep::Name(staging),
-            Some(_) => DirtyLogStep::Recall,
+            Some(_) => DirtyLogStep::Requeue,
         };
         source.record(cx, step);
-        source.greet(cx);
+        source.send_begin(cx);
         source
     }
 
+    /// Ends the attempt, and releases its share of the resync window.
     pub(super) fn stop(self, cx: &mut Cx) {
-        let flights = self.reading.iter().chain(&self.sent).map(|flight| flight.cost);
-        cx.shared.resync.window.cancel(flights.chain(self.survey.map(|_| SURVEY_COST)).sum());
+        let costs = self.reading.iter().chain(&self.sent).map(|pending| pending.cost);
+        cx.shared.resync.window.cancel(costs.chain(self.comparison.map(|_| COMPARISON_COST)).sum());
         if !self.sent.is_empty() {
-            cx.shared.resync.recall(self.joiner, cx.group);
+            cx.shared.resync.cancel(self.joiner, cx.group);
         }
     }
 
@@ -151,51 +162,52 @@ impl Source {
         }
     }
 
-    /// Whether it counts on the shard standing still.
+    /// Whether a seal has been sent, which stays valid only while the shard is frozen.
     pub(super) fn is_sealing(&self) -> bool {
         matches!(self.phase, Phase::Sealing(_) | Phase::Sealed(_))
     }
 
-    pub(super) fn is_near(&self) -> bool {
-        self.auto_converge.is_near() && self.obstacle.is_none() && !self.in_doubt
+    /// Whether so little remains that the shard may be frozen and the layer sealed.
+    pub(super) fn is_converged(&self) -> bool {
+        self.auto_converge.is_converged() && self.blocked_by.is_none() && !self.has_unconfirmed
     }
 
     pub(super) fn state(&self, now: Instant, dirty_log: &DirtyLog) -> ResyncState {
-        let neglected = self.last_turn.is_none_or(|turn| now.since(turn) > QUEUED_AFTER);
-        let only_freeze_is_left = self.auto_converge.is_near() && !self.is_resting();
-        self.obstacle.unwrap_or(match dirty_log.next_to_compare() {
-            _ if self.is_idle() && neglected && !only_freeze_is_left => ResyncState::Queued,
+        let not_run_lately = self.last_turn.is_none_or(|turn| now.since(turn) > QUEUED_AFTER);
+        let only_freeze_is_left = self.auto_converge.is_converged() && !self.is_yielding();
+        self.blocked_by.unwrap_or(match dirty_log.next_to_compare() {
+            _ if self.is_idle() && not_run_lately && !only_freeze_is_left => ResyncState::Queued,
             Some(_) => ResyncState::Comparing,
             None => ResyncState::Copying,
         })
     }
 
     fn is_idle(&self) -> bool {
-        self.reading.is_empty() && self.sent.is_empty() && self.survey.is_none()
+        self.reading.is_empty() && self.sent.is_empty() && self.comparison.is_none()
     }
 
-    fn is_resting(&self) -> bool {
-        self.lockstep.as_ref().is_some_and(|lockstep| lockstep.resting)
+    fn is_yielding(&self) -> bool {
+        self.lockstep.as_ref().is_some_and(|lockstep| lockstep.yielding)
     }
 
     fn group_backlog(&self) -> Option<GroupBacklog> {
         self.lockstep.as_ref()?.group_backlog
     }
 
-    /// What the other shards need to know, if there is a group backlog.
+    /// What this shard reports to the others through the witness, if it runs in lockstep with them.
     pub(super) fn backlog(&self, cx: &mut Cx) -> Option<Backlog> {
         let lockstep = self.lockstep.as_ref()?;
-        let wants_turn = self.is_idle() && !self.auto_converge.is_near() && !lockstep.resting;
-        let since = self.last_turn.max(lockstep.last_rest);
+        let wants_turn = self.is_idle() && !self.auto_converge.is_converged() && !lockstep.yielding;
+        let since = self.last_turn.max(lockstep.last_yield);
         let queued = wants_turn && since.is_none_or(|since| cx.has_passed(since + QUEUED_AFTER));
-        let pressing = lockstep.presses_until.is_some_and(|until| !cx.has_passed(until));
-        Some(Backlog { waiting: queued || self.obstacle.is_some(), pressing, ..self.work(cx) })
+        let pressing = lockstep.blocks_writes_until.is_some_and(|until| !cx.has_passed(until));
+        Some(Backlog { waiting: queued || self.blocked_by.is_some(), pressing, ..self.work(cx) })
     }
 
     fn work(&self, cx: &Cx) -> Backlog {
         let dirty_log = self.dirty_log(cx);
         let (left, comparing) = (dirty_log.data_bytes(), dirty_log.next_to_compare().is_some());
-        Backlog { comparing, left, protects: self.protects, ..Backlog::default() }
+        Backlog { comparing, left, protects: self.shard_bytes, ..Backlog::default() }
     }
 
     pub(super) fn dirty_log<'a>(&self, cx: &'a Cx) -> &'a DirtyLog {
@@ -206,19 +218,19 @@ impl Source {
         cx.record(Step::DirtyLog(self.joiner, step));
     }
 
-    fn note(&self, message: ResyncMessage) -> GroupMessage {
+    fn wrap(&self, message: ResyncMessage) -> GroupMessage {
         GroupMessage::Resync(self.attempt, Box::new(message))
     }
 
     fn send(&self, cx: &mut Cx, message: ResyncMessage) {
-        cx.send(self.joiner, self.note(message));
+        cx.send(self.joiner, self.wrap(message));
     }
 
     fn query(&self, cx: &mut Cx, query: Query, why: SourceQuery) {
         cx.query(query, Purpose::Source(self.joiner, self.attempt, why));
     }
 
-    fn greet(&self, cx: &mut Cx) {
+    fn send_begin(&self, cx: &mut Cx) {
         let &DirtyLog { staging, staged, basis, .. } = self.dirty_log(cx);
         if let (Some(config), Some(staging)) = (cx.membership(), staging) {
             let (config, log) = (config.id, &cx.durable.log);
@@ -227,50 +239,56 @@ impl Source {
         }
     }
 
-    /// Takes stock, and seals if it can. Returns its rank if it wants a turn.
+    /// Updates the attempt's state, and sends the seal if the shard is frozen and nothing remains.
+    /// Returns the attempt's rank if it has something to read.
     pub(super) fn advance(&mut self, cx: &mut Cx, frozen: bool) -> Option<Rank> {
         if self.phase != Phase::Copying {
             return None;
         }
         self.send_deletions(cx);
-        self.finish_survey(cx);
-        let little = cx.shared.resync.path(self.joiner).throttle.short_burst();
+        self.finish_comparison(cx);
+        let freeze_bytes = cx.shared.resync.path(self.joiner).throttle.short_burst();
         let dirty_log = self.dirty_log(cx);
         let (remaining, comparing) =
             (dirty_log.remaining_bytes(), dirty_log.next_to_compare().is_some());
-        let comparing = comparing || self.survey.is_some();
-        self.in_doubt = dirty_log.bad_sectors.has_doubts() && !mutants::active(Mutant::SealInDoubt);
+        let comparing = comparing || self.comparison.is_some();
+        self.has_unconfirmed =
+            dirty_log.bad_sectors.has_unconfirmed() && !mutants::active(Mutant::SealInDoubt);
         if dirty_log.dirty.bytes() == 0 && !comparing {
             self.end_pass(dirty_log.data_bytes());
         }
-        self.auto_converge.update(remaining, little, comparing);
-        self.obstacle = self.find_obstacle(cx);
-        self.keep_place(cx, frozen);
-        if self.obstacle.is_some() || self.is_resting() || cx.shared.resync.is_held_by_cap(cx.now) {
-            self.auto_converge.relent();
+        self.auto_converge.update(remaining, freeze_bytes, comparing);
+        self.blocked_by = self.find_blocker(cx);
+        self.update_lockstep(cx, frozen);
+        if self.blocked_by.is_some()
+            || self.is_yielding()
+            || cx.shared.resync.is_held_by_cap(cx.now)
+        {
+            self.auto_converge.release_writes();
         }
         let was_frozen = self.urgency == Urgency::Frozen;
-        let pressing = self.auto_converge.is_pressing(self.dirty_log(cx).data_bytes());
+        let pressing = self.auto_converge.is_blocking_writes(self.dirty_log(cx).data_bytes());
         self.urgency = match pressing
             || self.group_backlog().is_some_and(|group_backlog| group_backlog.pressing)
         {
-            _ if frozen && self.is_near() => Urgency::Frozen,
-            true => Urgency::Pressing,
+            _ if frozen && self.is_converged() => Urgency::Frozen,
+            true => Urgency::BlockingWrites,
             false => Urgency::Background,
         };
         if self.urgency == Urgency::Frozen && !was_frozen {
-            cx.shared.resync.path(self.joiner).hasten(cx.group);
+            cx.shared.resync.path(self.joiner).prioritize(cx.group);
         }
 
         if self.urgency == Urgency::Frozen && remaining == 0 && self.sent.is_empty() {
-            let seal = Seal(cx.shared.rng.wide());
+            let seal = Seal(cx.shared.rng.next_u64());
             self.phase = Phase::Sealing(seal);
             self.send(cx, ResyncMessage::Seal(seal, Box::new(cx.durable.snapshot(self.joiner))));
         }
         self.rank(cx)
     }
 
-    /// The joiner frees deleted volumes at once, since it may need their space to get any further.
+    /// Tells the joiner of deleted volumes at once, because it may need their space to make
+    /// progress.
     fn send_deletions(&mut self, cx: &mut Cx) {
         let deleted = cx.durable.log.deleted();
         if std::mem::replace(&mut self.deletions_sent, deleted.len()) != deleted.len() {
@@ -278,80 +296,82 @@ impl Source {
         }
     }
 
-    fn keep_place(&mut self, cx: &mut Cx, frozen: bool) {
+    fn update_lockstep(&mut self, cx: &mut Cx, frozen: bool) {
         let Some(backlog) = self.backlog(cx) else { return };
-        let sealing = frozen && self.is_near();
+        let sealing = frozen && self.is_converged();
         if let Some(lockstep) = &mut self.lockstep {
-            lockstep.keep(
+            lockstep.update(
                 cx.now,
-                !sealing && (lockstep.resting || self.auto_converge.has_had_a_pass()),
+                !sealing && (lockstep.yielding || self.auto_converge.has_had_a_pass()),
                 backlog,
             );
-            lockstep.note_pressure(cx.now, self.auto_converge.is_pressing(backlog.left));
+            lockstep
+                .note_blocking_writes(cx.now, self.auto_converge.is_blocking_writes(backlog.left));
         }
     }
 
-    fn room_needed(&self, cx: &Cx) -> u64 {
-        self.dirty_log(cx).data_bytes().saturating_mul(1 + u64::from(self.gives_up))
+    fn space_needed(&self, cx: &Cx) -> u64 {
+        self.dirty_log(cx).data_bytes().saturating_mul(1 + u64::from(self.joiner_exports))
     }
 
-    fn find_obstacle(&mut self, cx: &mut Cx) -> Option<ResyncState> {
+    fn find_blocker(&mut self, cx: &mut Cx) -> Option<ResyncState> {
         if cx.shared.resync.limit.paused || cx.durable.layout.resync.paused {
             return Some(ResyncState::Paused);
         }
         let (needed, free) = match self.joiner_is_full {
-            true => (self.room_needed(cx).max(BLOCK), 0),
-            false => (self.room_needed(cx), cx.shared.resync.path(self.joiner).room),
+            true => (self.space_needed(cx).max(BLOCK), 0),
+            false => (self.space_needed(cx), cx.shared.resync.path(self.joiner).room),
         };
         if needed <= free {
             return None;
         }
-        if cx.has_passed(self.ask_room_at) {
-            self.ask_room_at = cx.now + ROOM_PERIOD;
-            cx.wake_at(self.ask_room_at);
+        if cx.has_passed(self.ask_space_at) {
+            self.ask_space_at = cx.now + ASK_SPACE_PERIOD;
+            cx.wake_at(self.ask_space_at);
             self.send(cx, ResyncMessage::AskRoom);
         }
         Some(ResyncState::NoRoom { needed, free })
     }
 
-    /// Its place in the queue, if it has something to read.
+    /// The attempt's rank in the scheduler's queue, if it has something to read.
     pub(super) fn rank(&self, cx: &Cx) -> Option<Rank> {
         let dirty_log = self.dirty_log(cx);
         let comparing = dirty_log.next_to_compare().is_some();
-        let has_work = dirty_log.dirty.bytes() > 0 || (comparing && self.survey.is_none());
+        let has_work = dirty_log.dirty.bytes() > 0 || (comparing && self.comparison.is_none());
         let own = GroupBacklog::of([Some(self.work(cx))]);
         let group = self.group_backlog().unwrap_or(own);
         let rank = match self.urgency {
             Urgency::Frozen => Rank::Frozen,
             _ => Rank::Live(Reverse(cx.durable.layout.resync.priority), group.share, own.share),
         };
-        let free = self.obstacle.is_none() && !self.is_resting();
+        let free = self.blocked_by.is_none() && !self.is_yielding();
         (self.phase == Phase::Copying && free && has_work).then_some(rank)
     }
 
-    /// Starts on one step of the comparison or one chunk.
+    /// Starts one step of the digest comparison, or the read of one chunk.
     pub(super) fn take_turn(&mut self, cx: &mut Cx) {
         self.last_turn = Some(cx.now);
-        match self.dirty_log(cx).next_to_compare().filter(|_| self.survey.is_none()) {
+        match self.dirty_log(cx).next_to_compare().filter(|_| self.comparison.is_none()) {
             Some((volume, from)) => {
-                cx.shared.resync.window.take(SURVEY_COST);
-                self.survey = Some(Survey { volume, began: cx.now, ours: None, theirs: None });
+                cx.shared.resync.window.take(COMPARISON_COST);
+                self.comparison =
+                    Some(DigestCompare { volume, began: cx.now, ours: None, theirs: None });
                 self.send(cx, ResyncMessage::Survey { volume, from });
-                self.query(cx, survey::query(volume, from), SourceQuery::Survey);
+                self.query(cx, digest_compare::query(volume, from), SourceQuery::DigestCompare);
             }
             None => self.read_chunk(cx),
         }
     }
 
-    fn finish_survey(&mut self, cx: &mut Cx) {
+    fn finish_comparison(&mut self, cx: &mut Cx) {
         let Some((result, began)) =
-            self.survey.as_ref().and_then(|it| Some((it.result()?, it.began)))
+            self.comparison.as_ref().and_then(|it| Some((it.result()?, it.began)))
         else {
             return;
         };
-        cx.shared.resync.window.complete(SURVEY_COST, cx.now.since(began));
+        cx.shared.resync.window.complete(COMPARISON_COST, cx.now.since(began));
         self.record(cx, result);
-        self.survey = None;
+        self.comparison = None;
     }
 
     fn end_pass(&mut self, remaining: u64) {
@@ -397,7 +417,7 @@ impl Source {
             SourceQuery::Chunk(id),
         );
         let began = cx.now;
-        self.reading.push_back(Flight {
+        self.reading.push_back(PendingChunk {
             id,
             kind,
             volume,
@@ -410,77 +430,82 @@ impl Source {
     }
 
     pub(super) fn handle_answer(&mut self, cx: &mut Cx, query: SourceQuery, answer: Answer) {
-        match (query, answer, &mut self.survey) {
-            (SourceQuery::Survey, Answer::Digest(ours), Some(survey)) => survey.ours = Some(ours),
-            (SourceQuery::Chunk(id), Answer::Read(pieces), _) => {
-                let flight = self.reading.iter_mut().find(|flight| flight.id == id);
-                flight.expect("a chunk that nobody reads").pieces = Some(pieces);
+        match (query, answer, &mut self.comparison) {
+            (SourceQuery::DigestCompare, Answer::Digest(ours), Some(comparison)) => {
+                comparison.ours = Some(ours)
             }
-            _ => unreachable!("the store answered another question"),
+            (SourceQuery::Chunk(id), Answer::Read(pieces), _) => {
+                let pending = self.reading.iter_mut().find(|pending| pending.id == id);
+                pending.expect("the chunk is being read").pieces = Some(pieces);
+            }
+            _ => unreachable!("the answer does not match the query"),
         }
-        // In the order read, because a block may be in two chunks.
-        while let Some(flight) = self.reading.pop_front_if(|flight| flight.pieces.is_some()) {
-            self.send_chunk(cx, flight);
+        // Chunks are sent in the order of their reads, because two may contain the same block.
+        while let Some(pending) = self.reading.pop_front_if(|pending| pending.pieces.is_some()) {
+            self.send_chunk(cx, pending);
         }
     }
 
-    fn send_chunk(&mut self, cx: &mut Cx, mut flight: Flight) {
-        let (id, volume) = (flight.id, flight.volume);
-        let pieces = flight.pieces.take().unwrap_or_default();
-        let extents = beyond(&std::mem::take(&mut flight.extents), &pieces);
+    fn send_chunk(&mut self, cx: &mut Cx, mut pending: PendingChunk) {
+        let (id, volume) = (pending.id, pending.volume);
+        let pieces = pending.pieces.take().unwrap_or_default();
+        let extents = unread_extents(&std::mem::take(&mut pending.extents), &pieces);
         if let Some(first) = extents.first() {
-            self.cursor = self.cursor.min((flight.kind, (volume, first.blocks().start)));
+            self.cursor = self.cursor.min((pending.kind, (volume, first.blocks().start)));
             self.record(cx, DirtyLogStep::Unsent { id, volume, extents });
         }
         let lost: Vec<_> = pieces.iter().filter(|it| it.is_lost()).map(Piece::extent).collect();
         if !lost.is_empty() {
             self.record(cx, DirtyLogStep::SentLost(volume, lost));
         }
-        flight.payload = pieces.iter().map(Piece::payload).sum();
-        let bytes = flight.payload + 16 * (1 + pieces.len() as u64);
-        cx.shared.resync.charge(bytes as i64 - flight.cost as i64);
+        pending.payload = pieces.iter().map(Piece::payload).sum();
+        let bytes = pending.payload + 16 * (1 + pieces.len() as u64);
+        cx.shared.resync.charge(bytes as i64 - pending.cost as i64);
         let message =
-            self.note(ResyncMessage::Chunk { id, volume, pieces, needs: self.room_needed(cx) });
+            self.wrap(ResyncMessage::Chunk { id, volume, pieces, needs: self.space_needed(cx) });
         let chunk = QueuedChunk { group: cx.group, message, bytes, urgency: self.urgency };
         let site = cx.durable.layout.placement_of(self.joiner).map(|placement| placement.site);
         let path = cx.shared.resync.path(self.joiner);
         path.crosses_link = site != Some(cx.durable.placement.site);
         path.enqueue(chunk);
-        self.sent.push_back(flight);
+        self.sent.push_back(pending);
     }
 
     pub(super) fn handle_message(&mut self, cx: &mut Cx, message: ResyncMessage) {
         match (self.phase, message) {
-            (Phase::Greeting, ResyncMessage::Begun { reached, room, gives_up }) => {
-                (self.phase, self.last_chunk, self.gives_up) = (Phase::Copying, reached, gives_up);
+            (Phase::Handshake, ResyncMessage::Begun { reached, room, gives_up }) => {
+                (self.phase, self.last_chunk, self.joiner_exports) =
+                    (Phase::Copying, reached, gives_up);
                 let remaining = self.dirty_log(cx).data_bytes();
                 let path = cx.shared.resync.path(self.joiner);
                 path.room = room;
                 self.auto_converge = AutoConverge::begin(remaining, path.throttle.short_burst());
             }
-            (Phase::Greeting, ResyncMessage::Unrelated) => {
-                let staging = StagingId(cx.shared.rng.wide());
+            (Phase::Handshake, ResyncMessage::Unrelated) => {
+                let staging = StagingId(cx.shared.rng.next_u64());
                 self.record(cx, DirtyLogStep::Compare(staging));
-                self.greet(cx);
+                self.send_begin(cx);
             }
             (_, ResyncMessage::Room(room)) => cx.shared.resync.path(self.joiner).room = room,
             (Phase::Copying, ResyncMessage::Surveyed(theirs)) => {
-                if let Some(survey) = &mut self.survey {
-                    survey.theirs = Some(theirs);
+                if let Some(comparison) = &mut self.comparison {
+                    comparison.theirs = Some(theirs);
                 }
             }
             (Phase::Copying, ResyncMessage::Staged { id, room }) => {
-                let Some(flight) = self.sent.pop_front_if(|flight| flight.id == id) else { return };
+                let Some(pending) = self.sent.pop_front_if(|pending| pending.id == id) else {
+                    return;
+                };
                 let path = cx.shared.resync.path(self.joiner);
                 path.room = room;
-                let took = cx.now.since(flight.began).saturating_sub(path.throttle.round_trip());
-                cx.shared.resync.window.complete(flight.cost, took);
+                let took = cx.now.since(pending.began).saturating_sub(path.throttle.round_trip());
+                cx.shared.resync.window.complete(pending.cost, took);
                 let upto = ResumePoint { attempt: self.attempt, chunk: id };
-                self.record(cx, DirtyLogStep::Staged { upto, payload: flight.payload });
-                self.auto_converge.in_group_backlog = self.lockstep.is_some();
+                self.record(cx, DirtyLogStep::Staged { upto, payload: pending.payload });
+                self.auto_converge.in_lockstep = self.lockstep.is_some();
                 self.auto_converge.note_staged(
                     cx.now,
-                    flight.payload,
+                    pending.payload,
                     self.dirty_log(cx).data_bytes(),
                 );
             }

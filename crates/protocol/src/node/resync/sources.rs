@@ -1,4 +1,4 @@
-//! The resyncs that a member feeds, and the freeze that ends them.
+//! The resyncs for which a replica is the source, and the freeze of the shard that completes them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,17 +17,20 @@ use crate::types::store::Answer;
 use crate::types::time::Instant;
 use crate::wire::message::{Attempt, GroupMessage, MemberState, ResyncMessage};
 
-/// How long the shard stands still for an admission. It doubles after a failure, twice at most,
-/// so that a slow disk gets there in the end.
+/// The longest that a shard stays frozen for an admission. The time doubles after a timeout, at
+/// most twice, so that a slow disk eventually succeeds.
 const FREEZE: Duration = Duration::from_millis(800);
 
+/// A replica's running resyncs, by joiner.
 #[derive(Default)]
 pub(in crate::node) struct Sources {
     running: BTreeMap<NodeId, Source>,
     frozen_until: Option<Instant>,
-    /// After a freeze that came to nothing, hosts get as long again before the next.
-    resting_until: Option<Instant>,
+    /// After a freeze that did not lead to admission, no new one starts before this time. Hosts get
+    /// as long to write as a freeze may last.
+    cooldown_until: Option<Instant>,
     failures: u32,
+    /// The offers and the backlog as last reported to the witness.
     offers: Vec<(NodeId, Option<Seal>)>,
     backlog: Option<Backlog>,
 }
@@ -37,15 +40,15 @@ impl Sources {
         self.frozen_until.is_some()
     }
 
-    /// The seal that a joiner has, with the shard frozen ever since.
+    /// The seal that the joiner has stored, if the shard has been frozen ever since.
     pub(in crate::node) fn seal_of(&self, joiner: NodeId) -> Option<Seal> {
         self.running.get(&joiner)?.seal()
     }
 
-    /// The joiners that the witness may have admitted.
+    /// The joiners that are ready for the witness to admit, each with its seal if it has one yet.
     pub(in crate::node) fn offers(&self) -> Vec<(NodeId, Option<Seal>)> {
-        let near = self.running.iter().filter(|(_, source)| source.is_near());
-        let offered = near.filter(|_| self.resting_until.is_none());
+        let converged = self.running.iter().filter(|(_, source)| source.is_converged());
+        let offered = converged.filter(|_| self.cooldown_until.is_none());
         offered.map(|(joiner, source)| (*joiner, source.seal())).collect()
     }
 
@@ -54,7 +57,7 @@ impl Sources {
     }
 
     pub(in crate::node) fn stop(&mut self, cx: &mut Cx) {
-        cx.shared.quiesce_limiter.leave(cx.group);
+        cx.shared.quiesce_limiter.release(cx.group);
         std::mem::take(self).running.into_values().for_each(|source| source.stop(cx));
     }
 
@@ -64,7 +67,7 @@ impl Sources {
         }
     }
 
-    /// The layout has changed, and the maps of those that it no longer wants have gone.
+    /// Stops the resyncs of joiners whose dirty logs were dropped by a change of layout.
     pub(in crate::node) fn drop_unwanted(&mut self, cx: &mut Cx) {
         let unwanted =
             self.running.keys().filter(|joiner| !cx.durable.dirty_logs.contains_key(joiner));
@@ -73,22 +76,25 @@ impl Sources {
         }
     }
 
-    /// A member has gone. If it restarts, its journal may give it back what it had lost.
-    pub(in crate::node) fn doubt_losses(&mut self, cx: &mut Cx) {
-        let scarred =
+    /// Ends the attempts that have sent bad sectors, so that new attempts ask for those again. It
+    /// is called when a member disconnects, since that member may recover the sectors from its
+    /// journal if it restarts.
+    pub(in crate::node) fn recheck_bad_sectors(&mut self, cx: &mut Cx) {
+        let affected =
             self.running.iter().filter(|(_, it)| !it.dirty_log(cx).bad_sectors.is_empty());
-        for joiner in scarred.map(|(joiner, _)| *joiner).collect::<Vec<_>>() {
+        for joiner in affected.map(|(joiner, _)| *joiner).collect::<Vec<_>>() {
             self.lose(cx, joiner);
         }
     }
 
-    /// Sectors that the other members must be asked for before some joiner can be sealed.
-    pub(in crate::node) fn next_doubt(&self, cx: &Cx) -> Option<(VolumeId, Vec<Extent>)> {
-        self.running.values().find_map(|source| source.dirty_log(cx).bad_sectors.next_doubt())
+    /// Bad sectors that the other members must be asked for before a joiner can be sealed.
+    pub(in crate::node) fn next_unconfirmed(&self, cx: &Cx) -> Option<(VolumeId, Vec<Extent>)> {
+        self.running.values().find_map(|source| source.dirty_log(cx).bad_sectors.next_unconfirmed())
     }
 
-    /// Starts and stops attempts, and freezes or thaws the shard. `config` lacks the member that the
-    /// view omits, and `readmits` names that member if it may be sealed without the witness.
+    /// Starts and stops attempts, and freezes or thaws the shard. If the view omits a member,
+    /// `config` excludes that member, and `readmits` names it if it may be sealed without the
+    /// witness.
     pub(in crate::node) fn plan(
         &mut self,
         cx: &mut Cx,
@@ -111,11 +117,11 @@ impl Sources {
 
         for peer in peers.iter().filter(|peer| !config.has(peer.placement.node)) {
             let ours = config.source_of(peer.placement) == Some(cx.shared.id);
-            let willing = ours && peer.member_state(config) == Some(MemberState::Out);
+            let is_wanted = ours && peer.member_state(config) == Some(MemberState::Out);
             let view_nonce = peer
                 .peer_status
                 .as_ref()
-                .filter(|_| willing)
+                .filter(|_| is_wanted)
                 .map(|peer_status| peer_status.view_nonce);
             let joiner = peer.placement.node;
             if self.running.get(&joiner).map(|source| source.view_nonce) != view_nonce {
@@ -137,11 +143,13 @@ impl Sources {
         }
     }
 
+    /// Keeps the shard frozen while a converged joiner is in `sealing`, up to a time limit. Thawing
+    /// ends every attempt that has sent a seal, since later writes would make the seal stale.
     fn freeze_or_thaw(&mut self, cx: &mut Cx, sealing: &[NodeId]) {
-        self.resting_until.take_if(|until| cx.has_passed(*until));
+        self.cooldown_until.take_if(|until| cx.has_passed(*until));
         let wanted = self.offers().iter().any(|(joiner, _)| sealing.contains(joiner));
         let span = FREEZE * (1 << self.failures.min(2));
-        if wanted && cx.shared.quiesce_limiter.enter(cx.group) {
+        if wanted && cx.shared.quiesce_limiter.try_acquire(cx.group) {
             let until = *self.frozen_until.get_or_insert(cx.now + span);
             if !cx.has_passed(until) {
                 return;
@@ -149,43 +157,45 @@ impl Sources {
             self.failures += 1;
         }
         if self.frozen_until.take().is_some() {
-            cx.shared.quiesce_limiter.leave(cx.group);
-            self.resting_until = Some(cx.now + span).filter(|until| !cx.has_passed(*until));
+            cx.shared.quiesce_limiter.release(cx.group);
+            self.cooldown_until = Some(cx.now + span).filter(|until| !cx.has_passed(*until));
             for (_, source) in self.running.extract_if(.., |_, source| source.is_sealing()) {
                 source.stop(cx);
             }
         }
     }
 
-    /// Copies what it can, and says whether the witness has to hear of it.
+    /// Advances every attempt, and queues the group in the scheduler if one has work. Returns
+    /// whether the offers or the backlog have changed, so that the witness must be told.
     pub(in crate::node) fn advance(&mut self, cx: &mut Cx) -> bool {
         let frozen = self.is_frozen();
         if let Some(rank) = self.running.values_mut().filter_map(|it| it.advance(cx, frozen)).min()
         {
-            cx.shared.resync.ask_turn(cx.group, rank);
+            cx.shared.resync.enqueue(cx.group, rank);
         }
         let offers = self.offers();
         let backlog = self.running.values().filter_map(|source| source.backlog(cx)).min();
         let backlog = backlog.map(|backlog| lockstep::quantize(backlog, self.backlog));
-        let news = (&offers, backlog) != (&self.offers, self.backlog);
+        let changed = (&offers, backlog) != (&self.offers, self.backlog);
         (self.offers, self.backlog) = (offers, backlog);
-        news
+        changed
     }
 
-    /// Reads for as long as the node's window and cap allow.
+    /// Reads chunks for as long as the node's resync window and rate cap allow.
     pub(in crate::node) fn take_turn(&mut self, cx: &mut Cx) {
         loop {
             let ranked = self.running.values_mut().filter_map(|it| Some((it.rank(cx)?, it)));
             let Some((rank, source)) = ranked.min_by_key(|(rank, _)| *rank) else { return };
             if !cx.shared.resync.may_read(cx.now, rank) {
-                return cx.shared.resync.ask_turn(cx.group, rank);
+                return cx.shared.resync.enqueue(cx.group, rank);
             }
             source.take_turn(cx);
         }
     }
 
-    /// Only data counts, so that a large trim does not hold writes up.
-    pub(in crate::node) fn holds_writes_back(&self, cx: &mut Cx, uncommitted: u64) -> bool {
+    /// Whether auto-converge requires new writes to wait. Only data counts towards its ceiling, so
+    /// that a large trim does not delay writes.
+    pub(in crate::node) fn blocks_writes(&self, cx: &mut Cx, uncommitted: u64) -> bool {
         self.running.values().any(|source| {
             let until = source
                 .auto_converge
@@ -231,7 +241,7 @@ impl Sources {
         let Some(config) = durable.acceptor.membership() else { return Vec::new() };
         let absent =
             durable.layout.placements.iter().filter(|placement| !config.has(placement.node));
-        let fed = absent
+        let ours = absent
             .filter(|placement| config.source_of(**placement) == Some(durable.placement.node));
         let status = |joiner| {
             let dirty_log = durable.dirty_logs.get(&joiner);
@@ -246,6 +256,6 @@ impl Sources {
                 copied_bytes: dirty_log.map_or(0, |dirty_log| dirty_log.copied_bytes),
             }
         };
-        fed.map(|placement| status(placement.node)).collect()
+        ours.map(|placement| status(placement.node)).collect()
     }
 }

@@ -1,7 +1,8 @@
-//! What a joiner durably knows of its staged layer.
+//! The joiner's durable record of its staged layer.
 //!
-//! The layer is relative to the joiner's store, which only ever holds committed writes. So the
-//! joiner's unapplied tail needs no undoing: it is part of the old image, and goes when that does.
+//! The layer holds changes relative to the joiner's store, which contains only committed writes. So
+//! the unapplied tail of the joiner's log needs no undoing: it is discarded with the old log at
+//! admission.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -18,27 +19,24 @@ use crate::types::scrub::Rescrub;
 use crate::types::store::Change;
 use crate::wire::message::{ChunkId, ResumePoint, StagingId};
 
+/// A journalled change to the staged layer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StagingStep {
-    /// Starts an empty layer, having applied the entries that are now known to be committed.
-    Begin {
-        id: StagingId,
-        committed: Index,
-    },
-    Chunk {
-        at: ResumePoint,
-        volume: VolumeId,
-        pieces: Vec<Piece>,
-    },
+    /// Applies the log up to `committed`, and starts an empty layer.
+    Begin { id: StagingId, committed: Index },
+    /// Adds a chunk to the layer, which invalidates any seal.
+    Chunk { at: ResumePoint, volume: VolumeId, pieces: Vec<Piece> },
+    /// Marks the layer as complete, as of the source's snapshot.
     Seal(Seal, Box<ReplicaSnapshot>),
     /// Frees a volume that the members have deleted, in the old image as well as in the layer.
     Delete(VolumeId),
 }
 
-/// A source whose resume point is older than this many attempts has to compare the copies instead.
-const TRAIL_MAX: usize = 64;
+/// How many attempts' resume points a layer remembers. A source with an older resume point must
+/// compare digests instead.
+const RESUME_POINTS_MAX: usize = 64;
 
-/// A dirty map that would make the seal larger than this is left behind.
+/// A dirty log that is larger than this many bytes when encoded is left out of a snapshot.
 const SNAPSHOT_MAP_MAX: usize = 4 << 20;
 
 /// The source's state, which becomes the joiner's if the sealed layer is admitted.
@@ -47,40 +45,48 @@ pub struct ReplicaSnapshot {
     timeline: Timeline,
     log: Log,
     at_risk: AtRisk,
-    /// So that the joiner can go on catching up the copies that are still absent.
+    /// The dirty logs of the replicas that are still absent, so that the joiner can become their
+    /// source.
     dirty_logs: BTreeMap<NodeId, Box<DirtyLog>>,
 }
 
+/// What a joiner knows of its staged layer. The blocks themselves are in the store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(in crate::node) struct Staging {
     pub(super) id: StagingId,
-    /// How far each of the latest attempts took it, the oldest first.
-    trail: VecDeque<ResumePoint>,
-    /// Whether any of it came as lost.
-    has_losses: bool,
+    /// The last chunk of each recent attempt, the oldest attempt first.
+    resume_points: VecDeque<ResumePoint>,
+    /// Whether any chunk contained lost sectors.
+    has_lost_sectors: bool,
     volumes: BTreeSet<VolumeId>,
     sealed: Option<Box<ReplicaSnapshot>>,
 }
 
 impl Staging {
-    /// Whether a source that has counted chunks up to `staged` can go on with this layer. Later ones
-    /// may be another source's, and have put lost sectors over what this one takes to be good.
+    /// Whether a source whose resume point is `staged` may continue with this layer. The layer must
+    /// hold every chunk up to that point. If it also holds later chunks, it must have no lost
+    /// sectors: another source may have sent them in place of data that this source counts as
+    /// copied.
     pub(super) fn can_resume(&self, id: StagingId, staged: Option<ResumePoint>) -> bool {
         let passed = staged.is_none_or(|staged| {
-            self.trail.iter().any(|end| end.attempt == staged.attempt && end.chunk >= staged.chunk)
+            self.resume_points
+                .iter()
+                .any(|end| end.attempt == staged.attempt && end.chunk >= staged.chunk)
         });
-        self.id == id && passed && (self.trail.back() == staged.as_ref() || !self.has_losses)
+        self.id == id
+            && passed
+            && (self.resume_points.back() == staged.as_ref() || !self.has_lost_sectors)
     }
 
     pub(super) fn reached(&self) -> ChunkId {
-        self.trail.back().map_or(ChunkId(0), |end| end.chunk)
+        self.resume_points.back().map_or(ChunkId(0), |end| end.chunk)
     }
 
     fn advance_to(&mut self, resume_point: ResumePoint) {
-        self.trail.pop_back_if(|end| end.attempt == resume_point.attempt);
-        self.trail.push_back(resume_point);
-        if self.trail.len() > TRAIL_MAX {
-            self.trail.pop_front();
+        self.resume_points.pop_back_if(|end| end.attempt == resume_point.attempt);
+        self.resume_points.push_back(resume_point);
+        if self.resume_points.len() > RESUME_POINTS_MAX {
+            self.resume_points.pop_front();
         }
     }
 }
@@ -93,14 +99,19 @@ impl DurableReplica {
             (StagingStep::Begin { id, committed }, _) => {
                 self.discard_staged(changes);
                 self.commit(*committed, changes);
-                let (trail, volumes) = Default::default();
-                self.staging =
-                    Some(Staging { id: *id, trail, has_losses: false, volumes, sealed: None });
+                let (resume_points, volumes) = Default::default();
+                self.staging = Some(Staging {
+                    id: *id,
+                    resume_points,
+                    has_lost_sectors: false,
+                    volumes,
+                    sealed: None,
+                });
             }
             (StagingStep::Chunk { at, volume, pieces }, Some(staging)) => {
                 staging.advance_to(*at);
                 staging.sealed = None;
-                staging.has_losses |= pieces.iter().any(Piece::is_lost);
+                staging.has_lost_sectors |= pieces.iter().any(Piece::is_lost);
                 staging.volumes.insert(*volume);
                 let (volume, pieces) = (*volume, pieces.clone());
                 if mutants::active(Mutant::ResyncInPlace) {
@@ -142,6 +153,7 @@ impl DurableReplica {
         }
     }
 
+    /// Makes the sealed layer part of the image, and replaces the log with the source's snapshot.
     pub(in crate::node) fn admit_staged(&mut self, changes: &mut Vec<Change>) {
         let Some(Staging { mut volumes, sealed: Some(snapshot), .. }) = self.staging.take() else {
             unreachable!("a seal without a sealed layer");
@@ -154,19 +166,19 @@ impl DurableReplica {
         (self.timeline, self.log, self.at_risk, self.dirty_logs) =
             (timeline, log, at_risk, dirty_logs);
         self.damage.start_afresh();
-        // The pass went on without this copy.
+        // The scrub continued while this replica was absent, so the replica needs a new pass.
         if self.rescrub == Rescrub::Running {
             self.rescrub = Rescrub::Wanted;
         }
     }
 
     pub(in crate::node) fn snapshot(&self, joiner: NodeId) -> ReplicaSnapshot {
-        let portable = |node: NodeId, dirty_log: &DirtyLog| {
+        let fits = |node: NodeId, dirty_log: &DirtyLog| {
             node != joiner
                 && dirty_log.dirty.encoded_len() + dirty_log.bad_sectors.encoded_len()
                     <= SNAPSHOT_MAP_MAX
         };
-        let dirty_logs = self.dirty_logs.iter().filter(|(node, it)| portable(**node, it));
+        let dirty_logs = self.dirty_logs.iter().filter(|(node, it)| fits(**node, it));
         let dirty_logs = dirty_logs.map(|(node, it)| (*node, it.clone()));
         ReplicaSnapshot {
             timeline: self.timeline,

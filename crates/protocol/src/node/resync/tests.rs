@@ -1,4 +1,4 @@
-//! What an attempt leaves behind when it is called off. The simulator sees no harm in the first case,
+//! What an attempt leaves behind when it is cancelled. The simulator sees no harm in the first case,
 //! and seldom reaches the others.
 
 use super::source::Source;
@@ -20,7 +20,7 @@ const GROUP: GroupId = GroupId(0);
 const VOLUME: VolumeId = VolumeId(0);
 const OTHER: NodeId = NodeId(1);
 
-/// Gives `test` a copy with a volume of one block, which has gone on without the other site.
+/// Gives `test` a replica with a volume of one block, which has gone on without the other site.
 fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
     let (id, now) = (NodeId(0), Instant(0));
     let placement = |site, node| Placement { shard: ShardIndex(0), site, node };
@@ -62,7 +62,7 @@ fn the_block() -> Answer {
 }
 
 #[test]
-fn chunks_that_still_wait_for_the_link_go_with_their_attempt() {
+fn queued_chunks_are_dropped_when_their_attempt_ends() {
     as_survivor(|cx, _| {
         let view_nonce = cx.shared.new_view_nonce();
         cx.durable.dirty_logs.get_mut(&OTHER).unwrap().dirty.add(
@@ -82,7 +82,7 @@ fn chunks_that_still_wait_for_the_link_go_with_their_attempt() {
 }
 
 #[test]
-fn a_second_parting_does_not_take_what_was_read_for_the_first() {
+fn a_second_export_ignores_what_was_read_for_the_first() {
     as_survivor(|cx, alone| {
         let mut promoted = alone.keeping(alone.absent.to_vec());
         promoted.id.timeline = Timeline { promotions: 1, ..Timeline::default() };
@@ -90,11 +90,11 @@ fn a_second_parting_does_not_take_what_was_read_for_the_first() {
         cx.record(Step::Acceptor(Box::new(AcceptorStep::Active(promoted))));
 
         let mut joiner = Joiner::default();
-        assert!(!joiner.part(cx));
+        assert!(!joiner.export_whole_image(cx));
         let (basis, volumes) = (Some(Basis::Store), [VOLUME].into());
         let begin = ResyncMessage::Begin { config, staging, staged, basis, volumes };
         joiner.handle_message(cx, OTHER, Attempt(1), begin);
-        assert!(!joiner.part(cx));
+        assert!(!joiner.export_whole_image(cx));
         for (_, (_, purpose)) in std::mem::take(&mut cx.shared.queries) {
             let Purpose::DivergedExport(attempt) = purpose else { panic!("nothing else is read") };
             joiner.handle_answer(cx, attempt, the_block());

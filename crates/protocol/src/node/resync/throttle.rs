@@ -1,9 +1,10 @@
-//! How much of the link resync takes. See `journal/pacing-resync.md` and `journal/lulls.md`.
+//! Delay-based congestion control for resync, in the manner of LEDBAT. See
+//! `journal/pacing-resync.md` and `journal/lulls.md`.
 //!
-//! The joiner sends a receipt for each chunk as it arrives, before its disk has any part in it, so
-//! the round trip above the [`RttEstimator`] one is time spent in a queue. After each round of receipts
-//! the window is scaled to bring that to a small target. Resync thus fills an idle link and makes
-//! way for live writes, down to a floor that lets it end.
+//! The joiner sends a receipt for each chunk on arrival, before it writes to its disk. So the part
+//! of a round trip that exceeds the base RTT of the [`RttEstimator`] is queueing delay on the link.
+//! After each round of receipts, the window is scaled to bring that delay to a small target. Resync
+//! thus fills an idle link and yields to live writes, down to a floor that lets it finish.
 
 mod burst_estimator;
 mod rtt_estimator;
@@ -20,78 +21,83 @@ use crate::types::extent::BLOCK;
 use crate::types::time::Instant;
 use crate::wire::message::PART_MAX;
 
-/// A block in every round trip from each of 500 nodes would fill the link. So the window can be
-/// less than a block, which means a rest after each.
+/// The smallest window, in bytes. One block per round trip from each of 500 nodes would fill the
+/// link, so the window can be less than a block. A pacing gap then follows each chunk.
 const WINDOW_MIN: u64 = BLOCK / 8;
 const WINDOW_MAX: u64 = 8 << 20;
-const REST_MAX: Duration = Duration::from_millis(50);
+const PACING_GAP_MAX: Duration = Duration::from_millis(50);
 
-/// Bytes a second for a resync that writes wait for, however long the link's queue is. It lets
-/// through what a gateway holds for one group before that times out.
-const PRESSING_RATE: f64 = 8e6;
+/// The rate, in bytes a second, that sets the floor of a resync that writes wait for, however long
+/// the link's queue is. It clears what a gateway holds for one group before that times out.
+const BLOCKING_WRITES_RATE: f64 = 8e6;
 
-/// Below this, scheduling noise hides the queue.
+/// The smallest target for queueing delay. Scheduling noise hides a shorter queue.
 const TARGET_MIN: Duration = Duration::from_micros(100);
 
-/// The target where no mirrored write is known to be in the way. It keeps the link busy while a
-/// host is slow to wake.
-const TARGET_UNOPPOSED: Duration = Duration::from_micros(1500);
+/// The target for queueing delay when no mirrored write is known to share the link. It keeps the
+/// link busy while a process is slow to wake.
+const TARGET_NO_FOREGROUND: Duration = Duration::from_micros(1500);
 
-/// Smaller windows than this aim a little higher, and larger ones lower. Otherwise the node whose
-/// ambient round trip is a little too low would lose its whole share to the others.
-const WINDOW_MIDDLING: f64 = 65536.0;
+/// A window below this many bytes gets a slightly higher target, and a larger one a lower target.
+/// Otherwise a node whose base RTT is a little too low would lose its whole share to the others.
+const WINDOW_NEUTRAL: f64 = 65536.0;
 
-/// A round lasts two round trips. If they bring too few receipts to tell a standing queue from a
-/// burst of live writes, it waits for more.
+/// A round lasts at least two round trips. It then continues until it has this many receipts, or
+/// until [`ROUND_TIMEOUT`], since a few cannot tell a standing queue from a burst of live writes.
 const ROUND_RECEIPTS: u32 = 16;
-const ROUND_PATIENCE: Duration = Duration::from_millis(100);
+const ROUND_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// So many rounds in a row below the target, or above it, are no chance, and the window moves faster.
-const CALM_ROUNDS: u32 = 8;
-const LATE_ROUNDS: u32 = 4;
+/// After more than this many consecutive rounds below the target, or above it, the window changes
+/// faster.
+const ROUNDS_BELOW_TARGET: u32 = 8;
+const ROUNDS_ABOVE_TARGET: u32 = 4;
 
 const PROBE_GAP: Duration = Duration::from_micros(400);
 
-/// The clock's step. No round trip is taken to be shorter, so that each can be divided by.
-const MOMENT: Duration = Duration::from_micros(1);
+/// The clock's resolution. Round trips are rounded up to it, which avoids division by zero.
+const CLOCK_RESOLUTION: Duration = Duration::from_micros(1);
 
+/// How much hosts depend on a chunk, which sets the floor of the window.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Urgency {
     Background,
-    /// The group's own writes wait for it, so it stands in for mirrored traffic.
-    Pressing,
-    /// The shard stands still until it is done.
+    /// Auto-converge makes the group's writes wait for the resync, which therefore competes like
+    /// mirrored traffic.
+    BlockingWrites,
+    /// The shard is frozen until the resync is done.
     Frozen,
 }
 
 impl Urgency {
     fn floor(self, round_trip: Duration) -> u64 {
-        let pressing = (PRESSING_RATE * round_trip.as_secs_f64()) as u64;
+        let bytes = (BLOCKING_WRITES_RATE * round_trip.as_secs_f64()) as u64;
         match self {
             Urgency::Background => WINDOW_MIN,
-            Urgency::Pressing => pressing.clamp(32 << 10, 1 << 20),
-            Urgency::Frozen => pressing.clamp(256 << 10, 1 << 20),
+            Urgency::BlockingWrites => bytes.clamp(32 << 10, 1 << 20),
+            Urgency::Frozen => bytes.clamp(256 << 10, 1 << 20),
         }
     }
 }
 
+/// The congestion window for the resync traffic to one node.
 pub(super) struct Throttle {
-    pub(super) unopposed: bool,
+    /// Whether no mirrored write is known to share the link.
+    pub(super) no_foreground: bool,
     pub(super) probe_rtt: ProbeRtt,
-    /// What awaits a receipt, and when it was sent.
+    /// The chunks and probes that await a receipt, each with the time of sending.
     sent: VecDeque<(Sent, Instant)>,
     in_flight: u64,
     window: u64,
-    /// When its last rest began, and how long that is.
-    rest: (Instant, Duration),
+    /// The start and the length of the latest pacing gap.
+    pacing_gap: (Instant, Duration),
     next_probe: Instant,
     rtt_estimator: RttEstimator,
     burst_estimator: BurstEstimator,
-    /// As the last round found it.
+    /// The shortest round trip of the last round.
     round_trip: Duration,
     round: Round,
-    calm_rounds: u32,
-    late_rounds: u32,
+    rounds_below_target: u32,
+    rounds_above_target: u32,
 }
 
 enum Sent {
@@ -99,11 +105,13 @@ enum Sent {
     Probe(Phase),
 }
 
+/// The receipts since the window was last adjusted.
 #[derive(Default)]
 struct Round {
     began: Instant,
     receipts: u32,
-    /// The shortest round trip shows a standing queue, and not a thread that was slow to wake.
+    /// The shortest round trip. Only a standing queue raises it, and not a thread that was slow to
+    /// wake.
     shortest: Option<Duration>,
     /// The most urgent chunk that the window has held back, if any.
     held_back: Option<Urgency>,
@@ -112,19 +120,19 @@ struct Round {
 impl Default for Throttle {
     fn default() -> Throttle {
         Throttle {
-            unopposed: false,
+            no_foreground: false,
             probe_rtt: ProbeRtt::default(),
             sent: VecDeque::new(),
             in_flight: 0,
             window: BLOCK,
-            rest: Default::default(),
+            pacing_gap: Default::default(),
             next_probe: Instant::default(),
             rtt_estimator: RttEstimator::default(),
             burst_estimator: BurstEstimator::default(),
             round_trip: Duration::ZERO,
             round: Round::default(),
-            calm_rounds: CALM_ROUNDS,
-            late_rounds: 0,
+            rounds_below_target: ROUNDS_BELOW_TARGET,
+            rounds_above_target: 0,
         }
     }
 }
@@ -134,12 +142,13 @@ impl Throttle {
         self.window.max(urgency.floor(self.round_trip))
     }
 
-    /// Small enough that a live write behind one chunk hardly notices.
+    /// The size of the next chunk, in blocks. It is small enough to add little delay to a live
+    /// write that is queued behind it.
     pub(super) fn chunk_blocks(&self, urgency: Urgency) -> u64 {
         (self.window(urgency) / 16).clamp(BLOCK, PART_MAX) / BLOCK
     }
 
-    /// What can be sent in a few tens of milliseconds.
+    /// The bytes that can be sent in a few tens of milliseconds.
     pub(super) fn short_burst(&self) -> u64 {
         (16 * self.window).clamp(256 << 10, 4 << 20)
     }
@@ -152,12 +161,12 @@ impl Throttle {
         !self.sent.is_empty()
     }
 
-    /// Takes message of live writes that the node has sent over the link since the last call.
+    /// Counts the bytes of live writes that the node has sent over the link since the last call.
     pub(super) fn note_live(&mut self, now: Instant, bytes: u64) {
-        self.burst_estimator.note(now, bytes, self.level());
+        self.burst_estimator.note(now, bytes, self.base_rtt());
     }
 
-    /// Says whether a chunk may go now, and if so counts it as sent.
+    /// Returns whether a chunk may be sent now, and if so counts it as sent.
     pub(super) fn admit(&mut self, now: Instant, bytes: u64, urgency: Urgency) -> bool {
         if self.in_flight >= self.allowance(now, urgency) {
             self.round.held_back = self.round.held_back.max(Some(urgency));
@@ -168,11 +177,11 @@ impl Throttle {
         true
     }
 
-    /// Says whether a probe is to go now, and if so counts it as sent. One is always under way in a
-    /// lull, since its receipt is what wakes the node when the lull is over.
+    /// Returns whether a probe is due, and if so counts it as sent. During a probe pause something
+    /// always awaits a receipt, because a receipt is what wakes the node when the pause ends.
     pub(super) fn admit_probe(&mut self, now: Instant) -> bool {
         let phase = self.probe_rtt.phase(now);
-        let due = phase != Phase::Working && (now >= self.next_probe || !self.awaits_receipts());
+        let due = phase != Phase::Sending && (now >= self.next_probe || !self.awaits_receipts());
         if due {
             self.next_probe = now + PROBE_GAP;
             self.sent.push_back((Sent::Probe(phase), now));
@@ -182,53 +191,57 @@ impl Throttle {
 
     pub(super) fn handle_receipt(&mut self, now: Instant) {
         let Some((what, sent)) = self.sent.pop_front() else { return };
-        let round_trip = now.since(sent).max(MOMENT);
+        let round_trip = now.since(sent).max(CLOCK_RESOLUTION);
         match what {
             Sent::Chunk { bytes } => {
                 self.in_flight -= bytes;
                 self.rtt_estimator.note_chunk(round_trip);
                 self.add_to_round(now, sent, round_trip);
                 let excess = bytes.min(BLOCK).saturating_sub(self.window);
-                let rest = self.level().mul_f64(excess as f64 / self.window as f64);
-                self.rest = (now, rest.min(REST_MAX));
+                let pacing_gap = self.base_rtt().mul_f64(excess as f64 / self.window as f64);
+                self.pacing_gap = (now, pacing_gap.min(PACING_GAP_MAX));
             }
-            Sent::Probe(Phase::Quiet) => self.rtt_estimator.note_probe(sent, round_trip),
+            Sent::Probe(Phase::Probing) => self.rtt_estimator.note_probe(sent, round_trip),
             Sent::Probe(_) => {}
         }
     }
 
-    fn level(&self) -> Duration {
-        self.rtt_estimator.level().max(MOMENT)
+    fn base_rtt(&self) -> Duration {
+        self.rtt_estimator.base_rtt().max(CLOCK_RESOLUTION)
     }
 
-    /// What may be in flight at this moment.
+    /// The bytes that may be in flight now.
     fn allowance(&self, now: Instant, urgency: Urgency) -> u64 {
-        let (window, (rest_began, rest)) = (self.window(urgency), self.rest);
+        let (window, (gap_began, pacing_gap)) = (self.window(urgency), self.pacing_gap);
         match urgency {
             Urgency::Frozen => window,
-            _ if self.probe_rtt.phase(now) != Phase::Working => 0,
-            Urgency::Pressing => window,
-            _ if self.probe_rtt.worked(now, now.since(rest_began)) < rest => 0,
-            _ if self.unopposed => window,
+            _ if self.probe_rtt.phase(now) != Phase::Sending => 0,
+            Urgency::BlockingWrites => window,
+            _ if self.probe_rtt.active_time(now, now.since(gap_began)) < pacing_gap => 0,
+            _ if self.no_foreground => window,
             Urgency::Background => {
                 let window = window as f64 - self.burst_estimator.bytes().max(-(window as f64));
-                // After a lull it opens over a round trip, so that the nodes do not all burst.
-                let open = self.probe_rtt.worked(now, self.level()).div_duration_f64(self.level());
+                // After a probe pause the window opens gradually over one round trip, so that the
+                // nodes do not all send a burst.
+                let open = self
+                    .probe_rtt
+                    .active_time(now, self.base_rtt())
+                    .div_duration_f64(self.base_rtt());
                 (window * open).ceil() as u64
             }
         }
     }
 
     fn add_to_round(&mut self, now: Instant, sent: Instant, round_trip: Duration) {
-        // The first chunks after a lull find an empty link, however large the window is.
-        if self.probe_rtt.worked(sent, self.level()) < self.level() {
+        // The first chunks after a probe pause find an empty link, whatever the window is.
+        if self.probe_rtt.active_time(sent, self.base_rtt()) < self.base_rtt() {
             return;
         }
         let shortest = lower(&mut self.round.shortest, round_trip);
         self.round.receipts += 1;
         let Round { began, receipts, .. } = self.round;
-        if sent >= began + self.level()
-            && (receipts >= ROUND_RECEIPTS || now.since(began) >= ROUND_PATIENCE)
+        if sent >= began + self.base_rtt()
+            && (receipts >= ROUND_RECEIPTS || now.since(began) >= ROUND_TIMEOUT)
         {
             self.adjust(shortest);
             self.round = Round { began: now, ..Round::default() };
@@ -236,16 +249,16 @@ impl Throttle {
     }
 
     fn adjust(&mut self, round_trip: Duration) {
-        let fit = (self.level() + self.target()).div_duration_f64(round_trip);
-        (self.calm_rounds, self.late_rounds) = match fit > 1.0 {
-            true => (self.calm_rounds.saturating_add(1), 0),
-            false => (0, self.late_rounds.saturating_add(1)),
+        let fit = (self.base_rtt() + self.target()).div_duration_f64(round_trip);
+        (self.rounds_below_target, self.rounds_above_target) = match fit > 1.0 {
+            true => (self.rounds_below_target.saturating_add(1), 0),
+            false => (0, self.rounds_above_target.saturating_add(1)),
         };
-        let gain = match (self.calm_rounds, self.late_rounds) {
-            (calm, _) if calm > CALM_ROUNDS => f64::from(calm) / 3.0,
-            (_, late) if late > LATE_ROUNDS => 1.0,
-            // The noisier the path, the less one round says.
-            _ => self.level().div_duration_f64(32 * self.rtt_estimator.noise()).min(0.5),
+        let gain = match (self.rounds_below_target, self.rounds_above_target) {
+            (below, _) if below > ROUNDS_BELOW_TARGET => f64::from(below) / 3.0,
+            (_, above) if above > ROUNDS_ABOVE_TARGET => 1.0,
+            // The noisier the path is, the less weight a single round gets.
+            _ => self.base_rtt().div_duration_f64(32 * self.rtt_estimator.noise()).min(0.5),
         };
         let most = if self.round.held_back.is_some() { 1.25 } else { 1.0 };
         let step = 1.0 + gain * (fit.max(fit.recip()) - 1.0);
@@ -254,20 +267,20 @@ impl Throttle {
         self.round_trip = round_trip;
     }
 
-    /// The time in the link's queue to aim for.
+    /// The target for queueing delay on the link.
     fn target(&self) -> Duration {
-        let lean = (WINDOW_MIDDLING / self.window as f64).sqrt().sqrt().clamp(0.5, 1.3);
-        let (level, noise) = (self.level(), self.rtt_estimator.noise());
-        let least = if self.unopposed { TARGET_UNOPPOSED + 2 * noise } else { TARGET_MIN };
-        let target = least.max(level / 20).max(noise).mul_f64(lean);
+        let bias = (WINDOW_NEUTRAL / self.window as f64).sqrt().sqrt().clamp(0.5, 1.3);
+        let (base_rtt, noise) = (self.base_rtt(), self.rtt_estimator.noise());
+        let least = if self.no_foreground { TARGET_NO_FOREGROUND + 2 * noise } else { TARGET_MIN };
+        let target = least.max(base_rtt / 20).max(noise).mul_f64(bias);
         match self.round.held_back {
-            Some(Urgency::Pressing | Urgency::Frozen) => target.max(level / 2),
+            Some(Urgency::BlockingWrites | Urgency::Frozen) => target.max(base_rtt / 2),
             Some(Urgency::Background) | None => target,
         }
     }
 }
 
-/// Keeps the shortest of some round trips, and returns it.
+/// Lowers `shortest` to `round_trip` if that is shorter, and returns the result.
 fn lower(shortest: &mut Option<Duration>, round_trip: Duration) -> Duration {
     *shortest.insert(shortest.map_or(round_trip, |shortest| shortest.min(round_trip)))
 }

@@ -7,21 +7,23 @@ use crate::types::log::RequestId;
 use crate::util::tables::{Map, SmallVec};
 use crate::wire::message::Route;
 
-/// Where a reply goes.
+/// Identifies a gateway's request, so that a reply can be sent to it.
 #[derive(Clone, Copy, Debug)]
 pub(in crate::node) struct Caller {
     pub(super) gateway: GatewayId,
-    /// A gateway that restarts counts its requests afresh, so no reply crosses connections.
+    /// The serial number of the gateway's connection. A gateway that restarts reuses request ids,
+    /// so a reply is sent only on the connection that brought the request.
     connection: u64,
     pub(super) id: RequestId,
     pub(in crate::node) site: Site,
 }
 
+/// The gateways that are connected to this node.
 #[derive(Default)]
 pub(in crate::node) struct Clients {
     connected: BTreeMap<GatewayId, (u64, Site)>,
     connections: u64,
-    /// The route that each watcher was last told.
+    /// For each group, the gateways that watch it and the route that each was last told.
     watchers: Map<GroupId, SmallVec<(GatewayId, Option<Route>)>>,
 }
 
@@ -51,7 +53,7 @@ impl Clients {
         self.connected.get(&caller.gateway).is_some_and(|(now, _)| *now == caller.connection)
     }
 
-    /// The watchers of `group` whose route is not the one that they were last told.
+    /// Returns the watchers of `group` whose route has changed, and records the new routes as told.
     pub(super) fn reroute(
         &mut self,
         group: GroupId,

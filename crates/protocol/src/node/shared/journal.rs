@@ -1,4 +1,5 @@
-//! The order in which records reach the journal and operations reach the store.
+//! The write-ahead rule: the order in which records reach the journal and operations reach the
+//! store.
 
 use std::collections::VecDeque;
 
@@ -7,11 +8,12 @@ use crate::node::{NodeOutput, Record};
 use crate::types::ids::Lsn;
 use crate::types::store::{Asker, Change, Query, QueryId, StoreOp, Unencoded};
 
+/// The node's queues of journal records and store operations. The driver performs the I/O.
 pub(in crate::node) struct Journal {
     last: Lsn,
     synced: Lsn,
     records: Vec<(Lsn, Record)>,
-    /// Each waits for a record to be durable, and for those ahead of it.
+    /// Store operations in order, each with the record that must be durable before it is issued.
     store_ops: VecDeque<(Lsn, StoreOp)>,
 }
 
@@ -20,13 +22,14 @@ impl Journal {
         Journal { last, synced: last, records: Vec::new(), store_ops: VecDeque::new() }
     }
 
-    /// Queues a record, and takes the changes that it makes to the store.
+    /// Queues a record for the journal, and moves its `changes` into the queue for the store.
     pub(in crate::node) fn append(&mut self, record: Record, changes: &mut Vec<Change>) -> Lsn {
         let mut lazy = record.is_lazy();
         let lsn = self.push(record);
         for change in changes.drain(..) {
-            // A committed write is durable as an entry already, and a staged block counts for
-            // nothing yet. The other changes cannot be taken back, so their record goes first.
+            // A committed write is already durable as a log entry, and a staged block has no effect
+            // until admission. Other changes cannot be undone, so their record must be durable
+            // first.
             let early = matches!(change, Change::Write { .. } | Change::Stage { .. });
             if !early && std::mem::take(&mut lazy) {
                 self.push(Record::Flush);
@@ -54,6 +57,7 @@ impl Journal {
         lsn <= self.synced
     }
 
+    /// Hands the driver the new records, and the store operations whose records are durable.
     pub(in crate::node) fn flush(&mut self, effects: &mut Vec<Effect<NodeOutput>>) {
         let records = self.records.drain(..).map(|(lsn, record)| NodeOutput::Journal(lsn, record));
         effects.extend(records.map(Effect::Local));

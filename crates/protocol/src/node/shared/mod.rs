@@ -11,7 +11,7 @@ pub(super) use self::clients::{Caller, Clients};
 use self::journal::Journal;
 use super::durable_state::{DurableReplica, Record, Step};
 use super::replica::Purpose;
-use super::resync::{Diverged, QuiesceLimiter, Room, Scheduler};
+use super::resync::{Diverged, QuiesceLimiter, Scheduler, SpaceReservations};
 use super::{GiveUpId, NodeOptions, NodeOutput};
 use crate::connections::Connections;
 use crate::types::class::Class;
@@ -48,7 +48,7 @@ pub(super) struct Shared {
     pub(super) resync: Scheduler,
     pub(super) quiesce_limiter: QuiesceLimiter,
     /// The space that staging may take.
-    pub(super) room: Room,
+    pub(super) room: SpaceReservations,
     pub(super) nearly_full: bool,
     pub(super) full: bool,
     /// What has been given up and not yet saved, and the outputs that ask for that.
@@ -78,7 +78,7 @@ impl Shared {
         }
         Shared {
             id: options.id,
-            incarnation: Incarnation(rng.narrow()),
+            incarnation: Incarnation(rng.next_u32()),
             witnesses,
             rng,
             connections,
@@ -93,7 +93,7 @@ impl Shared {
             writers: Default::default(),
             resync: Scheduler::new(now, limit),
             quiesce_limiter: QuiesceLimiter::default(),
-            room: Room::default(),
+            room: SpaceReservations::default(),
             nearly_full: false,
             full: false,
             giving_up: VecDeque::new(),
@@ -153,7 +153,7 @@ impl Shared {
     }
 }
 
-/// One replica's handle on its durable copy and on the host.
+/// The context in which one replica acts: the time, its durable state and the node's shared state.
 pub(super) struct Cx<'a> {
     pub(super) now: Instant,
     pub(super) group: GroupId,
@@ -162,7 +162,7 @@ pub(super) struct Cx<'a> {
 }
 
 impl Cx<'_> {
-    /// Applies a step now and queues it for the journal.
+    /// Applies a step to the durable state in memory, and queues it for the journal.
     pub(super) fn record(&mut self, step: Step) -> Lsn {
         self.durable.apply(&step, &mut self.shared.changes);
         self.shared.journal.append(Record::Step(self.group, step), &mut self.shared.changes)
@@ -179,7 +179,7 @@ impl Cx<'_> {
         self.shared.journal.is_synced(lsn)
     }
 
-    /// Asks the store, which answers as of every step recorded so far.
+    /// Sends a query to the store. The answer reflects every step recorded so far.
     pub(super) fn query(&mut self, query: Query, purpose: Purpose) {
         let asker = if matches!(purpose, Purpose::Client(..)) { Asker::Host } else { Asker::Node };
         self.shared.last_query.0 += 1;
@@ -210,7 +210,7 @@ impl Cx<'_> {
         self.now >= deadline
     }
 
-    /// The active configuration, if this copy is a member of it.
+    /// The active configuration, if this replica is a member of it.
     pub(super) fn membership(&self) -> Option<&Config> {
         self.durable.acceptor.membership()
     }

@@ -1,12 +1,13 @@
-//! Writes that wait to be admitted. Each volume has a line of its own, and the lines take turns.
+//! A round-robin queue for writes that wait to be admitted to the log.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use crate::types::ids::VolumeId;
 
+/// A first-in, first-out queue for each volume. The volumes are served in turn.
 pub(super) struct FairQueue<T> {
-    /// By volume, and then in order of arrival.
+    /// The items, ordered by volume and then by arrival.
     waiting: BTreeMap<(VolumeId, u64), T>,
     arrivals: u64,
     served_last: VolumeId,
@@ -40,10 +41,10 @@ impl<T> FairQueue<T> {
         self.waiting.remove(&key)
     }
 
-    /// Takes the first of the line that was served last, so that it need not wait for another turn.
+    /// Pops another item of the volume that was served last, without moving on to the next volume.
     pub(super) fn pop_again(&mut self) -> Option<T> {
-        let line = (self.served_last, 0)..=(self.served_last, u64::MAX);
-        let key = *self.waiting.range(line).next()?.0;
+        let keys = (self.served_last, 0)..=(self.served_last, u64::MAX);
+        let key = *self.waiting.range(keys).next()?.0;
         self.waiting.remove(&key)
     }
 
@@ -57,19 +58,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_long_line_does_not_keep_a_short_one_waiting() {
-        let mut lines = FairQueue::default();
+    fn a_long_queue_does_not_delay_a_short_one() {
+        let mut queue = FairQueue::default();
         for item in [10, 11, 12, 13, 20, 21, 30] {
-            lines.push(VolumeId(item / 10), item);
+            queue.push(VolumeId(item / 10), item);
         }
-        assert!(std::iter::from_fn(|| lines.pop()).eq([10, 20, 30, 11, 21, 12, 13]));
+        assert!(std::iter::from_fn(|| queue.pop()).eq([10, 20, 30, 11, 21, 12, 13]));
     }
 
     #[test]
-    fn a_line_can_keep_its_turn() {
-        let mut lines = FairQueue::default();
-        [10, 11, 20].into_iter().for_each(|item| lines.push(VolumeId(item / 10), item));
-        let popped = [lines.pop(), lines.pop_again(), lines.pop_again(), lines.pop()];
+    fn a_volume_can_keep_its_turn() {
+        let mut queue = FairQueue::default();
+        [10, 11, 20].into_iter().for_each(|item| queue.push(VolumeId(item / 10), item));
+        let popped = [queue.pop(), queue.pop_again(), queue.pop_again(), queue.pop()];
         assert_eq!(popped, [Some(10), Some(11), None, Some(20)]);
     }
 }

@@ -1,12 +1,20 @@
-//! Ordering: how a write gets its number and commits, inside one view.
+//! Replication within one view: how a write gets its log index and commits.
 //!
-//! The sequencer numbers its own site's writes, and journals and sends each at the same time. The
-//! far lead sends a write to the sequencer, keeps the payload, and gets back only the number. Each
-//! lead passes entries on to the other copies in its site, so a payload crosses the link once.
-//! A site's second copy takes requests too, when a gateway cannot use the lead. It forwards them
-//! through the lead, so writes go up the same tree that entries come down.
-//! Every member tells every other what it has durably, and an entry commits when all have it. From
-//! either site that is one round trip, with the two sites' syncs side by side.
+//! The members form a tree. The sequencer is its root, and gives every entry its index. Each site
+//! has a leader, which passes entries on to the other replicas in that site.
+//!
+//! - The sequencer numbers a write from its own site, and journals and sends it at the same time.
+//! - The other site's leader forwards a write to the sequencer, keeps the payload, and gets back
+//!   only the index. So a payload crosses the link once.
+//! - Any other replica takes requests when a gateway cannot use the leader, and forwards them
+//!   through the leader. Writes thus go up the same tree that entries come down.
+//!
+//! Every member tells every other up to which index its log is durable. An entry commits when it is
+//! durable at all members, so any one of them has every acknowledged write. From either site that
+//! takes one round trip, with the two sites' syncs in parallel.
+//!
+//! Messages between two members arrive in order, so a member matches each index that it gets back
+//! to the oldest entry that it has forwarded. A message that does not fit ends the view.
 
 mod fair_queue;
 mod repair;
@@ -33,40 +41,46 @@ use crate::types::store::{Answer, Digests};
 use crate::types::time::Instant;
 use crate::wire::message::{GroupMessage, Reached, ViewMessage};
 
-/// Why the store was asked something on a view's behalf.
+/// Why a view sent a query to the store.
 pub(super) enum ViewQuery {
     Fetch(NodeId),
     Compare(Index, VolumeId),
 }
 
-/// A member said something that makes no sense in this view, which ends it.
+/// The error for a message that is invalid in the view's current state. It ends the view.
 pub(super) struct OutOfStep;
 
-/// Who is waiting for the number of an entry that has been forwarded.
+/// Who waits for the index of an entry that has been forwarded.
 enum Author {
     Gateway(Admitted),
     Member(NodeId),
 }
 
+/// A replica's volatile state for the view that it is in.
 pub(super) struct OpenView {
     id: View,
     sequencer: NodeId,
     /// The other members, those of this site first.
     others: Vec<NodeId>,
-    /// The member that we get our entries from. The sequencer names itself.
+    /// The member that sends this replica its entries. At the sequencer it is the sequencer itself.
     upstream: NodeId,
-    /// Those that get their entries from us.
+    /// The members that this replica sends entries to.
     downstream: Vec<NodeId>,
-    /// Whether every member is known to have entered it durably.
+    /// Whether every member is known to have entered the view durably.
     established: bool,
+    /// The last index that is durable here, once the entry into the view is.
     durable: Option<Index>,
+    /// The indexes that await a sync, each with the position of its journal record.
     unsynced: VecDeque<(Lsn, Index)>,
-    /// Gateways' entries on their way to the sequencer, in the order sent.
+    /// The entries that have been forwarded towards the sequencer and have no index yet, in the
+    /// order sent.
     forwarded: VecDeque<(Author, Entry)>,
+    /// Whether [`OpenView::follow_layout`] has run for the current layout.
     follows_layout: bool,
     service: Service,
     repairer: Repairer,
-    /// Our answer to a step of the scrub, until we have tried to repair the damage in it.
+    /// This replica's answer to a step of the scrub. It is held until repair of the damage that it
+    /// shows has been tried.
     unsent_digests: Option<(Index, Digests)>,
     verifier: Verifier,
 }
@@ -84,14 +98,14 @@ impl OpenView {
         let mut others: Vec<_> =
             config.members_of(me.shard).filter(|placement| *placement != me).collect();
         others.sort_by_key(|placement| placement.site != me.site);
-        let feeder = |site, node| match config.site_leader(me.shard, site) {
-            Some(lead) if lead != node => lead,
+        let upstream_of = |site, node| match config.site_leader(me.shard, site) {
+            Some(leader) if leader != node => leader,
             _ => sequencer,
         };
-        let fed =
-            others.iter().filter(|s| s.node != sequencer && feeder(s.site, s.node) == me.node);
-        let downstream = fed.map(|placement| placement.node).collect();
-        let upstream = feeder(me.site, me.node);
+        let downstream =
+            others.iter().filter(|s| s.node != sequencer && upstream_of(s.site, s.node) == me.node);
+        let downstream = downstream.map(|placement| placement.node).collect();
+        let upstream = upstream_of(me.site, me.node);
 
         let lsn = cx.record_and_wait(Step::Enter(id, Box::new(tail)));
         Some(OpenView {
@@ -112,11 +126,11 @@ impl OpenView {
         })
     }
 
-    /// Sends every caller back to its gateway, which tries again in a later view.
+    /// Ends the view. Every waiting request is answered with `Retry`, so its gateway resends it.
     pub(super) fn close(self, cx: &mut Cx) {
         for (author, _) in self.forwarded {
             if let Author::Gateway(admitted) = author {
-                admitted.give_up(cx);
+                admitted.cancel(cx);
             }
         }
         self.service.close(cx);
@@ -136,8 +150,9 @@ impl OpenView {
         cx.send(to, GroupMessage::InView(self.id, message));
     }
 
-    /// Starts a gateway's entry on its way. `expires` is on our clock.
-    fn propose(&mut self, cx: &mut Cx, admitted: Admitted, entry: Entry, expires: Instant) {
+    /// Appends a gateway's entry, or forwards it to the sequencer. `expires` is on this node's
+    /// clock.
+    fn submit(&mut self, cx: &mut Cx, admitted: Admitted, entry: Entry, expires: Instant) {
         if !cx.durable.at_risk.is_exposed() {
             cx.shared.resync.note_live(entry.payload());
         }
@@ -148,7 +163,8 @@ impl OpenView {
         self.forward(cx, Author::Gateway(admitted), entry, expires);
     }
 
-    /// Sends an entry towards the sequencer, and keeps its payload. `expires` is on our clock.
+    /// Sends an entry towards the sequencer, and keeps its payload. `expires` is on this node's
+    /// clock.
     fn forward(&mut self, cx: &mut Cx, author: Author, entry: Entry, expires: Instant) {
         let expires =
             cx.shared.connections.peer_clock(Peer::Node(self.upstream)) + expires.since(cx.now);
@@ -156,17 +172,18 @@ impl OpenView {
         self.forwarded.push_back((author, entry));
     }
 
-    /// As the sequencer, appends a gateway's entry. The layout's fences go first, since a log that
-    /// has been promoted may lack some that were already in force.
+    /// As the sequencer, appends a gateway's entry. The layout's fences are logged first, because
+    /// the log of a promoted replica may lack fences that were already in effect.
     fn number(&mut self, cx: &mut Cx, entry: Entry, author: Option<NodeId>) -> Index {
         self.follow_layout(cx);
         self.append(cx, entry, author)
     }
 
-    /// Passes an entry on and journals it. Its `author` has the payload and needs only the number.
+    /// Appends an entry to the log and sends it downstream. The `author` already has the payload,
+    /// and gets only the index.
     fn append(&mut self, cx: &mut Cx, entry: Entry, author: Option<NodeId>) -> Index {
         if let Entry::Write(write) = &entry {
-            make_way_for(cx, write);
+            note_foreground_write(cx, write);
         }
         let index = cx.durable.log.end().index.next();
         for node in &self.downstream {
@@ -196,7 +213,7 @@ impl OpenView {
                 match (sequencing, has_expired(cx, expires)) {
                     (true, true) => self.send(cx, from, ViewMessage::Expired),
                     (true, false) => _ = self.number(cx, entry, Some(from)),
-                    // Answers must keep their order, so even one that has expired goes on.
+                    // Answers must keep their order, so even an expired entry is forwarded.
                     (false, _) => self.forward(cx, Author::Member(from), entry, expires),
                 }
             }
@@ -210,7 +227,7 @@ impl OpenView {
                 }
             }
             ViewMessage::Expired => match self.forwarded.pop_front().ok_or(OutOfStep)?.0 {
-                Author::Gateway(admitted) => self.service.turn_back(cx, admitted),
+                Author::Gateway(admitted) => self.service.reject_expired(cx, admitted),
                 Author::Member(node) => self.send(cx, node, ViewMessage::Expired),
             },
             ViewMessage::Append(index, entry) if index == next && !sequencing => {
@@ -224,13 +241,14 @@ impl OpenView {
                 self.append(cx, Entry::Fence { volume, policy }, None);
             }
             ViewMessage::Rescrub if sequencing => self.rescrub(cx, from),
-            ViewMessage::Digests(index, digests) => self.hear_digests(from, index, digests),
+            ViewMessage::Digests(index, digests) => self.handle_digests(from, index, digests),
             _ => return Err(OutOfStep),
         }
         Ok(())
     }
 
-    /// Tells the others what has become durable here, and applies what is durable everywhere.
+    /// Applies the entries that are durable at every member, or that another member reports as
+    /// committed. Then tells the others what has become durable here.
     pub(super) fn commit(&mut self, cx: &mut Cx, peers: &PeerReplicas) {
         let synced = |lsn| cx.is_synced(lsn) || mutants::active(Mutant::AckBeforeSync);
         let durable = std::iter::from_fn(|| self.unsynced.pop_front_if(|(lsn, _)| synced(*lsn)));
@@ -240,9 +258,9 @@ impl OpenView {
 
         let theirs = || self.others.iter().map(|node| peers.get(*node)?.reached_in(self.id));
         let everywhere = theirs().try_fold(ours, |least, it| Some(least.min(it?.durable)));
-        let hearsay = theirs().flatten().map(|it| it.committed.min(ours)).max();
+        let committed_elsewhere = theirs().flatten().map(|it| it.committed.min(ours)).max();
         self.established |= everywhere.is_some();
-        let mut limit = everywhere.max(hearsay).unwrap_or_default();
+        let mut limit = everywhere.max(committed_elsewhere).unwrap_or_default();
         if mutants::active(Mutant::CommitAlone) {
             limit = ours;
         }
@@ -256,12 +274,13 @@ impl OpenView {
         }
     }
 
-    /// Applies up to `limit`, stopping after a comparison so that the store is read just there.
+    /// Applies entries up to `limit`. It stops after a `Compare` entry, so that every member reads
+    /// its store at exactly that index.
     fn apply(&mut self, cx: &mut Cx, limit: Index) {
         let mut comparison = None;
         for (position, entry) in cx.durable.log.unapplied().take_while(|(at, _)| at.index <= limit)
         {
-            self.repairer.watch(entry);
+            self.repairer.exclude_written(entry);
             if let Entry::Compare { volume, from } = *entry
                 && position.view == self.id
             {
@@ -288,9 +307,11 @@ impl OpenView {
         self.follows_layout = false;
     }
 
-    /// As the sequencer, puts the volume changes that the manager wants into the log. Any member
-    /// also has the deletions logged that it made while it was out, and the fences that it knows of.
-    /// One whose recovery reported damage asks for a pass of the scrub.
+    /// Logs what the layout and this replica's state call for, once for each layout.
+    ///
+    /// The sequencer logs the volume changes that the manager wants. Any member also asks it to log
+    /// the volumes that the member deleted while absent, the fences that the log lacks, and a new
+    /// scrub pass if its recovery found damage.
     pub(super) fn follow_layout(&mut self, cx: &mut Cx) {
         if std::mem::replace(&mut self.follows_layout, true) {
             return;
@@ -331,8 +352,8 @@ impl OpenView {
                 !log.is_deleted(spec.id) && log.volumes().get(&spec.id) < Some(&spec.size)
             })
             .map(|spec| Entry::Resize { volume: spec.id, size: spec.size });
-        let doomed = layout.deleted_volumes.iter().filter(|volume| !log.is_deleted(**volume));
-        let deletions = doomed.map(|volume| Entry::Delete { volume: *volume });
+        let to_delete = layout.deleted_volumes.iter().filter(|volume| !log.is_deleted(**volume));
+        let deletions = to_delete.map(|volume| Entry::Delete { volume: *volume });
         // Fences come first, so that a volume that is created exclusive is never shared.
         for entry in fences.chain(resizes).chain(deletions).collect::<Vec<_>>() {
             self.append(cx, entry, None);
@@ -348,22 +369,23 @@ impl OpenView {
                 self.repair_blocks(cx, volume, &digests);
                 self.unsent_digests = Some((index, digests));
             }
-            _ => unreachable!("the store answered another question"),
+            _ => unreachable!("the answer does not match the query"),
         }
     }
 }
 
-/// Tells those who fill the link or the disk that somebody is waiting.
-fn make_way_for(cx: &mut Cx, write: &Write) {
+/// Tells the bulk window and the resync throttles that a foreground write competes with them.
+fn note_foreground_write(cx: &mut Cx, write: &Write) {
     if Class::of(write.piece.payload()) == Class::Small {
-        cx.shared.bulk_window.make_way(cx.now);
+        cx.shared.bulk_window.on_foreground_write(cx.now);
     }
     if !cx.durable.at_risk.is_exposed() {
-        cx.shared.resync.make_way(cx.now);
+        cx.shared.resync.on_foreground_write(cx.now);
     }
 }
 
-/// A write that its gateway may have given up on must not land on top of a later one.
+/// Whether a write has expired. Its gateway may then have reported an error, so the write must not
+/// be ordered after a later one.
 fn has_expired(cx: &Cx, expires: Instant) -> bool {
     cx.now >= expires && !mutants::active(Mutant::IgnoreExpiry)
 }

@@ -1,11 +1,13 @@
-//! Replacing sectors that failed their checksum with another member's.
+//! Repairing sectors that failed their checksum with data fetched from another member.
 //!
-//! The other member treats the fetch as a read, so its answer reflects every entry that had applied
-//! here when we asked. It is used except for the sectors that an entry has written here since, or is
-//! yet to: the answer may reflect that one already, and would put our image ahead of our log.
+//! The other member treats the fetch like a read, so its answer reflects every entry that had been
+//! applied here when the fetch was sent. Sectors that an entry has written here since then, or that
+//! an unapplied entry will write, are left out of the repair. For those the answer could be older
+//! than this replica's image, or newer than its applied log.
 //!
-//! No repair is dropped without a trace. The scrub waits for its repairs and then checks them, a
-//! resync keeps its doubts in the durable state, and a read that is turned back is sent again.
+//! No repair is silently lost when a view ends. The scrub waits for its repairs and then checks
+//! them, a resync keeps its unconfirmed sectors in the durable state, and a gateway resends its
+//! read.
 
 use std::collections::VecDeque;
 
@@ -20,21 +22,23 @@ use crate::types::log::Entry;
 use crate::types::store::Digests;
 use crate::wire::message::{PART_MAX, Reply, ViewMessage};
 
-/// The most reads that wait for a repair. The scrub and the resyncs add only a few jobs at a time.
+/// A read may queue a repair only while fewer than this many are queued. The scrub and the resyncs
+/// add only a few at a time.
 const JOBS_MAX: usize = 1024;
 
 /// Sectors that failed their checksum here, at most [`PART_MAX`] bytes of them.
 pub(in crate::node) type Damage = (VolumeId, Vec<Extent>);
 
+/// One repair, for which the other members are asked one after another.
 struct Job {
-    /// A read that waits for it.
+    /// The read that waits for the repair, if any.
     caller: Option<Caller>,
     volume: VolumeId,
-    /// What every member asked so far has lacked, and no entry has written since.
+    /// The sectors that no member asked so far could supply, and that no entry has written since.
     extents: Vec<Extent>,
     /// How many members have been asked.
     tried: usize,
-    /// Whether the read is worth another try.
+    /// Whether any of the sectors has been repaired or changed, so that the read is worth retrying.
     changed: bool,
 }
 
@@ -54,15 +58,15 @@ impl Job {
     }
 }
 
-/// Only the first job is under way.
+/// A queue of repairs. Only the first is in progress.
 #[derive(Default)]
 pub(super) struct Repairer {
     jobs: VecDeque<Job>,
 }
 
 impl Repairer {
-    /// Sees an entry that is about to apply.
-    pub(super) fn watch(&mut self, entry: &Entry) {
+    /// Excludes the sectors of an entry that is about to be applied from the repair in progress.
+    pub(super) fn exclude_written(&mut self, entry: &Entry) {
         if let Some(job) = self.jobs.front_mut() {
             job.exclude(entry);
         }
@@ -76,7 +80,7 @@ impl Repairer {
 }
 
 impl OpenView {
-    /// Repairs what a read could not read, and then has the read sent again.
+    /// Repairs the sectors that a read found damaged, and then tells the gateway to retry the read.
     pub(super) fn repair_for(&mut self, cx: &mut Cx, caller: Caller, damage: Damage) {
         match self.established && self.repairer.jobs.len() < JOBS_MAX {
             true => self.add_job(cx, Some(caller), damage),
@@ -84,7 +88,8 @@ impl OpenView {
         }
     }
 
-    /// Every member must have entered the view, or it would ignore the fetch.
+    /// Queues a repair. The view must be established, since a member that has not entered it
+    /// ignores the fetch.
     fn add_job(&mut self, cx: &mut Cx, caller: Option<Caller>, (volume, extents): Damage) {
         self.repairer.jobs.push_back(Job { caller, volume, extents, tried: 0, changed: false });
         if self.repairer.jobs.len() == 1 {
@@ -102,28 +107,28 @@ impl OpenView {
         }
     }
 
-    /// Whether it is repairing something that no read waits for.
-    pub(in crate::node) fn is_repairing_unasked(&self) -> bool {
+    /// Whether a repair is queued that no read waits for.
+    pub(in crate::node) fn has_background_repair(&self) -> bool {
         self.repairer.jobs.iter().any(|job| job.caller.is_none())
     }
 
-    /// Repairs what `next` gives, one job at a time.
-    pub(in crate::node) fn repair_in_turn(
+    /// Repairs the damage that `next` returns, with at most one background repair queued at a time.
+    pub(in crate::node) fn repair_in_background(
         &mut self,
         cx: &mut Cx,
         mut next: impl FnMut(&Cx) -> Option<Damage>,
     ) {
         while self.established
-            && !self.is_repairing_unasked()
+            && !self.has_background_repair()
             && let Some(damage) = next(cx)
         {
             self.add_job(cx, None, damage);
         }
     }
 
-    /// Adds the jobs that a later view must take up. Those of reads are added only while there is
-    /// room, since the reads are sent again.
-    pub(in crate::node) fn bequeath_damage(&self, unrepaired: &mut Vec<Damage>) {
+    /// Adds the queued repairs to `unrepaired`, for a later view. Those of reads are added only up
+    /// to [`JOBS_MAX`], since the reads are resent anyway.
+    pub(in crate::node) fn save_unfinished_repairs(&self, unrepaired: &mut Vec<Damage>) {
         for job in &self.repairer.jobs {
             let damage = (job.volume, job.extents.clone());
             if (job.caller.is_none() || unrepaired.len() < JOBS_MAX)
@@ -149,13 +154,15 @@ impl OpenView {
         else {
             return;
         };
-        let doubtful = cx
+        let unconfirmed = cx
             .durable
             .dirty_logs
             .iter()
-            .filter(|(_, dirty_log)| dirty_log.bad_sectors.has_doubts());
-        for joiner in
-            doubtful.map(|(joiner, _)| *joiner).filter(|_| !extents.is_empty()).collect::<Vec<_>>()
+            .filter(|(_, dirty_log)| dirty_log.bad_sectors.has_unconfirmed());
+        for joiner in unconfirmed
+            .map(|(joiner, _)| *joiner)
+            .filter(|_| !extents.is_empty())
+            .collect::<Vec<_>>()
         {
             cx.record(Step::DirtyLog(
                 joiner,
@@ -167,7 +174,7 @@ impl OpenView {
         }
     }
 
-    /// Takes a member's answer to the fetch, and returns how many bytes it repaired.
+    /// Handles a member's answer to a fetch, and returns the bytes repaired.
     pub(in crate::node) fn repair(&mut self, cx: &mut Cx, from: NodeId, pieces: Vec<Piece>) -> u64 {
         let job = self.repairer.jobs.front_mut();
         let Some(job) = job.filter(|job| self.others.get(job.tried) == Some(&from)) else {
@@ -212,7 +219,7 @@ mod tests {
         };
         let piece = Piece { offset: SECTOR, content: Content::Zero(SECTOR) };
         let write = Write { origin, volume, token: Default::default(), piece, first: true };
-        repairer.watch(&Entry::Write(write));
+        repairer.exclude_written(&Entry::Write(write));
 
         let before = Extent { offset: 0, len: SECTOR };
         let after = Extent { offset: 2 * SECTOR, len: BLOCK - 2 * SECTOR };

@@ -1,4 +1,12 @@
-//! A serving copy's queues: requests waiting for a lease, for room, or for entries to commit.
+//! Serving gateways' requests within a view.
+//!
+//! A write waits until the replica holds its leases and the windows have room. It is then
+//! **admitted**: sent to the log, and answered when it commits.
+//!
+//! A read also waits for the leases. It then gets a **barrier**, the index of the last uncommitted
+//! entry that overlaps it, and is answered from the store once that entry has committed. The entry
+//! may already have been acknowledged by another member, so an earlier read could return stale
+//! data.
 
 use std::collections::VecDeque;
 
@@ -17,14 +25,14 @@ use crate::types::store::{Answer, Query};
 use crate::types::time::{Instant, TICK};
 use crate::wire::message::{PART_MAX, Reply, Request};
 
-/// The most that one lead leaves uncommitted in a shard, of small writes and of bulk. It bounds the
-/// tail that a view carries.
+/// The most bytes that one replica may have admitted and not yet committed, for small and for bulk
+/// writes. It bounds the log tail that a view change must carry.
 const SHARD_WINDOW: [u64; 2] = [4 << 20, 6 << 20];
 
-/// The gateways' windows keep the queues far shorter than this.
+/// The most requests that may wait at a replica. The gateways' windows keep the number far lower.
 const QUEUE_MAX: usize = 1 << 16;
 
-/// A write that counts against the windows.
+/// A write that has been admitted, and counts against the windows until it is answered.
 pub(super) struct Admitted {
     caller: Caller,
     volume: VolumeId,
@@ -36,7 +44,7 @@ pub(super) struct Admitted {
 }
 
 /// A gateway's entry that waits to be admitted.
-struct Proposal {
+struct QueuedWrite {
     caller: Caller,
     volume: VolumeId,
     entry: Entry,
@@ -44,7 +52,8 @@ struct Proposal {
 }
 
 impl Admitted {
-    pub(super) fn give_up(self, cx: &mut Cx) {
+    /// Releases the write's share of the node's window, and tells the gateway to resend it.
+    pub(super) fn cancel(self, cx: &mut Cx) {
         match self.class {
             Class::Small => cx.shared.write_window.cancel(self.cost),
             Class::Bulk => cx.shared.bulk_window.cancel(self.cost),
@@ -53,19 +62,23 @@ impl Admitted {
     }
 }
 
+/// A read for a gateway, or a fetch for another member's repair.
 enum Read {
     Data(Caller, VolumeId, Extent),
     Map(Caller, VolumeId, Extent),
     Fetch(NodeId, VolumeId, Vec<Extent>),
 }
 
+/// The requests that wait at one replica. Arrays are indexed by [`Class`].
 #[derive(Default)]
 pub(super) struct Service {
-    new_writes: [FairQueue<Proposal>; 2],
+    new_writes: [FairQueue<QueuedWrite>; 2],
     new_reads: Vec<Read>,
+    /// The bytes of the admitted writes that are not yet answered.
     uncommitted: [u64; 2],
+    /// The admitted writes that have an index, and wait for it to commit.
     numbered: VecDeque<(Index, Admitted)>,
-    /// Each waits for the last entry that overlapped it when it came, and for no later one.
+    /// Reads with their barriers. A barrier never moves, so later writes cannot starve a read.
     parked: Vec<(Index, Read)>,
 }
 
@@ -84,9 +97,9 @@ impl Service {
         }
     }
 
-    pub(super) fn turn_back(&mut self, cx: &mut Cx, admitted: Admitted) {
+    pub(super) fn reject_expired(&mut self, cx: &mut Cx, admitted: Admitted) {
         self.uncommitted[admitted.class] -= admitted.cost;
-        admitted.give_up(cx);
+        admitted.cancel(cx);
     }
 
     pub(super) fn fetch(&mut self, cx: &Cx, from: NodeId, volume: VolumeId, extents: Vec<Extent>) {
@@ -95,8 +108,10 @@ impl Service {
     }
 
     pub(super) fn close(self, cx: &mut Cx) {
-        self.numbered.into_iter().for_each(|(_, admitted)| admitted.give_up(cx));
-        for Proposal { caller, .. } in self.new_writes.into_iter().flat_map(FairQueue::into_items) {
+        self.numbered.into_iter().for_each(|(_, admitted)| admitted.cancel(cx));
+        for QueuedWrite { caller, .. } in
+            self.new_writes.into_iter().flat_map(FairQueue::into_items)
+        {
             cx.reply(caller, Reply::Retry);
         }
         for read in self.new_reads.into_iter().chain(self.parked.into_iter().map(|(_, read)| read))
@@ -107,13 +122,14 @@ impl Service {
         }
     }
 
-    /// Gives the next line its turn. What has expired in it goes back, and does not use the turn up.
-    fn next_live_write(&mut self, cx: &mut Cx, class: Class) -> Option<Proposal> {
-        let lines = &mut self.new_writes[class];
-        let mut next = lines.pop()?;
+    /// Pops the next volume's first unexpired write. Expired writes are answered with `Retry`, and
+    /// do not use up the volume's turn.
+    fn next_unexpired_write(&mut self, cx: &mut Cx, class: Class) -> Option<QueuedWrite> {
+        let queue = &mut self.new_writes[class];
+        let mut next = queue.pop()?;
         while has_expired(cx, next.expires) {
             cx.reply(next.caller, Reply::Retry);
-            next = lines.pop_again()?;
+            next = queue.pop_again()?;
         }
         Some(next)
     }
@@ -130,7 +146,7 @@ impl Service {
                         cx.shared.bulk_window.observe(cx.now.since(done.at));
                     }
                 }
-                Class::Bulk if is_local => cx.shared.bulk_window.complete_alone(cx.now, done.cost),
+                Class::Bulk if is_local => cx.shared.bulk_window.complete_local(cx.now, done.cost),
                 Class::Bulk => cx.shared.bulk_window.complete(cx.now, done.cost, done.at),
             }
             let reply = match done.refusal {
@@ -142,7 +158,7 @@ impl Service {
         }
     }
 
-    fn fix_barriers(&mut self, cx: &Cx) {
+    fn assign_barriers(&mut self, cx: &Cx) {
         for read in self.new_reads.drain(..) {
             let barrier = match read {
                 _ if mutants::active(Mutant::ReadPastTail) => Index(0),
@@ -157,6 +173,7 @@ impl Service {
 }
 
 impl OpenView {
+    /// Queues a gateway's request, or rejects it if it is malformed or the queues are full.
     pub(in crate::node) fn accept(&mut self, cx: &mut Cx, caller: Caller, request: Request) {
         let Service { new_writes, new_reads, parked, .. } = &mut self.service;
         if new_writes.iter().map(FairQueue::len).sum::<usize>() + new_reads.len() + parked.len()
@@ -166,7 +183,7 @@ impl OpenView {
         }
         let mut enqueue = |volume, entry: Entry, expires| {
             let class = Class::of(entry.payload());
-            new_writes[class].push(volume, Proposal { caller, volume, entry, expires });
+            new_writes[class].push(volume, QueuedWrite { caller, volume, entry, expires });
         };
         match request {
             Request::Write { write, expires } if is_writable(&write.piece) => {
@@ -183,17 +200,18 @@ impl OpenView {
         }
     }
 
-    /// Answers what has committed, and moves new requests on if the leases allow.
+    /// Answers the writes that have committed, and starts the reads whose barriers have. New
+    /// requests proceed only if `may_serve`, which requires the leases.
     pub(in crate::node) fn serve(&mut self, cx: &mut Cx, may_serve: bool) {
         let service = &mut self.service;
         service.acknowledge(cx);
         if may_serve {
-            service.fix_barriers(cx);
+            service.assign_barriers(cx);
             for class in Class::BOTH.into_iter().filter(|it| !service.new_writes[*it].is_empty()) {
                 cx.shared.writers[class].push(cx.group);
             }
         }
-        // Leases are renewed for all groups at once, so nobody wakes this one to say so.
+        // A lease is renewed for all groups at once, without waking them, so this one must poll.
         let wanted =
             !service.new_writes.iter().all(FairQueue::is_empty) || !service.new_reads.is_empty();
         let has_changes_to_log = self.sequencer == cx.shared.id
@@ -234,7 +252,8 @@ impl OpenView {
         self.service.uncommitted[Class::Small] == 0
     }
 
-    /// Admits a few writes of one class, and then lets other shards have a turn.
+    /// Admits about [`BULK_PART`] bytes of writes of one class, and then lets other shards have a
+    /// turn. With `refuse_data`, writes that carry data fail for lack of space.
     pub(in crate::node) fn admit_writes(&mut self, cx: &mut Cx, class: Class, refuse_data: bool) {
         let mut admitted_bytes = 0;
         while self.service.uncommitted[class] < SHARD_WINDOW[class]
@@ -249,8 +268,8 @@ impl OpenView {
             if admitted_bytes >= BULK_PART || !room {
                 return cx.shared.writers[class].push(cx.group);
             }
-            let Some(Proposal { caller, volume, entry, expires }) =
-                self.service.next_live_write(cx, class)
+            let Some(QueuedWrite { caller, volume, entry, expires }) =
+                self.service.next_unexpired_write(cx, class)
             else {
                 continue;
             };
@@ -269,7 +288,7 @@ impl OpenView {
                     Class::Bulk => cx.shared.bulk_window.take(cx.now, cost),
                 }
                 let admitted = Admitted { caller, volume, cost, class, at: cx.now, refusal: None };
-                self.propose(cx, admitted, entry, expires);
+                self.submit(cx, admitted, entry, expires);
             }
         }
     }
@@ -283,7 +302,8 @@ fn read_query(volume: VolumeId, extents: Vec<Extent>) -> Query {
     Query::Read { volume, extents, budget: 2 * PART_MAX }
 }
 
-/// Passes the store's answer on. It stays right even if the view has ended since.
+/// Sends the store's answer to the gateway, or starts a repair if it has lost sectors. The answer
+/// is valid even if the view has ended since the query.
 pub(in crate::node) fn answer_caller(
     cx: &mut Cx,
     view: Option<&mut OpenView>,
@@ -301,6 +321,6 @@ pub(in crate::node) fn answer_caller(
         }
         Answer::Read(pieces) => cx.reply(caller, Reply::Done(Outcome::Read(pieces))),
         Answer::Map(runs) => cx.reply(caller, Reply::Done(Outcome::Map(runs))),
-        Answer::Digest(_) => unreachable!("the store answered another question"),
+        Answer::Digest(_) => unreachable!("the answer does not match the query"),
     }
 }

@@ -1,11 +1,12 @@
 //! Comparing the members' images online, for `group verify` and for the background scrub.
 //!
-//! The sequencer puts each step into the log, and every member fingerprints the same blocks as that
-//! entry applies. So all look at the same moment, and live writes raise no false timers.
+//! The sequencer logs each step, and every member computes the digests of the same blocks when it
+//! applies that entry. All thus read at the same log index, and live writes cause no false
+//! differences.
 //!
-//! A member that finds bad checksums answers only when it has tried to repair them, so a pass never
-//! runs ahead of its repairs. The sequencer then has those blocks compared a second time, and counts
-//! a block as repaired only if every copy of it is good by then.
+//! A member that finds bad checksums answers only after it has tried to repair them, so a pass
+//! never runs ahead of its repairs. The sequencer then has those blocks compared again, and counts
+//! a block as repaired only if every replica can read it by then.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,7 +21,7 @@ use crate::types::store::{Digests, Query};
 use crate::types::time::{Instant, LEASE};
 use crate::wire::message::ViewMessage;
 
-/// How many blocks of data one step reads. It is few enough not to hold reads up for long.
+/// The blocks of data that one step reads. They are few enough not to delay hosts' reads for long.
 const STEP_BLOCKS: u32 = 256;
 
 pub(super) fn digest_query(volume: VolumeId, from: u64) -> Query {
@@ -34,8 +35,8 @@ struct Comparison {
     digests: BTreeMap<NodeId, Digests>,
 }
 
-/// When the steps of a background pass are taken. Each step is followed by a pause that is the same
-/// share of the period as the step was of the shard's size.
+/// The pacing of a background pass. A step that covers some fraction of the shard is followed by a
+/// pause of that fraction of the period.
 #[derive(Clone, Copy)]
 struct Schedule {
     period: Duration,
@@ -60,7 +61,8 @@ pub(super) struct Verifier {
 }
 
 impl Verifier {
-    /// Starts from the committed state. A restart in the log's tail must not be overwritten.
+    /// Starts from the committed state. If the log's tail restarts the pass, that is applied too,
+    /// or the next step would overwrite it.
     pub(super) fn resume(log: &Log) -> Verifier {
         let mut verifier = Verifier::new(log.scrub());
         if log.unapplied().any(|(_, entry)| matches!(entry, Entry::Rescrub(_))) {
@@ -90,7 +92,7 @@ impl Verifier {
         let mut still_damaged = 0;
         for (_, listed) in blocks.range(..end) {
             let good: Vec<_> = listed.iter().flatten().collect();
-            // A copy that does not list a block holds zeros there.
+            // A replica that does not list a block holds zeros there.
             let zeros = digests.len() - listed.len();
             let differs = good.iter().any(|other| *other != good[0] || zeros > 0);
             let (damaged, lost) = (good.len() < listed.len(), good.is_empty() && zeros == 0);
@@ -107,19 +109,20 @@ impl Verifier {
 }
 
 impl OpenView {
-    /// Takes a member's answer to a step.
-    pub(super) fn hear_digests(&mut self, from: NodeId, index: Index, digests: Digests) {
+    /// Records a member's answer to a step.
+    pub(super) fn handle_digests(&mut self, from: NodeId, index: Index, digests: Digests) {
         if let Some(comparison) = self.verifier.comparison.as_mut().filter(|it| it.index == index) {
             comparison.digests.insert(from, digests);
         }
     }
 
-    /// Answers the last step once its repairs are over and, as the sequencer, takes the pass on.
+    /// Answers the last step once its repairs have finished. At the sequencer, it also completes a
+    /// step that all have answered, and starts the next if that is urgent.
     pub(in crate::node) fn verify(&mut self, cx: &mut Cx, may_serve: bool) {
-        let repairing = self.is_repairing_unasked();
+        let repairing = self.has_background_repair();
         if let Some((index, digests)) = self.unsent_digests.take_if(|_| !repairing) {
             match self.sequencer == cx.shared.id {
-                true => self.hear_digests(cx.shared.id, index, digests),
+                true => self.handle_digests(cx.shared.id, index, digests),
                 false => self.send(cx, self.sequencer, ViewMessage::Digests(index, digests)),
             }
         }
@@ -151,7 +154,8 @@ impl OpenView {
         self.append(cx, Entry::Rescrub(member), None);
     }
 
-    /// As the sequencer, plans the background pass anew if the period or the shard's size is new.
+    /// As the sequencer, reschedules the background pass if the period or the shard's size has
+    /// changed.
     pub(super) fn schedule_scrub(&mut self, cx: &mut Cx) {
         let wanted =
             cx.durable.layout.volumes.iter().filter(|it| it.shard == cx.durable.placement.shard);
@@ -162,10 +166,11 @@ impl OpenView {
         if self.verifier.schedule.is_some_and(is_current) {
             return;
         }
-        // The time of the last step is not kept. A random share of a pause gives the right rate on
-        // average however often views end, and keeps the groups of a node from starting together.
+        // The time of the last step is not stored. Waiting a random fraction of a pause gives the
+        // right average rate however often views end, and keeps a node's groups from starting
+        // together.
         let mut schedule = Schedule { period, shard_bytes, due: cx.now };
-        let share = f64::from(cx.shared.rng.narrow()) / f64::from(u32::MAX);
+        let share = f64::from(cx.shared.rng.next_u32()) / f64::from(u32::MAX);
         schedule.due = cx.now + schedule.pause_for(u64::from(STEP_BLOCKS) * BLOCK).mul_f64(share);
         self.set_schedule(cx, schedule);
     }
@@ -239,7 +244,7 @@ mod tests {
     const VOLUME: VolumeId = VolumeId(1);
     const GOOD: Option<[u8; 16]> = Some([1; 16]);
 
-    /// Gives the verifier each copy's fingerprints of the volume's blocks from its cursor on.
+    /// Gives the verifier each replica's digests of the volume's blocks from its cursor on.
     fn compare(verifier: &mut Verifier, copies: [[Option<[u8; 16]>; 4]; 2]) {
         let from = verifier.state.cursor.1 as usize;
         let digests =

@@ -1,16 +1,17 @@
-//! How much more than usual this node's hosts have just sent over the link.
+//! Estimates how many more bytes than usual this node's hosts have just sent over the link.
 //!
-//! Live writes come at random. Receipts show a bunch of them a round trip later, when the queue has
-//! already formed. The node that sends the bunch knows at once, and can hold as much resync back.
+//! Live writes arrive at random. Receipts reveal a burst one round trip later, when the queue has
+//! already formed. The node that sends the burst knows at once, and can hold back as many bytes of
+//! resync.
 
 use std::time::Duration;
 
 use crate::types::time::Instant;
 
-/// What is usual is judged over this many times as long as a surge lasts.
-const MEMORY: f64 = 25.0;
+/// The usual traffic is averaged over this many times as long as the recent traffic.
+const LONG_TERM_RATIO: f64 = 25.0;
 
-/// Two counts of the same bytes, of which one fades sooner.
+/// Two decaying counts of the bytes of live writes, one short-term and one long-term.
 #[derive(Default)]
 pub(super) struct BurstEstimator {
     recent: f64,
@@ -19,15 +20,17 @@ pub(super) struct BurstEstimator {
 }
 
 impl BurstEstimator {
-    /// The bytes count for about the `round_trip` that it takes for receipts to show them.
+    /// Counts live bytes. They count as recent for about one `round_trip`, after which receipts
+    /// reflect them.
     pub(super) fn note(&mut self, now: Instant, bytes: u64, round_trip: Duration) {
         let passed = now.since(self.as_of).div_duration_f64(round_trip * 5 / 4);
         self.recent = self.recent / (1.0 + passed) + bytes as f64;
-        self.usual = self.usual / (1.0 + passed / MEMORY) + bytes as f64 / MEMORY;
+        self.usual = self.usual / (1.0 + passed / LONG_TERM_RATIO) + bytes as f64 / LONG_TERM_RATIO;
         self.as_of = now;
     }
 
-    /// Negative when there has been less than usual, and the link has a gap to fill.
+    /// The recent bytes above the usual. It is negative when the link has a gap that resync can
+    /// fill.
     pub(super) fn bytes(&self) -> f64 {
         self.recent - self.usual
     }

@@ -1,7 +1,8 @@
-//! What a path's round trip is while no resync is on it, as probes find it in the lulls.
+//! Estimates a path's base RTT, its round trip without resync traffic, from probes sent in the
+//! probe pauses.
 //!
-//! The best time ever seen will not do for that. Between virtual machines it is seldom reached
-//! again, and whatever lies above it would pass for a queue.
+//! The estimate is the median of recent samples. The minimum would not do: between virtual machines
+//! it is seldom reached again, and everything above it would be mistaken for a queue.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,19 +10,20 @@ use std::time::Duration;
 use super::lower;
 use crate::types::time::Instant;
 
-/// A longer route is believed in half this time.
-const MEMORY: Duration = Duration::from_millis(5500);
+/// How long a sample is kept. The median follows a change to a longer route in half this time.
+const SAMPLE_LIFE: Duration = Duration::from_millis(5500);
 const SAMPLES_MAX: usize = 64;
 
-/// A queue that is still draining in the lulls looks like noise, and must not raise the target so
-/// far that it never has drained.
+/// The cap on the noise estimate. A queue that is still draining during the pauses looks like
+/// noise, and must not raise the target so far that it never drains.
 const NOISE_MAX: Duration = Duration::from_micros(1300);
 
-/// A chunk this much quicker than noise explains shows that the samples are of an overload that has
-/// ended. Resync would otherwise keep its queue up.
-const RELIEF: Duration = Duration::from_millis(3);
+/// A chunk that beats the base RTT by this much more than noise explains shows that the samples
+/// date from an overload that has ended. They are dropped, or resync would sustain the queue.
+const OVERLOAD_ENDED_MARGIN: Duration = Duration::from_millis(3);
 
-/// The probes of two round trips, which is the length of one of the throttle's rounds.
+/// The extremes of the probes sent within two round trips, which is as long as a round of the
+/// throttle.
 #[derive(Clone, Copy)]
 struct Sample {
     began: Instant,
@@ -29,23 +31,25 @@ struct Sample {
     longest: Duration,
 }
 
+/// The base RTT of a path, and its jitter.
 #[derive(Default)]
 pub(super) struct RttEstimator {
     best_chunk: Option<Duration>,
     best_probe: Option<Duration>,
-    taking: Option<Sample>,
+    current_sample: Option<Sample>,
     samples: VecDeque<Sample>,
-    level: Duration,
+    base_rtt: Duration,
     noise: Duration,
 }
 
 impl RttEstimator {
-    /// The shortest round trip that a round typically has. Until the first lull, the best so far.
-    pub(super) fn level(&self) -> Duration {
-        self.level
+    /// The median of the samples' shortest round trips. Without samples, it is the shortest round
+    /// trip of any chunk.
+    pub(super) fn base_rtt(&self) -> Duration {
+        self.base_rtt
     }
 
-    /// How long a queue must be to show. Live writes hardly notice one of that length either.
+    /// The jitter. A shorter queue cannot be detected, and hardly affects live writes.
     pub(super) fn noise(&self) -> Duration {
         self.noise
     }
@@ -53,39 +57,39 @@ impl RttEstimator {
     pub(super) fn note_chunk(&mut self, round_trip: Duration) {
         self.finish_sample();
         let best = lower(&mut self.best_chunk, round_trip);
-        if round_trip + RELIEF + 3 * self.noise < self.level {
+        if round_trip + OVERLOAD_ENDED_MARGIN + 3 * self.noise < self.base_rtt {
             self.samples.clear();
         }
         if self.samples.is_empty() {
-            (self.level, self.noise) = (best, Duration::ZERO);
+            (self.base_rtt, self.noise) = (best, Duration::ZERO);
         }
     }
 
     pub(super) fn note_probe(&mut self, sent: Instant, round_trip: Duration) {
         let Some(best_chunk) = self.best_chunk else { return };
-        // A chunk takes longer for its size alone.
+        // A chunk takes longer than a probe because of its size, so that difference is added.
         let for_size = best_chunk.saturating_sub(lower(&mut self.best_probe, round_trip));
         let took = round_trip + for_size;
-        if self.taking.is_some_and(|sample| sent.since(sample.began) >= 2 * best_chunk) {
+        if self.current_sample.is_some_and(|sample| sent.since(sample.began) >= 2 * best_chunk) {
             self.finish_sample();
         }
         let first = Sample { began: sent, shortest: took, longest: took };
-        let Sample { shortest, longest, .. } = self.taking.get_or_insert(first);
+        let Sample { shortest, longest, .. } = self.current_sample.get_or_insert(first);
         (*shortest, *longest) = (took.min(*shortest), took.max(*longest));
     }
 
     fn finish_sample(&mut self) {
-        let Some(sample) = self.taking.take() else { return };
-        self.samples.retain(|old| sample.began.since(old.began) < MEMORY);
+        let Some(sample) = self.current_sample.take() else { return };
+        self.samples.retain(|old| sample.began.since(old.began) < SAMPLE_LIFE);
         if self.samples.len() == SAMPLES_MAX {
             self.samples.pop_front();
         }
         self.samples.push_back(sample);
 
         // Round trips vary from one round to the next, and also within each.
-        let [low, level, high] = self.quartiles(|sample| sample.shortest);
+        let [low, base_rtt, high] = self.quartiles(|sample| sample.shortest);
         let [_, spread, _] = self.quartiles(|sample| sample.longest - sample.shortest);
-        self.level = level;
+        self.base_rtt = base_rtt;
         self.noise = ((high - low) * 7 / 10).max(spread * 3 / 10).min(NOISE_MAX);
     }
 

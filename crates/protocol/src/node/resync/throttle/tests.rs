@@ -19,7 +19,7 @@ const WRITE_BYTES: u64 = 4150;
 const PROBE_BYTES: u64 = 100;
 
 /// How long a delay that wanders keeps one value, on average.
-const SPELL: Duration = Duration::from_millis(4);
+const JITTER_HOLD: Duration = Duration::from_millis(4);
 
 /// Live writes wait rather than have more in flight than the link carries in this time.
 const LIVE_WINDOW: Duration = Duration::from_millis(20);
@@ -35,7 +35,7 @@ struct Link {
     bytes_per_second: f64,
     base: Duration,
     noise: Duration,
-    /// The mean of a further delay, which changes in spells.
+    /// The mean of a further delay, which changes from time to time.
     jitter: Duration,
     /// That delay now, and until when.
     wander: (Duration, Duration),
@@ -61,10 +61,10 @@ struct Outcome {
     live_p99: Duration,
 }
 
-/// The nodes' clocks differ by up to half a millisecond, and the first lull is most of a second away.
+/// The nodes' clocks differ by up to half a millisecond, and the first probe pause is most of a second away.
 fn throttle(node: usize, live: f64) -> Throttle {
-    let mut throttle = Throttle { unopposed: live == 0.0, ..Throttle::default() };
-    throttle.probe_rtt.follow(Instant(0), Some(Instant(200_000 + node as u64 * 197 % 500)));
+    let mut throttle = Throttle { no_foreground: live == 0.0, ..Throttle::default() };
+    throttle.probe_rtt.sync_clock(Instant(0), Some(Instant(200_000 + node as u64 * 197 % 500)));
     throttle
 }
 
@@ -89,7 +89,7 @@ impl Link {
     }
 
     fn exponential(&mut self, mean: Duration) -> Duration {
-        mean.mul_f64(-((f64::from(self.rng.narrow()) + 1.0) / 2f64.powi(32)).ln())
+        mean.mul_f64(-((f64::from(self.rng.next_u32()) + 1.0) / 2f64.powi(32)).ln())
     }
 
     fn time_for(&self, bytes: u64) -> Duration {
@@ -100,7 +100,8 @@ impl Link {
     fn carry(&mut self, bytes: u64) -> Duration {
         self.free_at = self.free_at.max(self.now) + self.time_for(bytes);
         if self.free_at > self.wander.1 {
-            self.wander = (self.exponential(self.jitter), self.free_at + self.exponential(SPELL));
+            self.wander =
+                (self.exponential(self.jitter), self.free_at + self.exponential(JITTER_HOLD));
         }
         self.free_at + self.base + self.wander.0 + self.exponential(self.noise)
     }
@@ -113,7 +114,7 @@ impl Link {
         let room_at = (self.answers.len() > window).then(|| self.answers.pop_front()).flatten();
         self.events
             .push(Reverse(((self.now + gap).max(room_at.unwrap_or_default()), Event::Write)));
-        if let Some(node) = (self.rng.narrow() as usize).checked_rem(self.nodes.len()) {
+        if let Some(node) = (self.rng.next_u32() as usize).checked_rem(self.nodes.len()) {
             self.send(node, WRITE_BYTES);
         }
         took
@@ -170,7 +171,7 @@ impl Link {
         }
     }
 
-    fn apply_and_run(&mut self) -> Outcome {
+    fn warm_up_and_run(&mut self) -> Outcome {
         self.run(1.5);
         self.run(2.0)
     }
@@ -178,8 +179,8 @@ impl Link {
 
 /// The share of the spare link that resync takes, and what that multiplies the live p99 by.
 fn measure(gigabits: f64, live: f64, nodes: usize) -> (f64, f64) {
-    let running = Link::new(gigabits, live, nodes).apply_and_run();
-    let paused = (live > 0.0).then(|| Link::new(gigabits, live, 0).apply_and_run());
+    let running = Link::new(gigabits, live, nodes).warm_up_and_run();
+    let paused = (live > 0.0).then(|| Link::new(gigabits, live, 0).warm_up_and_run());
     let ratio = paused.map_or(1.0, |paused| running.live_p99.div_duration_f64(paused.live_p99));
     let share = running.share_of_spare;
     println!("{gigabits} Gb/s, {nodes} nodes, live {live}: {share:.2} of spare, p99 x{ratio:.2}");
@@ -207,7 +208,7 @@ fn five_hundred_nodes_do_not_swamp_live_writes() {
     }
 }
 
-/// Each write is a larger part of the queue there, so it matters that nodes answer their own surges.
+/// Each write is a larger part of the queue there, so it matters that nodes react to their own bursts.
 #[test]
 fn does_the_same_on_a_slower_link() {
     for live in [0.5, 0.82] {
@@ -241,14 +242,14 @@ fn a_best_time_that_never_comes_again_does_not_starve_it() {
 }
 
 #[test]
-fn no_node_is_crowded_out() {
-    assert!(Link::new(10.0, 0.5, 3).apply_and_run().fairness >= 0.5);
+fn no_node_is_starved() {
+    assert!(Link::new(10.0, 0.5, 3).warm_up_and_run().fairness >= 0.5);
 }
 
 #[test]
 fn the_queue_of_an_overload_is_not_kept_up_after_it() {
     let mut link = Link::new(1.0, 0.82, 3);
-    let before = link.apply_and_run().live_p99;
+    let before = link.warm_up_and_run().live_p99;
     link.live = 1.25;
     assert!(link.run(10.0).live_p99 > LIVE_WINDOW);
     link.live = 0.82;
@@ -260,7 +261,7 @@ fn the_queue_of_an_overload_is_not_kept_up_after_it() {
 #[test]
 fn gives_way_when_live_writes_grow_and_comes_back() {
     let mut link = Link::new(10.0, 0.1, 3);
-    let calm = link.apply_and_run().live_p99;
+    let calm = link.warm_up_and_run().live_p99;
     link.live = 0.82;
     link.run(0.05);
     assert!(link.run(1.0).live_p99 < calm * 5 / 4);
@@ -273,7 +274,7 @@ fn gives_way_when_live_writes_grow_and_comes_back() {
 fn busy_hosts_are_not_taken_for_a_full_link() {
     let mut link = Link::new(1.0, 0.0, 3);
     link.noise = BASE / 2;
-    let share = link.apply_and_run().share_of_spare;
+    let share = link.warm_up_and_run().share_of_spare;
     println!("1 Gb/s, 3 busy nodes: {share:.2} of the link");
     assert!(share >= 0.8);
 }
@@ -281,7 +282,7 @@ fn busy_hosts_are_not_taken_for_a_full_link() {
 #[test]
 fn recovers_from_a_longer_route() {
     let mut link = Link::new(1.0, 0.0, 1);
-    link.apply_and_run();
+    link.warm_up_and_run();
     link.base *= 4;
     assert!(link.run(2.0).share_of_spare < 0.1);
     link.run(5.0);
@@ -291,17 +292,17 @@ fn recovers_from_a_longer_route() {
 #[test]
 fn a_resync_that_writes_wait_for_gets_through_a_long_queue() {
     let mut link = Link::new(1.0, 0.0, 1);
-    link.urgency = Urgency::Pressing;
-    link.apply_and_run();
+    link.urgency = Urgency::BlockingWrites;
+    link.warm_up_and_run();
     link.base *= 30;
     link.run(0.5);
-    assert!(link.run(2.0).bytes_per_second >= 0.9 * PRESSING_RATE);
+    assert!(link.run(2.0).bytes_per_second >= 0.9 * BLOCKING_WRITES_RATE);
 }
 
 #[test]
 fn one_late_wake_up_is_not_taken_for_a_queue() {
     let mut link = Link::new(10.0, 0.0, 1);
-    link.apply_and_run();
+    link.warm_up_and_run();
     let (throttle, mut now) = (&mut link.nodes[0].0, Instant(0) + link.now);
     let window = throttle.window;
     (throttle.round, throttle.sent) = (Round { began: now, ..Round::default() }, VecDeque::new());

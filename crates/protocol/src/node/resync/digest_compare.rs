@@ -1,4 +1,4 @@
-//! Building a dirty map by comparing fingerprints, when source and joiner have none in common.
+//! Rebuilding a dirty log by comparing block digests, when no existing one fits the joiner's disk.
 
 use std::collections::BTreeMap;
 
@@ -9,21 +9,22 @@ use crate::types::ids::VolumeId;
 use crate::types::store::{Digests, Query};
 use crate::types::time::Instant;
 
-/// Source and joiner both ask their stores this.
+/// The query that the source and the joiner both send to their stores for one step.
 pub(super) fn query(volume: VolumeId, from: u64) -> Query {
     Query::Digest { volume, from, limit: 512 }
 }
 
-/// One step of the comparison.
-pub(super) struct Survey {
+/// One step of the comparison, which covers a range of one volume.
+pub(super) struct DigestCompare {
     pub(super) volume: VolumeId,
     pub(super) began: Instant,
     pub(super) ours: Option<Digests>,
     pub(super) theirs: Option<Digests>,
 }
 
-impl Survey {
-    /// The blocks that are not known to be the same at both, once both have answered.
+impl DigestCompare {
+    /// Once both stores have answered, returns the step that marks every block that is not known to
+    /// be equal in both.
     pub(super) fn result(&self) -> Option<DirtyLogStep> {
         let (ours, theirs) = (self.ours.as_ref()?, self.theirs.as_ref()?);
         let next = ours.next.min(theirs.next);

@@ -13,10 +13,11 @@ use crate::types::ids::VolumeId;
 /// A volume and a block in it.
 pub(super) type Address = (VolumeId, u64);
 
-/// One bitmap covers this many blocks: 8 GiB in at most 256 KiB, which is all that a write may have
-/// to copy while a checkpoint still shares it.
+/// The blocks that one bitmap covers: 8 GiB of a volume, in about 256 KiB. That bounds what a write
+/// must copy while a checkpoint shares the bitmap.
 const SPAN: u64 = 1 << 21;
 
+/// A set of blocks, kept as compressed bitmaps that are shared copy-on-write with checkpoints.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DirtyMap {
     spans: BTreeMap<(VolumeId, u64), Arc<RoaringBitmap>>,
@@ -45,8 +46,9 @@ impl DirtyMap {
             let bitmap = Arc::make_mut(self.spans.entry((volume, span)).or_default());
             self.blocks += match blocks.len() {
                 1 => u64::from(bitmap.insert(blocks.start)),
-                // A range that opened a container would start a list of runs, which never turns
-                // into a bitmap and can grow to sixteen times the size of one.
+                // The ends are inserted singly first. A Roaring container that begins with a range
+                // is a list of runs, which never becomes a bitmap and can grow to sixteen times the
+                // size of one.
                 _ => {
                     let ends =
                         [blocks.start, blocks.end - 1].map(|end| u64::from(bitmap.insert(end)));
