@@ -203,7 +203,7 @@ impl Node {
             let Some(group) = self.shared.timers.pop_due(now) else { break };
             self.wake(now, group);
         }
-        for group in self.shared.quiesce_limiter.take_waiting() {
+        for group in self.shared.resync.quiesce_limiter.take_waiting() {
             self.wake(now, group);
         }
         if let Some(shutdown) = &mut self.shutdown {
@@ -232,7 +232,7 @@ impl Node {
             }
             NodeInput::Synced(lsn) => self.shared.handle_synced(lsn),
             NodeInput::Answer(id, answer) => {
-                if let Some((group, purpose)) = self.shared.queries.remove(&id) {
+                if let Some((group, purpose)) = self.shared.queries.pending.remove(&id) {
                     self.touch(now, group, |replica, cx| {
                         replica.handle_answer(cx, purpose, answer)
                     });
@@ -245,20 +245,20 @@ impl Node {
             NodeInput::DiskStalled(stalled) => self.shared.connections.withdraw(now, stalled),
             NodeInput::ResyncLimit(limit) => self.limit_resync(limit),
             NodeInput::Shutdown => self.shutdown = Some(Shutdown::of(self.durable_state.groups())),
-            NodeInput::FreeSpace(bytes) => self.shared.room.free = bytes,
+            NodeInput::FreeSpace(bytes) => self.shared.space.staging.free = bytes,
             NodeInput::NearlyFull(is) => {
-                if std::mem::replace(&mut self.shared.nearly_full, is) != is {
+                if std::mem::replace(&mut self.shared.space.nearly_full, is) != is {
                     self.wake_all(now);
                 }
             }
             NodeInput::Full(is) => {
-                if std::mem::replace(&mut self.shared.full, is) != is {
+                if std::mem::replace(&mut self.shared.space.full, is) != is {
                     self.wake_all(now);
                 }
             }
             NodeInput::DivergedSaved(saved) => {
                 while let Some((_, group, attempt)) =
-                    self.shared.giving_up.pop_front_if(|it| it.0 <= saved)
+                    self.shared.diverged_saves.pending.pop_front_if(|it| it.0 <= saved)
                 {
                     self.touch(now, group, |replica, _| replica.handle_diverged_saved(attempt));
                 }
@@ -362,7 +362,7 @@ impl Machine for Node {
             let Some(group) = self.shared.touched.pop() else { break };
             self.advance(now, group);
         }
-        while let Some((group, class)) = self.shared.next_to_write(now) {
+        while let Some((group, class)) = self.shared.writes.next_turn(now) {
             self.with(now, group, |replica, cx| replica.admit_writes(cx, class));
         }
         while let Some(group) = self.shared.resync.next_turn(now) {

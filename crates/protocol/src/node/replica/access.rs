@@ -87,7 +87,7 @@ impl Replica {
         let backed = self.is_backed(config, shard, up);
         let preference =
             match config.site_leader(shard, cx.durable.placement.site) == Some(cx.shared.id) {
-                _ if cx.shared.nearly_full => Preference::NearlyFull,
+                _ if cx.shared.space.nearly_full => Preference::NearlyFull,
                 true => Preference::Leader,
                 false => Preference::Sibling,
             };

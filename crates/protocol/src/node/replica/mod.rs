@@ -198,7 +198,7 @@ impl Replica {
             view.follow_layout(cx);
         }
         view.verify(cx, may_serve);
-        if may_serve && view.has_no_small_write_in_flight() && !cx.shared.write_window.has_room() {
+        if may_serve && view.has_no_small_write_in_flight() && !cx.shared.writes.small.has_room() {
             self.admit_writes(cx, Class::Small);
         }
     }

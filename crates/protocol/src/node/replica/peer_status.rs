@@ -181,7 +181,7 @@ impl Replica {
             active_config: cx.durable.acceptor.active_config.clone(),
             has_accepted: cx.durable.acceptor.accepted.is_some(),
             member_state: self.member_state(cx),
-            full: cx.shared.full,
+            full: cx.shared.space.full,
             // Other shards have no use for it, and would only repeat their standings.
             has_witness: self.proposer_client.has_witness()
                 || !cx.membership().is_some_and(|it| it.has_two_a_site(cx.durable.placement.shard)),

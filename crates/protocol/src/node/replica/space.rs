@@ -27,11 +27,11 @@ impl Replica {
     /// Whether our disk is full, and the shard has a member whose disk is not.
     pub(super) fn leaves_for_lack_of_room(&self, cx: &Cx) -> bool {
         let has_room = |config| self.peers.members(config).any(|peer| peer.full_since.is_none());
-        cx.shared.full && cx.membership().is_some_and(has_room)
+        cx.shared.space.full && cx.membership().is_some_and(has_room)
     }
 
     pub(super) fn write_policy(&self, cx: &mut Cx) -> WritePolicy {
-        if cx.shared.nearly_full || cx.shared.full {
+        if cx.shared.space.nearly_full || cx.shared.space.full {
             return WritePolicy::RefuseData;
         }
         let members = cx.membership().into_iter().flat_map(|config| self.participants(config));

@@ -164,7 +164,7 @@ impl DivergedExport {
             volume: batch.volume,
             pieces,
         };
-        cx.shared.give_up(attempt, diverged);
+        cx.shared.save_diverged(attempt, diverged);
     }
 
     pub(super) fn handle_saved(&mut self) {

@@ -135,7 +135,7 @@ impl Joiner {
         };
         let (step, answer) = match message {
             ResyncMessage::AskRoom => {
-                let room = cx.shared.room.available_to(cx.now, from);
+                let room = cx.shared.space.staging.available_to(cx.now, from);
                 return send(cx, from, attempt, ResyncMessage::Room(room));
             }
             // The joiner deletes a volume when the source's log says so, but not when a layout
@@ -156,8 +156,8 @@ impl Joiner {
                 if let Some(diverged_export) = &mut current.diverged_export {
                     diverged_export.add(id, volume, &pieces);
                 }
-                cx.shared.room.reserve(cx.now, from, needs);
-                let room = cx.shared.room.available_to(cx.now, from);
+                cx.shared.space.staging.reserve(cx.now, from, needs);
+                let room = cx.shared.space.staging.available_to(cx.now, from);
                 let at = ResumePoint { attempt, chunk: id };
                 (StagingStep::Chunk { at, volume, pieces }, ResyncMessage::Staged { id, room })
             }
@@ -221,7 +221,7 @@ impl CurrentAttempt {
             }
             (None, None) => return None,
         };
-        let room = cx.shared.room.available_to(cx.now, source);
+        let room = cx.shared.space.staging.available_to(cx.now, source);
         let begun = ResyncMessage::Begun { reached, room, gives_up: diverged_export.is_some() };
         let answers = VecDeque::from([(cx.record_and_wait(step), begun)]);
         Some(CurrentAttempt { source, attempt, answers, diverged_export })

@@ -58,7 +58,6 @@ pub use self::dirty_log::DirtyLogStep;
 pub use self::dirty_map::DirtyMap;
 pub use self::diverged_export::Diverged;
 pub(super) use self::joiner::Joiner;
-pub(super) use self::quiesce_limiter::QuiesceLimiter;
 pub(super) use self::reservations::SpaceReservations;
 pub(super) use self::scheduler::Scheduler;
 pub(super) use self::source::SourceQuery;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use super::path::Path;
 use super::probe_rtt::ProbeRtt;
+use super::quiesce_limiter::QuiesceLimiter;
 use crate::connections::Connections;
 use crate::types::ids::{GroupId, NodeId, Peer};
 use crate::types::layout::ResyncLimit;
@@ -48,6 +49,7 @@ pub(in crate::node) struct Scheduler {
     probe_rtt: ProbeRtt,
     /// Limits the bytes that have been read and not yet staged.
     pub(super) window: Window,
+    pub(in crate::node) quiesce_limiter: QuiesceLimiter,
     queue: BTreeSet<(Rank, GroupId)>,
     ranks: BTreeMap<GroupId, Rank>,
     paths: BTreeMap<NodeId, Path>,
@@ -63,6 +65,7 @@ impl Scheduler {
             live_bytes: 0,
             probe_rtt: ProbeRtt::default(),
             window: Window::new(512 << 10..=16 << 20, Duration::from_millis(25)),
+            quiesce_limiter: QuiesceLimiter::default(),
             queue: BTreeSet::new(),
             ranks: BTreeMap::new(),
             paths: BTreeMap::new(),

@@ -57,7 +57,7 @@ impl Sources {
     }
 
     pub(in crate::node) fn stop(&mut self, cx: &mut Cx) {
-        cx.shared.quiesce_limiter.release(cx.group);
+        cx.shared.resync.quiesce_limiter.release(cx.group);
         std::mem::take(self).running.into_values().for_each(|source| source.stop(cx));
     }
 
@@ -149,7 +149,7 @@ impl Sources {
         self.cooldown_until.take_if(|until| cx.has_passed(*until));
         let wanted = self.offers().iter().any(|(joiner, _)| sealing.contains(joiner));
         let span = FREEZE * (1 << self.failures.min(2));
-        if wanted && cx.shared.quiesce_limiter.try_acquire(cx.group) {
+        if wanted && cx.shared.resync.quiesce_limiter.try_acquire(cx.group) {
             let until = *self.frozen_until.get_or_insert(cx.now + span);
             if !cx.has_passed(until) {
                 return;
@@ -157,7 +157,7 @@ impl Sources {
             self.failures += 1;
         }
         if self.frozen_until.take().is_some() {
-            cx.shared.quiesce_limiter.release(cx.group);
+            cx.shared.resync.quiesce_limiter.release(cx.group);
             self.cooldown_until = Some(cx.now + span).filter(|until| !cx.has_passed(*until));
             for (_, source) in self.running.extract_if(.., |_, source| source.is_sealing()) {
                 source.stop(cx);

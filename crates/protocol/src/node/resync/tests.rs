@@ -95,11 +95,11 @@ fn a_second_export_ignores_what_was_read_for_the_first() {
         let begin = ResyncMessage::Begin { config, staging, staged, basis, volumes };
         joiner.handle_message(cx, OTHER, Attempt(1), begin);
         assert!(!joiner.export_whole_image(cx));
-        for (_, (_, purpose)) in std::mem::take(&mut cx.shared.queries) {
+        for (_, (_, purpose)) in std::mem::take(&mut cx.shared.queries.pending) {
             let Purpose::DivergedExport(attempt) = purpose else { panic!("nothing else is read") };
             joiner.handle_answer(cx, attempt, the_block());
         }
-        assert_eq!(cx.shared.giving_up.len(), 1);
+        assert_eq!(cx.shared.diverged_saves.pending.len(), 1);
     });
 }
 

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use crate::Effect;
 use crate::node::{NodeOutput, Record};
-use crate::types::ids::Lsn;
+use crate::types::ids::{GroupId, Lsn};
 use crate::types::store::{Asker, Change, Query, QueryId, StoreOp, Unencoded};
 
 /// The node's queues of journal records and store operations. The driver performs the I/O.
@@ -15,11 +15,19 @@ pub(in crate::node) struct Journal {
     records: Vec<(Lsn, Record)>,
     /// Store operations in order, each with the record that must be durable before it is issued.
     store_ops: VecDeque<(Lsn, StoreOp)>,
+    /// The groups to advance once a record is durable, in the order of the records.
+    waiters: VecDeque<(Lsn, GroupId)>,
 }
 
 impl Journal {
     pub(super) fn new(last: Lsn) -> Journal {
-        Journal { last, synced: last, records: Vec::new(), store_ops: VecDeque::new() }
+        Journal {
+            last,
+            synced: last,
+            records: Vec::new(),
+            store_ops: VecDeque::new(),
+            waiters: VecDeque::new(),
+        }
     }
 
     /// Queues a record for the journal, and moves its `changes` into the queue for the store.
@@ -51,6 +59,15 @@ impl Journal {
     pub(super) fn handle_synced(&mut self, lsn: Lsn) {
         assert!(self.synced <= lsn && lsn <= self.last, "the journal synced out of order");
         self.synced = lsn;
+    }
+
+    pub(super) fn add_waiter(&mut self, lsn: Lsn, group: GroupId) {
+        self.waiters.push_back((lsn, group));
+    }
+
+    /// Dequeues a group whose record has become durable.
+    pub(super) fn pop_synced_waiter(&mut self) -> Option<GroupId> {
+        self.waiters.pop_front_if(|(lsn, _)| *lsn <= self.synced).map(|(_, group)| group)
     }
 
     pub(in crate::node) fn is_synced(&self, lsn: Lsn) -> bool {

@@ -1,65 +1,74 @@
-//! What a node's replicas share.
+//! The state that all of a node's replicas share, and the context through which each reaches it.
 
+mod admission;
 mod bulk_window;
 mod clients;
 mod journal;
+mod requests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
-use self::bulk_window::BulkWindow;
+use self::admission::WriteAdmission;
 pub(super) use self::clients::{Caller, Clients};
 use self::journal::Journal;
+use self::requests::{DivergedSaves, Queries};
 use super::durable_state::{DurableReplica, Record, Step};
 use super::replica::Purpose;
-use super::resync::{Diverged, QuiesceLimiter, Scheduler, SpaceReservations};
-use super::{GiveUpId, NodeOptions, NodeOutput};
+use super::resync::{Diverged, Scheduler, SpaceReservations};
+use super::{NodeOptions, NodeOutput};
 use crate::connections::Connections;
-use crate::types::class::Class;
 use crate::types::config::Config;
 use crate::types::ids::{GroupId, Incarnation, Lsn, NodeId, Peer, Site, WitnessId};
 use crate::types::layout::ResyncLimit;
-use crate::types::store::{Asker, Change, Query, QueryId};
+use crate::types::store::{Asker, Change, Query};
 use crate::types::time::Instant;
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
 use crate::util::timers::Timers;
-use crate::window::Window;
 use crate::wire::message::{Attempt, GroupMessage, Reply, Route, ViewNonce};
 
+/// The parts of a node that do not belong to any one replica.
 pub(super) struct Shared {
+    // Identity.
     pub(super) id: NodeId,
     pub(super) incarnation: Incarnation,
-    pub(super) witnesses: Vec<WitnessId>,
     pub(super) rng: Rng,
+    view_nonces: u64,
+
+    // Other processes.
     pub(super) connections: Connections,
-    /// The nodes that this run has shared a shard with.
+    pub(super) witnesses: Vec<WitnessId>,
+    /// The nodes that have held a replica of one of this node's shards since it started.
     pub(super) partners: BTreeMap<NodeId, Site>,
-    pub(super) journal: Journal,
     pub(super) clients: Clients,
+
+    // The disk and the driver.
+    pub(super) journal: Journal,
+    /// A buffer for the changes that one step makes to the store, kept to avoid allocation.
+    changes: Vec<Change>,
+    pub(super) queries: Queries,
+    pub(super) diverged_saves: DivergedSaves,
+    pub(super) space: DiskSpace,
+    /// The outputs for the next poll, other than those of the journal.
+    pub(super) outputs: Vec<NodeOutput>,
+
+    // Which replica runs next.
+    /// The replicas to advance at the next poll.
+    pub(super) touched: ReadyQueue<GroupId>,
     pub(super) timers: Timers,
     /// When the next step of the background scrub is due, for each shard that this node sequences.
     pub(super) scrubs: Timers,
-    /// Replicas to advance at the next poll.
-    pub(super) touched: ReadyQueue<GroupId>,
-    /// Uncommitted bytes that this node has admitted, and the replicas that want to add some.
-    pub(super) write_window: Window,
-    pub(super) bulk_window: BulkWindow,
-    pub(super) writers: [ReadyQueue<GroupId>; 2],
+    pub(super) writes: WriteAdmission,
     pub(super) resync: Scheduler,
-    pub(super) quiesce_limiter: QuiesceLimiter,
-    /// The space that staging may take.
-    pub(super) room: SpaceReservations,
+}
+
+/// How much of the node's disk is free, as the driver last reported.
+#[derive(Default)]
+pub(super) struct DiskSpace {
     pub(super) nearly_full: bool,
     pub(super) full: bool,
-    /// What has been given up and not yet saved, and the outputs that ask for that.
-    pub(super) giving_up: VecDeque<(GiveUpId, GroupId, Attempt)>,
-    last_give_up: GiveUpId,
-    pub(super) outputs: Vec<NodeOutput>,
-    pub(super) queries: BTreeMap<QueryId, (GroupId, Purpose)>,
-    last_query: QueryId,
-    view_nonces: u64,
-    after_sync: VecDeque<(Lsn, GroupId)>,
-    changes: Vec<Change>,
+    /// The space that resyncs may use for staging.
+    pub(super) staging: SpaceReservations,
 }
 
 impl Shared {
@@ -79,31 +88,23 @@ impl Shared {
         Shared {
             id: options.id,
             incarnation: Incarnation(rng.next_u32()),
-            witnesses,
             rng,
+            view_nonces: 0,
             connections,
+            witnesses,
             partners: BTreeMap::new(),
-            journal: Journal::new(last),
             clients: Clients::default(),
+            journal: Journal::new(last),
+            changes: Vec::new(),
+            queries: Queries::new(),
+            diverged_saves: DivergedSaves::new(),
+            space: DiskSpace::default(),
+            outputs: Vec::new(),
+            touched: ReadyQueue::default(),
             timers: Timers::default(),
             scrubs: Timers::default(),
-            touched: ReadyQueue::default(),
-            write_window: Window::for_requests(),
-            bulk_window: BulkWindow::new(),
-            writers: Default::default(),
+            writes: WriteAdmission::new(),
             resync: Scheduler::new(now, limit),
-            quiesce_limiter: QuiesceLimiter::default(),
-            room: SpaceReservations::default(),
-            nearly_full: false,
-            full: false,
-            giving_up: VecDeque::new(),
-            last_give_up: GiveUpId(0),
-            outputs: Vec::new(),
-            queries: BTreeMap::new(),
-            last_query: QueryId(0),
-            view_nonces: 0,
-            after_sync: VecDeque::new(),
-            changes: Vec::new(),
         }
     }
 
@@ -118,7 +119,7 @@ impl Shared {
 
     pub(super) fn handle_synced(&mut self, lsn: Lsn) {
         self.journal.handle_synced(lsn);
-        while let Some((_, group)) = self.after_sync.pop_front_if(|(due, _)| *due <= lsn) {
+        while let Some(group) = self.journal.pop_synced_waiter() {
             self.touched.push(group);
         }
     }
@@ -129,20 +130,10 @@ impl Shared {
             .any(|(node, at)| *at == site && self.connections.is_up(Peer::Node(*node)))
     }
 
-    pub(super) fn has_room_for_bulk(&self, now: Instant) -> bool {
-        self.bulk_window.has_room(now, self.write_window.in_flight())
-    }
-
-    pub(super) fn next_to_write(&mut self, now: Instant) -> Option<(GroupId, Class)> {
-        let room = [self.write_window.has_room(), self.has_room_for_bulk(now)];
-        let mut open = Class::BOTH.into_iter().filter(|class| room[*class]);
-        open.find_map(|class| Some((self.writers[class].pop()?, class)))
-    }
-
-    pub(super) fn give_up(&mut self, attempt: Attempt, diverged: Diverged) {
-        self.last_give_up.0 += 1;
-        self.giving_up.push_back((self.last_give_up, diverged.group, attempt));
-        self.outputs.push(NodeOutput::GiveUp(self.last_give_up, diverged));
+    /// Asks the driver to save diverged blocks. The export of `attempt` is told when it has.
+    pub(super) fn save_diverged(&mut self, attempt: Attempt, diverged: Diverged) {
+        let id = self.diverged_saves.begin(diverged.group, attempt);
+        self.outputs.push(NodeOutput::GiveUp(id, diverged));
     }
 
     /// Tells each gateway that watches `group` its route, if that has changed.
@@ -171,7 +162,7 @@ impl Cx<'_> {
     /// Like [`Cx::record`], and advances the replica once the step is durable.
     pub(super) fn record_and_wait(&mut self, step: Step) -> Lsn {
         let lsn = self.record(step);
-        self.shared.after_sync.push_back((lsn, self.group));
+        self.shared.journal.add_waiter(lsn, self.group);
         lsn
     }
 
@@ -182,9 +173,8 @@ impl Cx<'_> {
     /// Sends a query to the store. The answer reflects every step recorded so far.
     pub(super) fn query(&mut self, query: Query, purpose: Purpose) {
         let asker = if matches!(purpose, Purpose::Client(..)) { Asker::Host } else { Asker::Node };
-        self.shared.last_query.0 += 1;
-        self.shared.queries.insert(self.shared.last_query, (self.group, purpose));
-        self.shared.journal.query(self.shared.last_query, query, asker);
+        let id = self.shared.queries.begin(self.group, purpose);
+        self.shared.journal.query(id, query, asker);
     }
 
     pub(super) fn send(&mut self, node: NodeId, message: GroupMessage) {

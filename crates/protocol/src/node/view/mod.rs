@@ -377,7 +377,7 @@ impl OpenView {
 /// Tells the bulk window and the resync throttles that a foreground write competes with them.
 fn note_foreground_write(cx: &mut Cx, write: &Write) {
     if Class::of(write.piece.payload()) == Class::Small {
-        cx.shared.bulk_window.on_foreground_write(cx.now);
+        cx.shared.writes.bulk.on_foreground_write(cx.now);
     }
     if !cx.durable.at_risk.is_exposed() {
         cx.shared.resync.on_foreground_write(cx.now);

@@ -55,8 +55,8 @@ impl Admitted {
     /// Releases the write's share of the node's window, and tells the gateway to resend it.
     pub(super) fn cancel(self, cx: &mut Cx) {
         match self.class {
-            Class::Small => cx.shared.write_window.cancel(self.cost),
-            Class::Bulk => cx.shared.bulk_window.cancel(self.cost),
+            Class::Small => cx.shared.writes.small.cancel(self.cost),
+            Class::Bulk => cx.shared.writes.bulk.cancel(self.cost),
         }
         cx.reply(self.caller, Reply::Retry);
     }
@@ -141,13 +141,13 @@ impl Service {
             self.uncommitted[done.class] -= done.cost;
             match done.class {
                 Class::Small => {
-                    cx.shared.write_window.complete(done.cost, cx.now.since(done.at));
+                    cx.shared.writes.small.complete(done.cost, cx.now.since(done.at));
                     if !is_local {
-                        cx.shared.bulk_window.observe(cx.now.since(done.at));
+                        cx.shared.writes.bulk.observe(cx.now.since(done.at));
                     }
                 }
-                Class::Bulk if is_local => cx.shared.bulk_window.complete_local(cx.now, done.cost),
-                Class::Bulk => cx.shared.bulk_window.complete(cx.now, done.cost, done.at),
+                Class::Bulk if is_local => cx.shared.writes.bulk.complete_local(cx.now, done.cost),
+                Class::Bulk => cx.shared.writes.bulk.complete(cx.now, done.cost, done.at),
             }
             let reply = match done.refusal {
                 _ if cx.durable.log.is_deleted(done.volume) => Reply::Failed(Failure::OutOfRange),
@@ -208,7 +208,7 @@ impl OpenView {
         if may_serve {
             service.assign_barriers(cx);
             for class in Class::BOTH.into_iter().filter(|it| !service.new_writes[*it].is_empty()) {
-                cx.shared.writers[class].push(cx.group);
+                cx.shared.writes.waiting[class].push(cx.group);
             }
         }
         // A lease is renewed for all groups at once, without waking them, so this one must poll.
@@ -261,12 +261,12 @@ impl OpenView {
         {
             let room = match class {
                 Class::Small => {
-                    cx.shared.write_window.has_room_for(self.has_no_small_write_in_flight())
+                    cx.shared.writes.small.has_room_for(self.has_no_small_write_in_flight())
                 }
-                Class::Bulk => cx.shared.has_room_for_bulk(cx.now),
+                Class::Bulk => cx.shared.writes.has_room_for_bulk(cx.now),
             };
             if admitted_bytes >= BULK_PART || !room {
-                return cx.shared.writers[class].push(cx.group);
+                return cx.shared.writes.waiting[class].push(cx.group);
             }
             let Some(QueuedWrite { caller, volume, entry, expires }) =
                 self.service.next_unexpired_write(cx, class)
@@ -284,8 +284,8 @@ impl OpenView {
                 admitted_bytes += cost;
                 self.service.uncommitted[class] += cost;
                 match class {
-                    Class::Small => cx.shared.write_window.take(cost),
-                    Class::Bulk => cx.shared.bulk_window.take(cx.now, cost),
+                    Class::Small => cx.shared.writes.small.take(cost),
+                    Class::Bulk => cx.shared.writes.bulk.take(cx.now, cost),
                 }
                 let admitted = Admitted { caller, volume, cost, class, at: cx.now, refusal: None };
                 self.submit(cx, admitted, entry, expires);

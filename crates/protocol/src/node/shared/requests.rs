@@ -1,0 +1,45 @@
+//! The requests that a node has made of its driver, and which replica waits for each answer.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::node::GiveUpId;
+use crate::node::replica::Purpose;
+use crate::types::ids::GroupId;
+use crate::types::store::QueryId;
+use crate::wire::message::Attempt;
+
+/// The queries that the store has yet to answer. It may answer them in any order.
+pub(in crate::node) struct Queries {
+    pub(in crate::node) pending: BTreeMap<QueryId, (GroupId, Purpose)>,
+    last: QueryId,
+}
+
+impl Queries {
+    pub(super) fn new() -> Queries {
+        Queries { pending: BTreeMap::new(), last: QueryId(0) }
+    }
+
+    pub(super) fn begin(&mut self, group: GroupId, purpose: Purpose) -> QueryId {
+        self.last.0 += 1;
+        self.pending.insert(self.last, (group, purpose));
+        self.last
+    }
+}
+
+/// The batches of diverged blocks that the driver has yet to save. It saves them in order.
+pub(in crate::node) struct DivergedSaves {
+    pub(in crate::node) pending: VecDeque<(GiveUpId, GroupId, Attempt)>,
+    last: GiveUpId,
+}
+
+impl DivergedSaves {
+    pub(super) fn new() -> DivergedSaves {
+        DivergedSaves { pending: VecDeque::new(), last: GiveUpId(0) }
+    }
+
+    pub(super) fn begin(&mut self, group: GroupId, attempt: Attempt) -> GiveUpId {
+        self.last.0 += 1;
+        self.pending.push_back((self.last, group, attempt));
+        self.last
+    }
+}
