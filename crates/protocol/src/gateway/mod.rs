@@ -65,7 +65,7 @@ pub enum Command {
     Write(Piece, FencingToken),
     /// Asks which ranges of the extent hold data.
     Map(Extent),
-    /// Opens, changes or closes a host's session on a volume. The answer is [`Outcome::Written`],
+    /// Opens, registers or closes a host's session on a volume. The answer is [`Outcome::Written`],
     /// or [`Failure::Fenced`] if the command opens a session that may not write. The driver sends a
     /// volume's session changes one at a time, to keep their order.
     Session(SessionNumber, SessionChange),

@@ -54,8 +54,8 @@ impl ShardLockstep {
             !group_backlog.waiting && (self.others_caught_up || yielded && !self.yielding);
     }
 
-    pub(super) fn note_blocking_writes(&mut self, now: Instant, pressing: bool) {
-        let until = pressing.then_some(now + BLOCKING_HOLD).or(self.blocks_writes_until);
+    pub(super) fn note_blocking_writes(&mut self, now: Instant, blocking: bool) {
+        let until = blocking.then_some(now + BLOCKING_HOLD).or(self.blocks_writes_until);
         self.blocks_writes_until = until.filter(|_| !self.yielding);
     }
 }

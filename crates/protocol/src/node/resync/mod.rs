@@ -24,8 +24,8 @@
 //!
 //! - Copying never races with live writes. A chunk is read in order with the writes that are
 //!   applied, and a later write marks its block dirty again. The joiner takes no part in commits.
-//! - The joiner's old image is not overwritten before admission, so an interrupted resync leaves a
-//!   consistent image.
+//! - No copied block reaches the joiner's old image before admission, so an interrupted resync
+//!   leaves a consistent image.
 //! - A seal is offered to the witness only while the shard has been frozen ever since it was made.
 //! - The source sends sectors that it cannot read as lost, and does not seal until it has asked the
 //!   other members for them ([`bad_sectors`]).

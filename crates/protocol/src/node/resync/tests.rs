@@ -1,5 +1,5 @@
-//! What an attempt leaves behind when it is cancelled. The simulator sees no harm in the first case,
-//! and seldom reaches the others.
+//! What an attempt leaves behind when it is cancelled. The simulator sees no harm in the first
+//! case, and seldom reaches the others.
 
 use super::source::Source;
 use super::*;

@@ -97,7 +97,8 @@ impl OpenView {
         }
     }
 
-    /// Repairs what a step of the scrub found. The step was committed, so every member is in the view.
+    /// Repairs what a step of the scrub found. The step was committed, so every member is in the
+    /// view.
     pub(super) fn repair_blocks(&mut self, cx: &mut Cx, volume: VolumeId, digests: &Digests) {
         let lost = digests.blocks.iter().filter(|(_, fingerprint)| fingerprint.is_none());
         let lost = lost.take(if mutants::active(Mutant::DropRepairs) { 1 } else { usize::MAX });

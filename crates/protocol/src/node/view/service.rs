@@ -4,9 +4,8 @@
 //! **admitted**: sent to the log, and answered when it commits.
 //!
 //! A read also waits for the leases. It then gets a **barrier**, the index of the last uncommitted
-//! entry that overlaps it, and is answered from the store once that entry has committed. The entry
-//! may already have been acknowledged by another member, so an earlier read could return stale
-//! data.
+//! entry that overlaps it, and is answered from the store once that entry has committed. Another
+//! member may already have acknowledged that entry, so answering sooner could return stale data.
 
 use std::collections::VecDeque;
 

@@ -1,7 +1,8 @@
 //! The throttle on a model of the link, which can be as fast, and have as many nodes, as Halden's.
 //!
 //! The link is one queue. Live writes of 4 KiB arrive at random, and every round trip gets a little
-//! noise. The delay may also wander, as in the lab. There are no disks. `--nocapture` shows the figures.
+//! noise. The delay may also wander, as in the lab. There are no disks. `--nocapture` shows the
+//! figures.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -61,7 +62,8 @@ struct Outcome {
     live_p99: Duration,
 }
 
-/// The nodes' clocks differ by up to half a millisecond, and the first probe pause is most of a second away.
+/// The nodes' clocks differ by up to half a millisecond, and the first probe pause is most of a
+/// second away.
 fn throttle(node: usize, live: f64) -> Throttle {
     let mut throttle = Throttle { no_foreground: live == 0.0, ..Throttle::default() };
     throttle.probe_rtt.sync_clock(Instant(0), Some(Instant(200_000 + node as u64 * 197 % 500)));
@@ -208,7 +210,8 @@ fn five_hundred_nodes_do_not_swamp_live_writes() {
     }
 }
 
-/// Each write is a larger part of the queue there, so it matters that nodes react to their own bursts.
+/// Each write is a larger part of the queue there, so it matters that nodes react to their own
+/// bursts.
 #[test]
 fn does_the_same_on_a_slower_link() {
     for live in [0.5, 0.82] {
