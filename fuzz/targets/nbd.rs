@@ -7,7 +7,7 @@ use tokio::io::AsyncWriteExt;
 use twinsite_nbd::memory::{Memory, Volume};
 use twinsite_nbd::wire::{allocation, magic, option};
 use twinsite_nbd::{
-    BLOCK_MIN, Backend, Command, ConnectionId, Export, Limits, Need, PAYLOAD_MAX, Reply,
+    BLOCK_MIN, Backend, Command, ConnectionId, Export, Limits, RequestInfo, PAYLOAD_MAX, Reply,
     serve_connection,
 };
 
@@ -67,7 +67,7 @@ impl Backend for Strict {
         self.0.find(name, host).await
     }
 
-    async fn permit(&self, _: &Volume, _: Need) {}
+    async fn permit(&self, _: &Volume, _: RequestInfo) {}
 
     fn submit(&self, volume: &Volume, command: Command, reply: Reply, (): ()) {
         let (offset, len, len_max) = match &command {

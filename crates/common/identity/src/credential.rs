@@ -26,12 +26,12 @@ pub struct Credential {
 
 /// The edition that the next handshake will use.
 #[derive(Debug)]
-pub(crate) struct Current(RwLock<Arc<Edition>>);
+pub(crate) struct Current(RwLock<Arc<CredentialVersion>>);
 
 /// One version of the file. It can exist only if its parts belong together and it had not expired
 /// when it was read.
 #[derive(Debug)]
-pub(crate) struct Edition {
+pub(crate) struct CredentialVersion {
     pub(crate) identity: Identity,
     pub(crate) expires: SystemTime,
     pub(crate) key: Arc<CertifiedKey>,
@@ -84,25 +84,25 @@ impl Credential {
     }
 
     pub(crate) fn parse(text: &str) -> Result<Credential, Error> {
-        let edition = Edition::parse(text)?;
-        let identity = edition.identity.clone();
-        Ok(Credential { identity, current: Current(RwLock::new(edition.into())).into() })
+        let version = CredentialVersion::parse(text)?;
+        let identity = version.identity.clone();
+        Ok(Credential { identity, current: Current(RwLock::new(version.into())).into() })
     }
 }
 
 impl Current {
-    pub(crate) fn get(&self) -> Arc<Edition> {
+    pub(crate) fn get(&self) -> Arc<CredentialVersion> {
         self.0.read().expect("no holder of the lock can panic").clone()
     }
 
-    pub(crate) fn set(&self, edition: Edition) {
-        *self.0.write().expect("no holder of the lock can panic") = edition.into();
+    pub(crate) fn set(&self, version: CredentialVersion) {
+        *self.0.write().expect("no holder of the lock can panic") = version.into();
     }
 }
 
-impl Edition {
+impl CredentialVersion {
     /// The first certificate is the holder's, and the others are the authorities that it trusts.
-    pub(crate) fn parse(text: &str) -> Result<Edition, Error> {
+    pub(crate) fn parse(text: &str) -> Result<CredentialVersion, Error> {
         let mut certificates = CertificateDer::pem_slice_iter(text.as_bytes()).flatten();
         let certificate = certificates.next().ok_or(Error::Lacks("a certificate"))?;
         let key = PrivateKeyDer::from_pem_slice(text.as_bytes()).map_err(|_| Error::Lacks("a key"));
@@ -121,7 +121,7 @@ impl Edition {
         }
         let key = CertifiedKey::from_der(vec![certificate.clone()], key?, &tls::provider())?;
         clients.verify_client_cert(&certificate, &[], UnixTime::now())?;
-        Ok(Edition { identity, expires, key: key.into(), clients, servers })
+        Ok(CredentialVersion { identity, expires, key: key.into(), clients, servers })
     }
 
     pub(crate) fn warn_if_ending(&self, path: &Path) {

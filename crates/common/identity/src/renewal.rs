@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Weak;
 use std::time::{Duration, Instant};
 
-use crate::credential::{Current, Edition};
+use crate::credential::{CredentialVersion, Current};
 use crate::{Error, secret};
 
 const POLL: Duration = Duration::from_secs(1);
@@ -38,7 +38,7 @@ pub(crate) fn follow(path: PathBuf, text: String, current: Weak<Current>) -> io:
 }
 
 fn take_up(current: &Current, path: &Path, text: &str) -> Result<(), Error> {
-    let (old, new) = (current.get(), Edition::parse(text)?);
+    let (old, new) = (current.get(), CredentialVersion::parse(text)?);
     if new.identity != old.identity {
         return Err(Error::SomebodyElses { found: new.identity, expected: old.identity.role() });
     }

@@ -8,5 +8,5 @@ mod listener;
 mod page;
 
 pub use histogram::Histogram;
-pub use listener::{Health, Subject, serve};
+pub use listener::{Health, MetricsSource, serve};
 pub use page::{Family, Page};

@@ -26,7 +26,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// A process, as seen from the listener's thread.
-pub trait Subject: Send + Sync + 'static {
+pub trait MetricsSource: Send + Sync + 'static {
     fn health(&self) -> Health;
     fn describe(&self, page: &mut Page);
 }
@@ -41,7 +41,11 @@ pub enum Health {
 }
 
 /// Listens on a thread of its own, for as long as the process runs.
-pub fn serve(address: SocketAddr, role: &'static str, subject: impl Subject) -> io::Result<()> {
+pub fn serve(
+    address: SocketAddr,
+    role: &'static str,
+    source: impl MetricsSource,
+) -> io::Result<()> {
     let explain = |error: io::Error| {
         io::Error::new(error.kind(), format!("cannot serve metrics on {address}: {error}"))
     };
@@ -54,10 +58,10 @@ pub fn serve(address: SocketAddr, role: &'static str, subject: impl Subject) -> 
         TcpListener::from_std(listener)?
     };
     let routes = Router::new()
-        .route("/metrics", get(move |State(subject)| metrics(role, subject)))
-        .route("/healthz", get(|State(subject)| check(subject, |it| it != Health::Stuck)))
-        .route("/readyz", get(|State(subject)| check(subject, |it| it == Health::Ready)))
-        .with_state(Arc::new(subject) as Arc<dyn Subject>);
+        .route("/metrics", get(move |State(source)| metrics(role, source)))
+        .route("/healthz", get(|State(source)| check(source, |it| it != Health::Stuck)))
+        .route("/readyz", get(|State(source)| check(source, |it| it == Health::Ready)))
+        .with_state(Arc::new(source) as Arc<dyn MetricsSource>);
     tracing::info!(%address, "serving metrics");
     let serve = move || runtime.block_on(accept_forever(listener, routes));
     std::thread::Builder::new().name("metrics".into()).spawn(serve).map(drop)
@@ -83,18 +87,18 @@ async fn answer(stream: TcpStream, routes: Router, slot: &Slot) -> io::Result<()
     exchange.await.map_err(io::Error::other)
 }
 
-async fn metrics(role: &str, subject: Arc<dyn Subject>) -> impl IntoResponse {
+async fn metrics(role: &str, source: Arc<dyn MetricsSource>) -> impl IntoResponse {
     let mut page = Page::default();
     page.gauge("build_info", "Always 1.")
         .set(&[("role", role), ("version", env!("CARGO_PKG_VERSION"))], 1.0);
     page.gauge("ready", "Whether /readyz succeeds.")
-        .set(&[], f64::from(subject.health() == Health::Ready));
-    subject.describe(&mut page);
+        .set(&[], f64::from(source.health() == Health::Ready));
+    source.describe(&mut page);
     ([(CONTENT_TYPE, OPEN_METRICS)], page.render())
 }
 
-async fn check(subject: Arc<dyn Subject>, passes: fn(Health) -> bool) -> impl IntoResponse {
-    let health = subject.health();
+async fn check(source: Arc<dyn MetricsSource>, passes: fn(Health) -> bool) -> impl IntoResponse {
+    let health = source.health();
     let words = match health {
         Health::Ready => "ready",
         Health::Unready(why) => why,

@@ -39,16 +39,20 @@ pub trait Backend {
     fn closed(&self, _: &Self::Volume) {}
 
     /// Waits until there is room for a request. Those behind it wait too.
-    fn permit(&self, volume: &Self::Volume, need: Need) -> impl Future<Output = Self::Permit>;
+    fn permit(
+        &self,
+        volume: &Self::Volume,
+        info: RequestInfo,
+    ) -> impl Future<Output = Self::Permit>;
 
     /// Whether a request that is still waiting for room should fail instead, so that it is answered
     /// in time. It is asked again and again.
-    fn is_overdue(&self, _: &Self::Volume, _: Need) -> bool {
+    fn is_overdue(&self, _: &Self::Volume, _: RequestInfo) -> bool {
         false
     }
 
     /// A request has failed unsubmitted, because it or one before it was overdue.
-    fn refused(&self, _: Need) {}
+    fn refused(&self, _: RequestInfo) {}
 
     /// Starts a command, which is aligned, not empty and inside the export. The reply may be sent
     /// at once or later, in any order.
@@ -60,7 +64,7 @@ pub trait Backend {
 
     /// True for a while after the process has been paused. A client that has hung up may then have
     /// done so long ago, so its requests are abandoned even if it said goodbye.
-    fn waking(&self) -> Option<watch::Receiver<bool>> {
+    fn resuming(&self) -> Option<watch::Receiver<bool>> {
         None
     }
 }
@@ -74,7 +78,7 @@ pub struct Export<V> {
 
 /// What is known of a request before its payload is read.
 #[derive(Clone, Copy, Debug)]
-pub struct Need {
+pub struct RequestInfo {
     /// The data that it reads or writes.
     pub bytes: u64,
     pub writes: bool,

@@ -23,7 +23,7 @@ pub enum ConnectionError {
     #[error("a request starts with {0:#x}, which is not NBD")]
     RequestMagic(u32),
     #[error("the client stalled while it held memory that others were waiting for")]
-    Hoarding,
+    SlowClient,
     #[error(transparent)]
     Socket(std::io::Error),
 }

@@ -8,9 +8,9 @@
 //! That is why FUA and flush cost nothing here, and why clients may open several connections.
 
 mod backend;
+mod client_socket;
 mod error;
 mod handshake;
-mod line;
 pub mod memory;
 mod server;
 mod socket;
@@ -18,7 +18,9 @@ mod tls;
 mod transmission;
 pub mod wire;
 
-pub use backend::{Answer, Backend, Chunk, Command, ConnectionId, Export, Failure, Need, Run};
+pub use backend::{
+    Answer, Backend, Chunk, Command, ConnectionId, Export, Failure, RequestInfo, Run,
+};
 pub use error::ConnectionError;
 pub use server::{Limits, serve, serve_connection};
 pub use socket::Listener;

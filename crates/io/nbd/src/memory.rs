@@ -5,7 +5,9 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 
-use crate::{Answer, BLOCK_MIN, Backend, Chunk, Command, ConnectionId, Export, Need, Reply, Run};
+use crate::{
+    Answer, BLOCK_MIN, Backend, Chunk, Command, ConnectionId, Export, Reply, RequestInfo, Run,
+};
 
 const SECTOR: u64 = BLOCK_MIN as u64;
 
@@ -34,7 +36,7 @@ impl Backend for Memory {
         self.exports.get(name).cloned()
     }
 
-    async fn permit(&self, _: &Volume, _: Need) {}
+    async fn permit(&self, _: &Volume, _: RequestInfo) {}
 
     fn submit(&self, volume: &Volume, command: Command, reply: Reply, (): ()) {
         reply.send(Ok(volume.apply(command)));

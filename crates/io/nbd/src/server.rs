@@ -10,10 +10,10 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::task::JoinSet;
 use twinsite_handshakes::{Evicted, Handshakes, Slot};
 
+use crate::client_socket::{ClientSocket, PriorConnection};
 use crate::handshake::{Ending, Handshake, Security, Session, within};
-use crate::line::{Elder, Line};
 use crate::socket::Accepted;
-use crate::transmission::{Allowance, Caller, Hoard};
+use crate::transmission::{Client, ReadAheadBudget, SlowClientBuffer};
 use crate::{Backend, ConnectionError, ConnectionId, Listener, PAYLOAD_MAX, Tls, transmission};
 
 /// Accepting fails when descriptors run out, and trying again at once would only spin.
@@ -31,10 +31,10 @@ pub struct Limits {
     pub bytes: u64,
     /// Of all connections: the replies that clients have not taken, and the payloads that they have
     /// stopped sending. Beyond it, those that stall are cut off.
-    pub hoard: u64,
+    pub slow_client_bytes: u64,
     /// Of all connections: what is read of those that are held back, to learn how long their
     /// requests have waited.
-    pub lookahead: usize,
+    pub read_ahead_bytes: usize,
     /// For each step of the handshake.
     pub handshake_timeout: Duration,
 }
@@ -45,8 +45,8 @@ impl Default for Limits {
             connections: 16_384,
             requests: 1024,
             bytes: u64::from(PAYLOAD_MAX),
-            hoard: 512 << 20,
-            lookahead: 96 << 20,
+            slow_client_bytes: 512 << 20,
+            read_ahead_bytes: 96 << 20,
             handshake_timeout: Duration::from_secs(10),
         }
     }
@@ -63,9 +63,10 @@ pub async fn serve<B>(
 where
     B: Backend + 'static,
 {
-    let (hoard, allowance) = (Hoard::new(limits.hoard), Rc::new(limits.lookahead.into()));
-    let lines = RefCell::default();
-    let server = Rc::new(Server { backend, tls, limits, hoard, allowance, lines });
+    let (slow_buffer, read_ahead_budget) =
+        (SlowClientBuffer::new(limits.slow_client_bytes), Rc::new(limits.read_ahead_bytes.into()));
+    let sockets = RefCell::default();
+    let server = Rc::new(Server { backend, tls, limits, slow_buffer, read_ahead_budget, sockets });
     let (slots, mut connections) = (Handshakes::default(), JoinSet::new());
     let mut id = ConnectionId(0);
     loop {
@@ -75,7 +76,7 @@ where
                     Ok(accepted) => {
                         id.0 += 1;
                         let slot = slots.admit(accepted.address);
-                        connections.spawn_local(server.clone().attend(accepted, id, slot));
+                        connections.spawn_local(server.clone().handle_connection(accepted, id, slot));
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept an NBD connection");
@@ -92,20 +93,20 @@ struct Server<B> {
     backend: Rc<B>,
     tls: Option<Tls>,
     limits: Limits,
-    hoard: Rc<Hoard>,
-    allowance: Allowance,
+    slow_buffer: Rc<SlowClientBuffer>,
+    read_ahead_budget: ReadAheadBudget,
     /// The connections that have chosen an export, by its name.
-    lines: RefCell<HashMap<String, Vec<Weak<Line>>>>,
+    sockets: RefCell<HashMap<String, Vec<Weak<ClientSocket>>>>,
 }
 
 impl<B: Backend> Server<B> {
-    async fn attend(
+    async fn handle_connection(
         self: Rc<Self>,
         Accepted { reader, writer, client, .. }: Accepted,
         id: ConnectionId,
         slot: Slot,
     ) {
-        match slot.run(self.converse(reader, &Line::new(writer), id, &slot)).await {
+        match slot.run(self.run_phases(reader, &ClientSocket::new(writer), id, &slot)).await {
             Err(Evicted) => tracing::debug!(%client, "evicted an NBD client in its handshake"),
             Ok(Ok(()) | Err(ConnectionError::Gone)) => {
                 tracing::debug!(%client, "an NBD client left")
@@ -114,14 +115,14 @@ impl<B: Backend> Server<B> {
         }
     }
 
-    async fn converse(
+    async fn run_phases(
         &self,
         mut reader: impl AsyncRead + Unpin,
-        line: &Rc<Line>,
+        socket: &Rc<ClientSocket>,
         id: ConnectionId,
         slot: &Slot,
     ) -> Result<(), ConnectionError> {
-        let (mut writer, timeout) = (&**line, self.limits.handshake_timeout);
+        let (mut writer, timeout) = (&**socket, self.limits.handshake_timeout);
         let security = match &self.tls {
             None => Security::Unavailable,
             Some(tls) if tls.required => Security::Required,
@@ -131,32 +132,33 @@ impl<B: Backend> Server<B> {
         slot.mark_started();
         match handshake.negotiate(&mut reader, &mut writer, &*self.backend, security).await? {
             Ending::Leave => Ok(()),
-            Ending::StartTls => self.converse_in_tls(handshake, reader, line, id, slot).await,
+            Ending::StartTls => self.run_phases_in_tls(handshake, reader, socket, id, slot).await,
             Ending::Transmit(session) => {
                 slot.release();
-                self.transmit(session, reader, writer, line, id).await
+                self.transmit(session, reader, writer, socket, id).await
             }
         }
     }
 
-    async fn converse_in_tls(
+    async fn run_phases_in_tls(
         &self,
         handshake: Handshake,
         reader: impl AsyncRead + Unpin,
-        line: &Rc<Line>,
+        socket: &Rc<ClientSocket>,
         id: ConnectionId,
         slot: &Slot,
     ) -> Result<(), ConnectionError> {
         let tls = self.tls.as_ref().expect("TLS starts only where it is offered");
         let timeout = self.limits.handshake_timeout;
-        let (stream, host) = within(timeout, tls.accept(tokio::io::join(reader, &**line))).await?;
+        let (stream, host) =
+            within(timeout, tls.accept(tokio::io::join(reader, &**socket))).await?;
         let (mut reader, mut writer) = tokio::io::split(stream);
         let security = Security::Started { host: host.as_deref() };
         let ending =
             handshake.negotiate(&mut reader, &mut writer, &*self.backend, security).await?;
         if let Ending::Transmit(session) = ending {
             slot.release();
-            self.transmit(session, reader, &mut writer, line, id).await?;
+            self.transmit(session, reader, &mut writer, socket, id).await?;
         }
         within(timeout, async { Ok(writer.shutdown().await?) }).await
     }
@@ -166,23 +168,29 @@ impl<B: Backend> Server<B> {
         session: Session<B::Volume>,
         reader: impl AsyncRead + Unpin,
         writer: impl AsyncWrite + Unpin,
-        line: &Rc<Line>,
+        socket: &Rc<ClientSocket>,
         id: ConnectionId,
     ) -> Result<(), ConnectionError> {
-        let elders = self.enrol(&session.name, line);
-        let (hoard, allowance) = (self.hoard.clone(), self.allowance.clone());
-        let caller = Caller { id, line: Some(line), elders, hoard, allowance };
-        transmission::run(reader, writer, &*self.backend, session, caller, self.limits).await
+        let prior_connections = self.register_connection(&session.name, socket);
+        let (slow_buffer, read_ahead_budget) =
+            (self.slow_buffer.clone(), self.read_ahead_budget.clone());
+        let client =
+            Client { id, socket: Some(socket), prior_connections, slow_buffer, read_ahead_budget };
+        transmission::run(reader, writer, &*self.backend, session, client, self.limits).await
     }
 
     /// Returns the older connections to the export.
-    fn enrol(&self, export: &str, line: &Rc<Line>) -> Vec<Elder> {
-        let mut exports = self.lines.borrow_mut();
-        let lines = exports.entry(export.into()).or_default();
-        lines.retain(|line| line.strong_count() > 0);
-        let elders = lines.iter().filter_map(Weak::upgrade).map(|line| Elder::new(&line)).collect();
-        lines.push(Rc::downgrade(line));
-        elders
+    fn register_connection(&self, export: &str, socket: &Rc<ClientSocket>) -> Vec<PriorConnection> {
+        let mut exports = self.sockets.borrow_mut();
+        let sockets = exports.entry(export.into()).or_default();
+        sockets.retain(|socket| socket.strong_count() > 0);
+        let prior_connections = sockets
+            .iter()
+            .filter_map(Weak::upgrade)
+            .map(|socket| PriorConnection::new(&socket))
+            .collect();
+        sockets.push(Rc::downgrade(socket));
+        prior_connections
     }
 }
 
@@ -195,11 +203,13 @@ pub async fn serve_connection<B: Backend>(
     id: ConnectionId,
     limits: Limits,
 ) -> Result<(), ConnectionError> {
-    let (hoard, allowance) = (Hoard::new(limits.hoard), Rc::new(limits.lookahead.into()));
-    let caller = Caller { id, line: None, elders: Vec::new(), hoard, allowance };
+    let (slow_buffer, read_ahead_budget) =
+        (SlowClientBuffer::new(limits.slow_client_bytes), Rc::new(limits.read_ahead_bytes.into()));
+    let client =
+        Client { id, socket: None, prior_connections: Vec::new(), slow_buffer, read_ahead_budget };
     let handshake = Handshake::begin(&mut reader, &mut writer, limits.handshake_timeout).await?;
     let ending =
         handshake.negotiate(&mut reader, &mut writer, backend, Security::Unavailable).await?;
     let Ending::Transmit(session) = ending else { return Ok(()) };
-    transmission::run(reader, writer, backend, session, caller, limits).await
+    transmission::run(reader, writer, backend, session, client, limits).await
 }

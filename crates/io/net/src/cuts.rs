@@ -15,7 +15,7 @@ use twinsite_settings::Cuts;
 const POLL_PAUSE: Duration = Duration::from_millis(20);
 
 /// How soon the thread notices that it is no longer needed.
-const PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+const WAIT_MAX: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 #[derive(Clone)]
 pub(crate) struct Mutes(Option<watch::Receiver<Cuts>>);
@@ -62,7 +62,7 @@ fn watch_folder(file: &Path) -> io::Result<OwnedFd> {
 }
 
 fn await_change(watcher: &OwnedFd) -> io::Result<()> {
-    if poll(&mut [PollFd::new(watcher, PollFlags::IN)], Some(&PATIENCE))? > 0 {
+    if poll(&mut [PollFd::new(watcher, PollFlags::IN)], Some(&WAIT_MAX))? > 0 {
         rustix::io::read(watcher, &mut [0; 4096])?;
     }
     Ok(())

@@ -13,7 +13,7 @@ use twinsite_protocol::{Effect, Event, Machine};
 use crate::{Arrival, Network, clock};
 
 /// The rest of the process, as a machine's driver sees it. No method may block.
-pub trait Host<M: Machine> {
+pub trait Environment<M: Machine> {
     /// What stops the process.
     type Error;
 
@@ -41,21 +41,21 @@ pub trait Host<M: Machine> {
     fn end_turn(&mut self) {}
 
     /// Whether to look for events again at once, having found none, instead of sleeping.
-    fn stays_awake(&mut self) -> bool {
+    fn should_busy_poll(&mut self) -> bool {
         false
     }
 }
 
 /// Runs `machine` until its host fails. It is meant for a task of a single-threaded runtime.
-pub async fn drive<M: Machine, H: Host<M>>(
+pub async fn drive<M: Machine, H: Environment<M>>(
     machine: M,
     network: Network<Message>,
-    host: H,
+    environment: H,
 ) -> Result<Infallible, H::Error> {
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (inputs, events, effects) = Default::default();
-    let mut driver = Driver { machine, network, host, ticks, inputs, events, effects };
+    let mut driver = Driver { machine, network, environment, ticks, inputs, events, effects };
     // Turns are bounded already, and the runtime's own budget would only put off their writes.
     unconstrained(async move {
         loop {
@@ -72,28 +72,32 @@ pub async fn drive<M: Machine, H: Host<M>>(
 struct Driver<M: Machine, H> {
     machine: M,
     network: Network<Message>,
-    host: H,
+    environment: H,
     ticks: Interval,
     inputs: Vec<M::Input>,
     events: Vec<Event<M::Input>>,
     effects: Vec<Effect<M::Output>>,
 }
 
-impl<M: Machine, H: Host<M>> Driver<M, H> {
+impl<M: Machine, H: Environment<M>> Driver<M, H> {
     /// Whether there is anything for a turn to do.
     fn poll_events(&mut self, cx: &mut Context<'_>) -> Poll<Result<bool, H::Error>> {
         self.network.receive(cx, |arrival| self.events.push(event_of(arrival)));
-        self.host.poll_inputs(&mut self.machine, cx, &mut self.inputs)?;
+        self.environment.poll_inputs(&mut self.machine, cx, &mut self.inputs)?;
         let ticked = self.ticks.poll_tick(cx).is_ready();
         if ticked {
-            self.host.tick(&mut self.inputs);
+            self.environment.tick(&mut self.inputs);
         }
         self.events.extend(self.inputs.drain(..).map(Event::Local));
         // The tick comes last, so that no peer is judged silent while its heartbeat is in the batch.
         self.events.extend(ticked.then_some(Event::Tick));
         if self.events.is_empty() && !self.machine.has_backlog() {
             self.network.flush();
-            return if self.host.stays_awake() { Poll::Ready(Ok(false)) } else { Poll::Pending };
+            return if self.environment.should_busy_poll() {
+                Poll::Ready(Ok(false))
+            } else {
+                Poll::Pending
+            };
         }
         Poll::Ready(Ok(true))
     }
@@ -101,17 +105,17 @@ impl<M: Machine, H: Host<M>> Driver<M, H> {
     fn take_turn(&mut self) {
         // Leases rely on the clock being read after the events arrived.
         let now = clock::now();
-        self.host.begin_turn(now, &self.machine, &mut self.network);
+        self.environment.begin_turn(now, &self.machine, &mut self.network);
         for event in self.events.drain(..) {
             self.machine.handle(now, event);
         }
         self.machine.poll(now, &mut self.effects);
         for effect in self.effects.extract_if(.., |effect| matches!(effect, Effect::Local(_))) {
             if let Effect::Local(output) = effect {
-                self.host.output(output);
+                self.environment.output(output);
             }
         }
-        self.host.before_sending();
+        self.environment.before_sending();
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Dial(peer) => self.network.dial(peer),
@@ -122,7 +126,7 @@ impl<M: Machine, H: Host<M>> Driver<M, H> {
             }
         }
         self.network.flush();
-        self.host.end_turn();
+        self.environment.end_turn();
     }
 }
 

@@ -17,12 +17,12 @@ pub enum Error {
     Certificate(#[from] twinsite_identity::Error),
     #[error("{0} takes no part in I/O")]
     NotAPeer(Identity),
-    #[error("{0:?} has no business here")]
-    Unwelcome(Peer),
+    #[error("{0:?} may not connect to this process")]
+    NotAllowed(Peer),
     #[error("{0:?} has been removed")]
     Revoked(Peer),
     #[error("{proven:?} claims to be {claimed:?}")]
-    Impostor { proven: Peer, claimed: Peer },
+    WrongIdentity { proven: Peer, claimed: Peer },
     #[error("the peer claims to be in site {0}, which its certificate does not say")]
     FalseSite(Site),
     #[error("the peer reports on {0:?} without that group's key")]

@@ -23,7 +23,7 @@ mod stream;
 pub mod wire;
 
 pub use addresses::Destination;
-pub use driver::{Host, drive};
+pub use driver::{Environment, drive};
 pub use error::Error;
 pub use listen::listen;
 pub use network::{Arrival, Compression, Network, Options};

@@ -16,7 +16,7 @@ use twinsite_protocol::wire::message::Lane;
 
 use crate::addresses::{AddressBook, Destination};
 use crate::cuts::Mutes;
-use crate::open::{Endpoint, Opened, Proven, Tls, accept_forever, dial_forever};
+use crate::open::{AuthenticatedPeer, Endpoint, Opened, Tls, accept_forever, dial_forever};
 use crate::ready::Ready;
 use crate::stream::Stream;
 use crate::wire::Payload;
@@ -234,7 +234,7 @@ impl<P: Payload> Network<P> {
     }
 
     fn adopt(&mut self, Opened { proven, heartbeat, data, compress, in_use }: Opened) {
-        let Proven { peer, site } = proven;
+        let AuthenticatedPeer { peer, site } = proven;
         let replacing = self.remove(peer);
         let compress = compress && !matches!(self.compression, Compression::Off);
         tracing::info!(?peer, replacing, compress, "connected");

@@ -17,10 +17,10 @@ use crate::wire::{Inbox, Outbox, Payload};
 const BACKLOG_MAX: usize = 256 << 20;
 
 /// How many times its budget a read may swell to by decompression. The rest waits for the next.
-const SWELLING_MAX: usize = 4;
+const EXPANSION_MAX: usize = 4;
 
 /// The room that a stream first keeps for a read. Most never carry more than heartbeats and notes.
-const FIRST_APPETITE: usize = 1 << 10;
+const INITIAL_READ_SIZE: usize = 1 << 10;
 
 /// No call blocks, and each does a bounded amount of work. The waker is woken whenever another
 /// call could do more.
@@ -29,7 +29,7 @@ pub(crate) struct Stream {
     waker: Waker,
     inbox: Inbox,
     /// The most that one read asks for. It doubles whenever a read gets that much.
-    appetite: usize,
+    read_size: usize,
     outbox: Outbox,
     /// Reported by the next [`Stream::receive`].
     send_failure: Option<Error>,
@@ -45,7 +45,7 @@ impl Stream {
             socket,
             waker,
             inbox: Inbox::new(lane),
-            appetite: FIRST_APPETITE,
+            read_size: INITIAL_READ_SIZE,
             outbox,
             send_failure: None,
             sent_bytes: 0,
@@ -63,7 +63,7 @@ impl Stream {
         if let Some(error) = self.send_failure.take() {
             return Err(error);
         }
-        let mut allowance = budget * SWELLING_MAX;
+        let mut allowance = budget * EXPANSION_MAX;
         while allowance > 0 {
             if let Some(len) = self.deliver_frame(site, &mut deliver)? {
                 allowance = allowance.saturating_sub(len);
@@ -72,14 +72,14 @@ impl Stream {
             if budget == 0 {
                 break;
             }
-            let Poll::Ready(read) = self.poll_read(budget.min(self.appetite)) else {
+            let Poll::Ready(read) = self.poll_read(budget.min(self.read_size)) else {
                 return Ok(());
             };
             match read? {
                 0 => return Err(Error::Closed),
                 len => {
                     budget -= len;
-                    self.appetite *= if len == self.appetite { 2 } else { 1 };
+                    self.read_size *= if len == self.read_size { 2 } else { 1 };
                 }
             }
         }
@@ -131,7 +131,7 @@ impl Stream {
         if !self.has_unsent() {
             return;
         }
-        if let Err(error) = self.seal_frames() {
+        if let Err(error) = self.encrypt_frames() {
             return self.fail(error.into());
         }
         let mut cx = Context::from_waker(&self.waker);
@@ -144,21 +144,21 @@ impl Stream {
 
     /// Turns frames into records until TLS holds a batch. A record is of no use until all of it has
     /// arrived, so none spans two frames.
-    fn seal_frames(&mut self) -> io::Result<()> {
+    fn encrypt_frames(&mut self) -> io::Result<()> {
         let mut records = match &mut self.socket {
             Socket::Client(client) => client.get_mut().1.writer(),
             Socket::Server(server) => server.get_mut().1.writer(),
         };
-        let mut sealed = 0;
+        let mut encrypted = 0;
         for frame in self.outbox.chunks() {
             let len = records.write(frame)?;
-            sealed += len;
+            encrypted += len;
             if len < frame.len() {
                 break;
             }
         }
-        self.outbox.advance(sealed);
-        self.sent_bytes += sealed as u64;
+        self.outbox.advance(encrypted);
+        self.sent_bytes += encrypted as u64;
         Ok(())
     }
 

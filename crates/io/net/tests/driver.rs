@@ -4,7 +4,7 @@ mod common;
 
 use std::task::Context;
 
-use twinsite_net::{Compression, Host, Network, Options, clock, drive};
+use twinsite_net::{Compression, Environment, Network, Options, clock, drive};
 use twinsite_protocol::types::ids::{NodeId, Peer};
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
@@ -53,7 +53,7 @@ struct Umpire {
     hits: Vec<Instant>,
 }
 
-impl Host<Player> for Umpire {
+impl Environment<Player> for Umpire {
     type Error = Vec<Instant>;
 
     fn poll_inputs(

@@ -15,25 +15,25 @@ use twinsite_protocol::types::ids::{Lsn, NodeId};
 use crate::chain::Chain;
 use crate::checksum;
 use crate::disk::{Disk, DiskError, FileId, read_in_steps, write_in_steps};
-use crate::journal::{Journal, Mark, Superblock};
+use crate::journal::{Journal, ReplayPoint, Superblock};
 use crate::marker::FORMAT;
 use crate::recovery::OpenError;
-use crate::store::{Edition, Sealed, Snapshot, Store};
+use crate::store::{FrozenStore, NewSnapshot, Snapshot, Store};
 
 /// Taken in three steps, between which the journal and the store carry on. One at a time.
 pub struct Checkpoint {
-    mark: Mark,
-    sealed: Sealed,
+    point: ReplayPoint,
+    frozen: FrozenStore,
     state: Bytes,
     /// These are written once, however often it is saved.
-    edition: Option<Edition>,
+    new_snapshot: Option<NewSnapshot>,
     chain: Option<Chain>,
 }
 
 /// What its files hold.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Saved<S = Snapshot> {
-    pub(crate) mark: Mark,
+    pub(crate) point: ReplayPoint,
     pub(crate) snapshot: S,
     pub(crate) state: Bytes,
     /// Where the snapshot's map is, if the snapshot has been saved without it.
@@ -46,31 +46,31 @@ impl Checkpoint {
         Checkpoint::new(journal.begin_checkpoint(lsn), store.begin_checkpoint(), state)
     }
 
-    pub(crate) fn new(mark: Mark, sealed: Sealed, state: Bytes) -> Checkpoint {
-        Checkpoint { mark, sealed, state, edition: None, chain: None }
+    pub(crate) fn new(point: ReplayPoint, frozen: FrozenStore, state: Bytes) -> Checkpoint {
+        Checkpoint { point, frozen, state, new_snapshot: None, chain: None }
     }
 
     /// The slow part, which must wait while the store [has stale
-    /// readings](Store::has_stale_readings). It may be repeated if the disk is full.
+    /// readings](Store::has_stale_reads). It may be repeated if the disk is full.
     pub fn save(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
-        let edition = match self.edition.take() {
+        let new_snapshot = match self.new_snapshot.take() {
             Some(written) => written,
-            None => self.sealed.save(disk)?,
+            None => self.frozen.save(disk)?,
         };
-        let snapshot = &*self.edition.insert(edition).snapshot;
+        let snapshot = &*self.new_snapshot.insert(new_snapshot).snapshot;
         if self.chain.is_none() && !snapshot.is_small() {
-            let Sealed { chain: last, snapshot: old, .. } = &self.sealed;
+            let FrozenStore { chain: last, snapshot: old, .. } = &self.frozen;
             self.chain = Some(Chain::save(disk, *last, old, snapshot)?);
         }
         disk.sync_folder()?;
-        let (mark, state, chain) = (self.mark, self.state.clone(), self.chain);
+        let (point, state, chain) = (self.point, self.state.clone(), self.chain);
         let bare = chain.map(|_| snapshot.without_map());
         let encoded =
-            Saved { mark, snapshot: bare.as_ref().unwrap_or(snapshot), state, chain }.encode();
-        Superblock::record_begun(disk, &mark)?;
+            Saved { point, snapshot: bare.as_ref().unwrap_or(snapshot), state, chain }.encode();
+        Superblock::record_begun(disk, &point)?;
         write_copy(disk, 0, &encoded)?;
         write_copy(disk, 1, &encoded)?;
-        Superblock::record_completed(disk, &mark)?;
+        Superblock::record_completed(disk, &point)?;
         Chain::remove_all_but(disk, chain)
     }
 
@@ -87,8 +87,8 @@ impl Checkpoint {
     }
 
     pub(crate) fn finish_store(&self, store: &mut Store) {
-        let edition = self.edition.as_ref().expect("the checkpoint has been saved");
-        store.finish_checkpoint(edition, self.chain);
+        let new_snapshot = self.new_snapshot.as_ref().expect("the checkpoint has been saved");
+        store.finish_checkpoint(new_snapshot, self.chain);
     }
 }
 
@@ -104,7 +104,7 @@ impl Saved {
     /// Whether the folder holds a checkpoint that `node` wrote in this format.
     pub(crate) fn exists_for(disk: &mut impl Disk, node: NodeId) -> Result<bool, DiskError> {
         let copies = [read_copy(disk, 0)?, read_copy(disk, 1)?];
-        Ok(copies.iter().filter_map(|copy| Saved::decode(copy)).any(|it| it.mark.node == node))
+        Ok(copies.iter().filter_map(|copy| Saved::decode(copy)).any(|it| it.point.node == node))
     }
 
     /// Loads the best copy, with its map.
@@ -115,8 +115,8 @@ impl Saved {
     ) -> Result<Saved, OpenError> {
         let mut saved = Saved::choose(disk, superblock, node)?;
         if let Some(chain) = &mut saved.chain {
-            let steps = chain.load(disk)?.ok_or(OpenError::RottenCheckpoints)?;
-            let whole = saved.snapshot.with_map(&steps).filter(Snapshot::is_sound);
+            let steps = chain.load(disk)?.ok_or(OpenError::CorruptCheckpoints)?;
+            let whole = saved.snapshot.with_map(&steps).filter(Snapshot::is_valid);
             saved.snapshot = whole.ok_or(OpenError::NoCheckpoint)?;
         }
         Ok(saved)
@@ -136,21 +136,22 @@ impl Saved {
     ) -> Result<Saved, OpenError> {
         let copies = [read_copy(disk, 0)?, read_copy(disk, 1)?];
         if copies.iter().all(|copy| intact(copy).is_none()) {
-            return Err(OpenError::RottenCheckpoints);
+            return Err(OpenError::CorruptCheckpoints);
         }
         let differ = copies[0] != copies[1];
         let distinct = (0..=u8::from(differ)).zip(&copies);
         let decoded = distinct.filter_map(|(copy, bytes)| Some((copy, Saved::decode(bytes)?)));
         let mut decoded = decoded.peekable();
         decoded.peek().ok_or(OpenError::NoCheckpoint)?;
-        let mut own = decoded.filter(|(_, it)| it.mark.node == node);
-        let rank =
-            |mark: &Mark| (superblock.names(mark) || superblock.precedes(mark), mark.sequence);
+        let mut own = decoded.filter(|(_, it)| it.point.node == node);
+        let rank = |point: &ReplayPoint| {
+            (superblock.names(point) || superblock.precedes(point), point.sequence)
+        };
         let best = match mutants::active(Mutant::TrustFirstCheckpoint) {
             true => own.next(),
-            false => own.max_by_key(|(_, it)| rank(&it.mark)),
+            false => own.max_by_key(|(_, it)| rank(&it.point)),
         };
-        let (copy, saved) = best.ok_or(OpenError::RottenCheckpoints)?;
+        let (copy, saved) = best.ok_or(OpenError::CorruptCheckpoints)?;
         if differ {
             write_copy(disk, 1 - copy, &copies[usize::from(copy)])?;
         }
@@ -159,7 +160,7 @@ impl Saved {
 
     fn decode(encoded: &[u8]) -> Option<Saved> {
         let checkpoint: Saved = postcard::from_bytes(intact(encoded)?).ok()?;
-        (checkpoint.mark.is_sound() && checkpoint.snapshot.is_sound()).then_some(checkpoint)
+        (checkpoint.point.is_valid() && checkpoint.snapshot.is_valid()).then_some(checkpoint)
     }
 }
 

@@ -71,7 +71,7 @@ impl Geometry {
 
     /// The room that a write takes in the journal beyond its bytes. Saving it rewrites a page of the
     /// index however little it carries, and reads and rewrites a block that it covers only in part.
-    pub(crate) fn toll(&self, write: &Piece) -> u64 {
+    pub(crate) fn replay_cost(&self, write: &Piece) -> u64 {
         let (extent, unit) = (write.extent(), BLOCK.min(self.journal_bytes / 128));
         let whole = (extent.end() / BLOCK).saturating_sub(extent.offset.div_ceil(BLOCK));
         let partial = extent.blocks().end - extent.blocks().start - whole;

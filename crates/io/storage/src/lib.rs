@@ -19,9 +19,9 @@ mod folder;
 mod geometry;
 mod journal;
 mod marker;
+mod quarantine;
 mod ranges;
 mod recovery;
-mod ruins;
 mod store;
 
 pub use checkpoint::Checkpoint;
@@ -32,4 +32,4 @@ pub use geometry::{Geometry, Shape};
 pub use journal::{Batch, Journal};
 pub use marker::Owner;
 pub use recovery::{Fold, OpenError, Recovered, recover, recover_as};
-pub use store::{Hole, Reading, Store};
+pub use store::{Hole, PendingRead, Store};

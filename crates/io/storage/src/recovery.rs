@@ -21,7 +21,7 @@ use twinsite_protocol::types::store::Change;
 use crate::checkpoint::{Checkpoint, Saved};
 use crate::disk::{Disk, DiskError, FileId};
 use crate::geometry::Geometry;
-use crate::journal::{Journal, Mark, Replay, Superblock};
+use crate::journal::{Journal, Replay, ReplayPoint, Superblock};
 use crate::marker::{self, Owner};
 use crate::store::{Snapshot, Store};
 
@@ -69,7 +69,7 @@ pub enum OpenError {
     #[error("it belongs to {found}, not to {expected}")]
     WrongOwner { found: String, expected: Owner },
     #[error("both copies of its checkpoint fail their checksums or belong to another node")]
-    RottenCheckpoints,
+    CorruptCheckpoints,
     #[error("its checkpoint passes its checksum but makes no sense")]
     NoCheckpoint,
     #[error("record {} is intact, but this version cannot decode it: {reason}", lsn.0)]
@@ -105,7 +105,7 @@ pub fn recover_as<L: Fold>(
     marker::check_or_format(disk, Owner::Node(node), |disk| {
         Journal::reserve(disk, geometry)?;
         let mut store = Store::restore(Snapshot::empty(geometry.store), None);
-        open_run(disk, Mark::first(geometry, node, seed), &mut store, &L::default())
+        open_incarnation(disk, ReplayPoint::first(geometry, node, seed), &mut store, &L::default())
     })?;
     // A process that was only killed leaves things that can be read but are not yet durable.
     disk.sync_folder()?;
@@ -113,19 +113,19 @@ pub fn recover_as<L: Fold>(
     disk.sync(FileId::Spill)?;
 
     let superblock = Superblock::read(disk)?;
-    let Saved { mark, snapshot, state, chain } = Saved::load(disk, &superblock, node)?;
+    let Saved { point, snapshot, state, chain } = Saved::load(disk, &superblock, node)?;
     let mut durable_state: L = postcard::from_bytes(&state)
-        .map_err(|reason| OpenError::Undecodable { lsn: mark.lsn, reason })?;
+        .map_err(|reason| OpenError::Undecodable { lsn: point.lsn, reason })?;
     let short_files = snapshot.short_files(disk)?;
     let mut store = Store::restore(snapshot, chain);
-    let mut replay = Replay::new(mark);
+    let mut replay = Replay::new(point);
     while let Some((lsn, encoded)) = replay.next_record(disk)? {
         let record = postcard::from_bytes(&encoded);
         let record = record.map_err(|reason| OpenError::Undecodable { lsn, reason })?;
         apply(&record, &mut durable_state, &mut store);
     }
     let unchecked = [Mutant::IgnoreSuperblock, Mutant::TrustFirstCheckpoint].map(mutants::active);
-    let damaged = !(superblock.names(&mark) || unchecked.contains(&true))
+    let damaged = !(superblock.names(&point) || unchecked.contains(&true))
         || !short_files.is_empty()
         || replay.stopped_at_damage(disk, &superblock)?;
     if damaged {
@@ -137,16 +137,16 @@ pub fn recover_as<L: Fold>(
     // If a crash interrupts that, the next recovery must still come to the same verdict.
     match damaged {
         true => Superblock::erase(disk)?,
-        false => Superblock::record_completed(disk, &mark)?,
+        false => Superblock::record_completed(disk, &point)?,
     }
     Journal::reserve(disk, geometry)?;
     for (file, last_block) in short_files {
         disk.write_at(file, last_block, &[0; BLOCK as usize])?;
         disk.sync(file)?;
     }
-    let mark = mark.next_run(geometry, last, seed);
-    open_run(disk, mark, &mut store, &durable_state)?;
-    Ok(Recovered { durable_state, last, damaged, journal: Journal::start(disk, mark)?, store })
+    let point = point.next_incarnation(geometry, last, seed);
+    open_incarnation(disk, point, &mut store, &durable_state)?;
+    Ok(Recovered { durable_state, last, damaged, journal: Journal::start(disk, point)?, store })
 }
 
 fn apply<L: Fold>(record: &L::Record, durable_state: &mut L, store: &mut Store) {
@@ -155,14 +155,14 @@ fn apply<L: Fold>(record: &L::Record, durable_state: &mut L, store: &mut Store) 
     changes.into_iter().for_each(|change| store.apply(change));
 }
 
-fn open_run(
+fn open_incarnation(
     disk: &mut impl Disk,
-    mark: Mark,
+    point: ReplayPoint,
     store: &mut Store,
     durable_state: &impl Fold,
 ) -> Result<(), DiskError> {
     let state = postcard::to_stdvec(durable_state).expect("a durable state can be encoded").into();
-    let mut checkpoint = Checkpoint::new(mark, store.begin_checkpoint(), state);
+    let mut checkpoint = Checkpoint::new(point, store.begin_checkpoint(), state);
     checkpoint.save(disk)?;
     checkpoint.finish_store(store);
     Ok(())

@@ -4,13 +4,13 @@
 //! I/O share the main thread. Whatever may block, which is the disk and the manager, has threads
 //! of its own.
 
+mod checksummed;
 pub mod gateway;
 mod mailbox;
 mod monitor;
 pub mod node;
 mod process;
 mod removals;
-mod sealed;
 pub mod witness;
 
 use std::path::PathBuf;

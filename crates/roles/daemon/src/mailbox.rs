@@ -7,42 +7,42 @@ use tokio::sync::{mpsc, oneshot};
 /// Also the most orders in one turn, so that a large import cannot hold up I/O.
 const CAPACITY: usize = 64;
 
-enum Letter<Input, Status> {
+enum Command<Input, Status> {
     Order(Input),
     StatusWanted(oneshot::Sender<Status>),
 }
 
-pub(crate) fn mailbox<Input, Status>() -> (Courier<Input, Status>, Mailbox<Input, Status>) {
-    let (sender, letters) = mpsc::channel(CAPACITY);
-    (Courier(sender), Mailbox { letters, status_wanted: None })
+pub(crate) fn mailbox<Input, Status>() -> (MailboxSender<Input, Status>, Mailbox<Input, Status>) {
+    let (sender, commands) = mpsc::channel(CAPACITY);
+    (MailboxSender(sender), Mailbox { commands, status_wanted: None })
 }
 
 /// The other threads' end. Its methods block.
-pub(crate) struct Courier<Input, Status>(mpsc::Sender<Letter<Input, Status>>);
+pub(crate) struct MailboxSender<Input, Status>(mpsc::Sender<Command<Input, Status>>);
 
-impl<Input, Status> Clone for Courier<Input, Status> {
+impl<Input, Status> Clone for MailboxSender<Input, Status> {
     fn clone(&self) -> Self {
-        Courier(self.0.clone())
+        MailboxSender(self.0.clone())
     }
 }
 
-impl<Input, Status> Courier<Input, Status> {
+impl<Input, Status> MailboxSender<Input, Status> {
     pub(crate) fn order(&self, input: Input) {
         // It fails only while the process is exiting.
-        let _ = self.0.blocking_send(Letter::Order(input));
+        let _ = self.0.blocking_send(Command::Order(input));
     }
 
     /// The machine's status after it has taken all earlier orders.
     pub(crate) fn status(&self) -> Option<Status> {
         let (reply, status) = oneshot::channel();
-        self.0.blocking_send(Letter::StatusWanted(reply)).ok()?;
+        self.0.blocking_send(Command::StatusWanted(reply)).ok()?;
         status.blocking_recv().ok()
     }
 }
 
 /// The machine's end.
 pub(crate) struct Mailbox<Input, Status> {
-    letters: mpsc::Receiver<Letter<Input, Status>>,
+    commands: mpsc::Receiver<Command<Input, Status>>,
     /// Answered by the next poll, when the orders before it have been through the machine.
     status_wanted: Option<oneshot::Sender<Status>>,
 }
@@ -58,9 +58,9 @@ impl<Input, Status> Mailbox<Input, Status> {
             let _ = reply.send(status());
         }
         for _ in 0..CAPACITY {
-            match self.letters.poll_recv(cx) {
-                Poll::Ready(Some(Letter::Order(input))) => inputs.push(input),
-                Poll::Ready(Some(Letter::StatusWanted(reply))) => {
+            match self.commands.poll_recv(cx) {
+                Poll::Ready(Some(Command::Order(input))) => inputs.push(input),
+                Poll::Ready(Some(Command::StatusWanted(reply))) => {
                     self.status_wanted = Some(reply);
                     return cx.waker().wake_by_ref();
                 }
@@ -78,10 +78,10 @@ mod tests {
 
     #[test]
     fn a_status_reflects_every_earlier_order() {
-        let (courier, mut mailbox) = mailbox::<(), usize>();
+        let (sender, mut mailbox) = mailbox::<(), usize>();
         let manager = std::thread::spawn(move || {
-            (0..1000).for_each(|_| courier.order(()));
-            courier.status()
+            (0..1000).for_each(|_| sender.order(()));
+            sender.status()
         });
         let mut taken = 0;
         while !manager.is_finished() {

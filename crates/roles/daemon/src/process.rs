@@ -9,10 +9,10 @@ use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::signal::unix::{SignalKind, signal};
+use twinsite_busy_poll::BusyPoll;
 use twinsite_net::{Compression, Destination};
 use twinsite_protocol::types::ids::{Peer, Site};
 use twinsite_settings::NodeEntry;
-use twinsite_vigil::Vigil;
 
 /// Runs a role on this thread until it fails or is told to stop.
 ///
@@ -21,13 +21,13 @@ use twinsite_vigil::Vigil;
 pub(crate) fn run(
     role: impl Future<Output = anyhow::Result<Infallible>> + 'static,
 ) -> anyhow::Result<()> {
-    run_with_farewell(role, async {})
+    run_with_handover(role, async {})
 }
 
-/// Like [`run`], but the role goes on until `farewell` has ended too.
-pub(crate) fn run_with_farewell(
+/// Like [`run`], but the role goes on until `handover` has ended too.
+pub(crate) fn run_with_handover(
     role: impl Future<Output = anyhow::Result<Infallible>> + 'static,
-    farewell: impl Future<Output = ()>,
+    handover: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     abort_on_panic();
     let runtime = Builder::new_current_thread()
@@ -45,7 +45,7 @@ pub(crate) fn run_with_farewell(
             _ = interrupt.recv() => {}
         }
         tracing::info!("stopping");
-        farewell.await;
+        handover.await;
         Ok(())
     });
     // Destructors could wait for a disk that has hung. The exit releases everything.
@@ -94,7 +94,8 @@ pub(crate) fn compression(setting: Option<bool>, here: Site, nodes: &[NodeEntry]
 }
 
 /// Unless told, only a machine with cores to spare polls.
-pub(crate) fn vigil(setting: Option<bool>) -> Vigil {
-    let is_roomy = || std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 8);
-    Vigil::new(setting.unwrap_or_else(is_roomy))
+pub(crate) fn busy_poll(setting: Option<bool>) -> BusyPoll {
+    let has_spare_cores =
+        || std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 8);
+    BusyPoll::new(setting.unwrap_or_else(has_spare_cores))
 }

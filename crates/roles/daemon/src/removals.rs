@@ -6,7 +6,7 @@ use twinsite_api::sync::{KnownRemovals, Removals};
 use twinsite_net::Revocations;
 use twinsite_protocol::types::ids::Peer;
 
-use crate::sealed;
+use crate::checksummed;
 
 const FILE: &str = "removed-nodes";
 
@@ -14,12 +14,12 @@ const FILE: &str = "removed-nodes";
 /// it. The folder must have been claimed.
 pub(crate) fn load(dir: &Path) -> (KnownRemovals, Revocations) {
     let (path, revocations) = (dir.join(FILE), Revocations::default());
-    let durable: Removals = sealed::load(&path);
+    let durable: Removals = checksummed::load(&path);
     revocations.set(durable.removed_nodes().map(Peer::Node));
     let enforced = revocations.clone();
     let known = KnownRemovals::new(durable, move |removals| {
         enforced.set(removals.removed_nodes().map(Peer::Node));
-        sealed::save(&path, removals)
+        checksummed::save(&path, removals)
     });
     (known, revocations)
 }

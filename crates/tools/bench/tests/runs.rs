@@ -14,7 +14,9 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use twinsite_bench::{BenchArgs, FloorServer, Report};
 use twinsite_nbd::memory::Volume;
-use twinsite_nbd::{Answer, Backend, Command, ConnectionId, Export, Failure, Limits, Need, Reply};
+use twinsite_nbd::{
+    Answer, Backend, Command, ConnectionId, Export, Failure, Limits, Reply, RequestInfo,
+};
 
 /// What a server does with a command, given the volume that it is meant for.
 type Conduct = fn(&Volume, Command) -> Result<Answer, Failure>;
@@ -44,7 +46,7 @@ impl Backend for Server {
         Some(Export { size: 1 << 20, volume: self.disks[index].clone() })
     }
 
-    async fn permit(&self, _: &Volume, _: Need) {}
+    async fn permit(&self, _: &Volume, _: RequestInfo) {}
 
     fn submit(&self, volume: &Volume, command: Command, reply: Reply, (): ()) {
         self.held.borrow_mut().push((volume.clone(), command, reply));

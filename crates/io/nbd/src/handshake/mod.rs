@@ -19,12 +19,12 @@ const OPTION_MAX: u32 = 64 << 10;
 pub(crate) struct Session<V> {
     pub(crate) name: String,
     pub(crate) volume: V,
-    pub(crate) terms: Terms,
+    pub(crate) negotiated: Negotiated,
 }
 
 /// What requests are checked against.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Terms {
+pub(crate) struct Negotiated {
     pub(crate) size: u64,
     pub(crate) structured: bool,
     pub(crate) block_status: bool,

@@ -2,8 +2,8 @@
 
 use bytes::BufMut;
 
-use super::options::{ClientOption, Contexts, Inquiry};
-use super::{Ending, Security, Session, Terms};
+use super::options::{ClientOption, Contexts, InfoRequest};
+use super::{Ending, Negotiated, Security, Session};
 use crate::wire::{allocation, export_flag, info, magic, option, option_reply};
 use crate::{BLOCK_MIN, BLOCK_PREFERRED, Backend, ConnectionError, Export, PAYLOAD_MAX};
 
@@ -54,15 +54,15 @@ impl<'a, B: Backend> Negotiation<'a, B> {
                 ending = Some(Ending::Leave);
             }
             Some(ClientOption::List) => self.list(&mut out),
-            Some(ClientOption::Info(inquiry)) => {
-                if let Some(export) = self.find(inquiry.export, &mut out).await {
-                    self.describe(&inquiry, &export, &mut out);
+            Some(ClientOption::Info(info_request)) => {
+                if let Some(export) = self.find(info_request.export, &mut out).await {
+                    self.describe(&info_request, &export, &mut out);
                 }
             }
-            Some(ClientOption::Go(inquiry)) => {
-                if let Some(export) = self.open(inquiry.export, &mut out).await {
-                    self.describe(&inquiry, &export, &mut out);
-                    ending = Some(Ending::Transmit(self.session(inquiry.export, export)));
+            Some(ClientOption::Go(info_request)) => {
+                if let Some(export) = self.open(info_request.export, &mut out).await {
+                    self.describe(&info_request, &export, &mut out);
+                    ending = Some(Ending::Transmit(self.session(info_request.export, export)));
                 }
             }
             Some(ClientOption::StructuredReply) => {
@@ -124,7 +124,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
         opened.inspect_err(|reason| out.error(option_reply::UNKNOWN, reason)).ok().map(|()| export)
     }
 
-    fn describe(&self, asked: &Inquiry<'_>, export: &Export<B::Volume>, out: &mut Replies) {
+    fn describe(&self, asked: &InfoRequest<'_>, export: &Export<B::Volume>, out: &mut Replies) {
         let sizes = [BLOCK_MIN, BLOCK_PREFERRED, PAYLOAD_MAX].map(u32::to_be_bytes);
         let (size, flags) = (export.size.to_be_bytes(), self.export_flags().to_be_bytes());
         out.add(option_reply::INFO, &[&info::EXPORT.to_be_bytes(), &size, &flags]);
@@ -181,8 +181,9 @@ impl<'a, B: Backend> Negotiation<'a, B> {
 
     fn session(&self, name: &str, export: Export<B::Volume>) -> Session<B::Volume> {
         let block_status = self.block_status_of.as_deref() == Some(name);
-        let terms = Terms { size: export.size, structured: self.structured, block_status };
-        Session { name: name.into(), volume: export.volume, terms }
+        let negotiated =
+            Negotiated { size: export.size, structured: self.structured, block_status };
+        Session { name: name.into(), volume: export.volume, negotiated }
     }
 }
 

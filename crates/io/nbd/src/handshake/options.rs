@@ -13,8 +13,8 @@ pub(super) enum ClientOption<'a> {
     Abort,
     List,
     StartTls,
-    Info(Inquiry<'a>),
-    Go(Inquiry<'a>),
+    Info(InfoRequest<'a>),
+    Go(InfoRequest<'a>),
     StructuredReply,
     ListContexts(Contexts<'a>),
     SetContexts(Contexts<'a>),
@@ -22,7 +22,7 @@ pub(super) enum ClientOption<'a> {
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub(super) struct Inquiry<'a> {
+pub(super) struct InfoRequest<'a> {
     pub(super) export: &'a str,
     pub(super) wants_name: bool,
 }
@@ -42,8 +42,8 @@ impl ClientOption<'_> {
             option::ABORT => return Some(ClientOption::Abort),
             option::LIST => ClientOption::List,
             option::STARTTLS => ClientOption::StartTls,
-            option::INFO => ClientOption::Info(inquiry(rest)?),
-            option::GO => ClientOption::Go(inquiry(rest)?),
+            option::INFO => ClientOption::Info(info_request(rest)?),
+            option::GO => ClientOption::Go(info_request(rest)?),
             option::STRUCTURED_REPLY => ClientOption::StructuredReply,
             option::LIST_META_CONTEXT => ClientOption::ListContexts(contexts(rest)?),
             option::SET_META_CONTEXT => ClientOption::SetContexts(contexts(rest)?),
@@ -53,13 +53,13 @@ impl ClientOption<'_> {
     }
 }
 
-fn inquiry<'a>(rest: &mut &'a [u8]) -> Option<Inquiry<'a>> {
+fn info_request<'a>(rest: &mut &'a [u8]) -> Option<InfoRequest<'a>> {
     let export = string(rest)?;
     let mut wants_name = false;
     for _ in 0..rest.try_get_u16().ok()? {
         wants_name |= rest.try_get_u16().ok()? == info::NAME;
     }
-    Some(Inquiry { export, wants_name })
+    Some(InfoRequest { export, wants_name })
 }
 
 fn contexts<'a>(rest: &mut &'a [u8]) -> Option<Contexts<'a>> {

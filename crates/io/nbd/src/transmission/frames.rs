@@ -6,7 +6,7 @@ use std::io::IoSlice;
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use super::hoard::Share;
+use super::slow_buffer::BufferShare;
 use crate::ConnectionError;
 
 /// How many pieces go into one system call.
@@ -27,7 +27,7 @@ impl Frames {
     }
 
     pub(super) fn data(&mut self, data: Bytes) {
-        self.seal_tail();
+        self.freeze_tail();
         self.pieces.push_back(data);
     }
 
@@ -42,24 +42,24 @@ impl Frames {
     pub(super) async fn write_to(
         &mut self,
         out: &mut (impl AsyncWrite + Unpin),
-        share: &Share,
+        share: &BufferShare,
     ) -> Result<(), ConnectionError> {
-        self.seal_tail();
+        self.freeze_tail();
         while !self.pieces.is_empty() {
             let mut slices = [IoSlice::new(&[]); SLICES];
             for (slice, piece) in slices.iter_mut().zip(&self.pieces) {
                 *slice = IoSlice::new(piece);
             }
             let slices = &slices[..self.pieces.len().min(SLICES)];
-            match share.patiently(out.write_vectored(slices)).await?? {
+            match share.wait_for_client(out.write_vectored(slices)).await?? {
                 0 => return Err(ConnectionError::Gone),
                 written => self.advance(written),
             }
         }
-        Ok(share.patiently(out.flush()).await??)
+        Ok(share.wait_for_client(out.flush()).await??)
     }
 
-    fn seal_tail(&mut self) {
+    fn freeze_tail(&mut self) {
         if !self.tail.is_empty() {
             self.pieces.push_back(self.tail.split().freeze());
         }

@@ -9,7 +9,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::lookahead::{Halt, Lookahead};
+use super::read_ahead::{ReadAhead, ReadAheadEnd};
 use crate::ConnectionError;
 use crate::wire::{RequestHeader, command};
 
@@ -26,29 +26,36 @@ const SHARED_MIN: usize = SLAB / 4;
 const STALL: Duration = Duration::from_secs(1);
 
 /// After this many bytes the other connections of the thread get their turn.
-const TURN: usize = 256 << 10;
+const YIELD_AFTER_BYTES: usize = 256 << 10;
 
 /// More than the kernel holds for a socket.
-const LEFTOVERS_MAX: u64 = 64 << 20;
+const UNREAD_BYTES_MAX: u64 = 64 << 20;
 
 /// A backlog that is over sooner is not worth the copy that reading ahead costs.
-const BRIEF: Duration = Duration::from_millis(100);
+const READ_AHEAD_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct Inbox<'a, R> {
-    reader: Lookahead<'a, R>,
+    reader: ReadAhead<'a, R>,
     /// When the client last sent a request that was being waited for.
     caught_up: Instant,
     /// Whether it has been blind since then.
-    blind: bool,
+    exhausted: bool,
     buffer: BytesMut,
     next_slab: usize,
-    read_this_turn: usize,
+    read_since_yield: usize,
 }
 
 impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
-    pub(super) fn new(reader: Lookahead<'a, R>) -> Self {
+    pub(super) fn new(reader: ReadAhead<'a, R>) -> Self {
         let (caught_up, buffer) = (reader.arrived(), BytesMut::new());
-        Inbox { reader, caught_up, blind: false, buffer, next_slab: FIRST_SLAB, read_this_turn: 0 }
+        Inbox {
+            reader,
+            caught_up,
+            exhausted: false,
+            buffer,
+            next_slab: FIRST_SLAB,
+            read_since_yield: 0,
+        }
     }
 
     /// With the time at which it was first seen. Nothing is read until it is needed, so a header
@@ -61,7 +68,7 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
 
     pub(super) async fn peek_header(&mut self) -> Result<RequestHeader, ConnectionError> {
         if self.buffer.len() < RequestHeader::SIZE {
-            self.take_turns().await;
+            self.yield_if_due().await;
             let mut waits = 0;
             {
                 let mut filled = pin!(self.fill(RequestHeader::SIZE));
@@ -73,31 +80,31 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
                 .await?;
             }
             if waits > 0 {
-                (self.caught_up, self.blind) = (self.reader.arrived(), false);
+                (self.caught_up, self.exhausted) = (self.reader.arrived(), false);
             }
         }
         RequestHeader::decode(self.buffer.first_chunk().expect("it has been filled"))
     }
 
     /// What to do while a request is held back.
-    pub(super) async fn look_ahead(&mut self, wanted: impl Fn() -> bool) -> ! {
-        if self.caught_up.elapsed() < BRIEF {
-            sleep_until(self.caught_up + BRIEF).await;
+    pub(super) async fn read_ahead_while(&mut self, wanted: impl Fn() -> bool) -> ! {
+        if self.caught_up.elapsed() < READ_AHEAD_DELAY {
+            sleep_until(self.caught_up + READ_AHEAD_DELAY).await;
         }
         loop {
             if wanted() {
                 match self.reader.read_ahead().await {
-                    Halt::Blind => self.blind = true,
-                    Halt::Ended => pending().await,
+                    ReadAheadEnd::Exhausted => self.exhausted = true,
+                    ReadAheadEnd::Ended => pending().await,
                 }
             }
-            sleep(BRIEF).await;
+            sleep(READ_AHEAD_DELAY).await;
         }
     }
 
     /// Whether the requests to come may be older than they seem.
-    pub(super) fn has_been_blind(&self) -> bool {
-        self.blind
+    pub(super) fn read_ahead_ran_out(&self) -> bool {
+        self.exhausted
     }
 
     /// Waits for the next `len` bytes. Returns false if the client stalls before they are all here.
@@ -140,10 +147,10 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
 
     /// Reads all that a client has left behind, and looks for a goodbye in it, without consuming
     /// anything. The first header is `at` bytes on.
-    pub(super) async fn find_goodbye(&mut self, mut at: usize) -> Result<(), ConnectionError> {
-        let most = LEFTOVERS_MAX + self.reader.borrowed() as u64;
-        let mut leftovers = (&mut self.reader).take(most);
-        while let Ok(1..) = leftovers.read_buf(&mut self.buffer).await {}
+    pub(super) async fn find_disconnect(&mut self, mut at: usize) -> Result<(), ConnectionError> {
+        let most = UNREAD_BYTES_MAX + self.reader.borrowed() as u64;
+        let mut unread = (&mut self.reader).take(most);
+        while let Ok(1..) = unread.read_buf(&mut self.buffer).await {}
         while let Some(bytes) = self.buffer.get(at..).and_then(<[u8]>::first_chunk) {
             let header = RequestHeader::decode(bytes)?;
             if header.command == command::DISCONNECT {
@@ -163,18 +170,18 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
             self.buffer = fresh;
         }
         while self.buffer.len() < len {
-            self.take_turns().await;
-            match self.reader.read_buf(&mut (&mut self.buffer).limit(TURN)).await? {
+            self.yield_if_due().await;
+            match self.reader.read_buf(&mut (&mut self.buffer).limit(YIELD_AFTER_BYTES)).await? {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                read => self.read_this_turn += read,
+                read => self.read_since_yield += read,
             }
         }
         Ok(())
     }
 
-    async fn take_turns(&mut self) {
-        if self.read_this_turn >= TURN {
-            self.read_this_turn = 0;
+    async fn yield_if_due(&mut self) {
+        if self.read_since_yield >= YIELD_AFTER_BYTES {
+            self.read_since_yield = 0;
             tokio::task::yield_now().await;
         }
     }

@@ -2,25 +2,25 @@
 
 mod encode;
 mod frames;
-mod hoard;
 mod inbox;
-mod intake;
-mod lookahead;
 mod outbox;
+mod read_ahead;
 mod receiver;
-mod refusal;
 mod request;
+mod request_reader;
+mod shed;
+mod slow_buffer;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub(crate) use self::hoard::Hoard;
-pub(crate) use self::lookahead::Allowance;
 use self::outbox::Outbox;
 pub use self::outbox::Reply;
-pub(crate) use self::receiver::Caller;
+pub(crate) use self::read_ahead::ReadAheadBudget;
+pub(crate) use self::receiver::Client;
 use self::receiver::Receiver;
+pub(crate) use self::slow_buffer::SlowClientBuffer;
+use crate::client_socket::ClientSocket;
 use crate::handshake::Session;
-use crate::line::Line;
 use crate::{Backend, ConnectionError, Limits};
 
 pub(crate) async fn run<B: Backend>(
@@ -28,11 +28,12 @@ pub(crate) async fn run<B: Backend>(
     writer: impl AsyncWrite + Unpin,
     backend: &B,
     session: Session<B::Volume>,
-    caller: Caller<'_>,
+    client: Client<'_>,
     limits: Limits,
 ) -> Result<(), ConnectionError> {
-    let (outbox, line) = (Outbox::new(caller.id, limits, caller.hoard.clone()), caller.line);
-    let mut receiver = Receiver::new(reader, backend, session, caller, &outbox);
+    let (outbox, socket) =
+        (Outbox::new(client.id, limits, client.slow_buffer.clone()), client.socket);
+    let mut receiver = Receiver::new(reader, backend, session, client, &outbox);
     let ended = tokio::select! {
         // Replies first: somebody is waiting for them, and they make room for requests.
         biased;
@@ -40,7 +41,7 @@ pub(crate) async fn run<B: Backend>(
         ended = receiver.run() => ended,
     };
     let by_client = matches!(ended, Ok(()) | Err(ConnectionError::Gone));
-    if !by_client || line.is_some_and(Line::has_failed) {
+    if !by_client || socket.is_some_and(ClientSocket::has_failed) {
         backend.lost(receiver.volume());
     } else if receiver.has_received() {
         backend.closed(receiver.volume());

@@ -11,22 +11,22 @@ use tokio::time::Instant;
 
 use super::encode;
 use super::frames::Frames;
-use super::hoard::{Hoard, Share};
-use super::request::Ticket;
+use super::request::ReplyContext;
+use super::slow_buffer::{BufferShare, SlowClientBuffer};
 use crate::{Answer, ConnectionError, ConnectionId, Failure, Limits};
 
 /// A client that leaves this much of its replies untaken is not read from.
-const UNTAKEN_MAX: u64 = 4 << 20;
+const UNSENT_BYTES_MAX: u64 = 4 << 20;
 
 /// A client that is this slow to take some replies is itself the reason why its requests wait.
-const DAWDLING: Duration = Duration::from_secs(1);
+const SLOW_CLIENT_AFTER: Duration = Duration::from_secs(1);
 
 /// The duty to answer one request. Dropping it answers with `EIO`, so the reply to a write must be
 /// kept for as long as that write might still land.
 pub struct Reply {
     outbox: Rc<Outbox>,
     /// Taken when the reply is sent.
-    ticket: Option<Ticket>,
+    context: Option<ReplyContext>,
 }
 
 impl Reply {
@@ -36,7 +36,7 @@ impl Reply {
 
     /// How long the request has waited for the server, in its socket too, as far as is known.
     pub fn waited(&self) -> Duration {
-        self.ticket.map_or(Duration::ZERO, |ticket| ticket.since.elapsed())
+        self.context.map_or(Duration::ZERO, |context| context.since.elapsed())
     }
 
     /// Never blocks, and never calls the backend. Replies sent before the connection's task next
@@ -49,8 +49,8 @@ impl Reply {
     }
 
     fn finish(&mut self, result: Result<Answer, Failure>) {
-        if let Some(ticket) = self.ticket.take() {
-            self.outbox.post(&ticket, result);
+        if let Some(context) = self.context.take() {
+            self.outbox.post(&context, result);
         }
     }
 }
@@ -63,13 +63,13 @@ impl Drop for Reply {
 
 impl fmt::Debug for Reply {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Reply").field(&self.connection()).field(&self.ticket).finish()
+        f.debug_tuple("Reply").field(&self.connection()).field(&self.context).finish()
     }
 }
 
 pub(super) struct Outbox {
     pub(super) connection: ConnectionId,
-    pub(super) share: Share,
+    pub(super) share: BufferShare,
     limits: Limits,
     state: RefCell<State>,
     posted: Notify,
@@ -82,17 +82,17 @@ struct State {
     /// The requests that `frames` answers.
     posted: Load,
     /// The data in `frames`.
-    hoarded: u64,
+    buffered: u64,
     /// Every request whose reply has not reached the socket. So a client that does not read its
     /// replies is not read from either.
     in_flight: Load,
     /// The bytes of those in `in_flight` that have been answered.
-    untaken: u64,
+    unsent_bytes: u64,
     unanswered: usize,
     /// Replies are waiting for room in the socket.
-    clogged: bool,
+    send_blocked: bool,
     /// When the client last finished dawdling.
-    dawdled: Option<Instant>,
+    slow_until: Option<Instant>,
     /// Replies cannot be sent any more.
     broken: bool,
     closed: bool,
@@ -105,9 +105,9 @@ struct Load {
 }
 
 impl Load {
-    fn add(&mut self, ticket: &Ticket) {
+    fn add(&mut self, context: &ReplyContext) {
         self.requests += 1;
-        self.bytes += ticket.weight;
+        self.bytes += context.data_bytes;
     }
 
     fn remove(&mut self, part: Load) {
@@ -117,33 +117,38 @@ impl Load {
 }
 
 impl Outbox {
-    pub(super) fn new(connection: ConnectionId, limits: Limits, hoard: Rc<Hoard>) -> Rc<Outbox> {
+    pub(super) fn new(
+        connection: ConnectionId,
+        limits: Limits,
+        slow_buffer: Rc<SlowClientBuffer>,
+    ) -> Rc<Outbox> {
         let (posted, delivered) = (Notify::new(), Notify::new());
-        let (share, state) = (Share::new(hoard), RefCell::default());
+        let (share, state) = (BufferShare::new(slow_buffer), RefCell::default());
         Rc::new(Outbox { connection, share, limits, state, posted, delivered })
     }
 
-    pub(super) async fn room_for(&self, weight: u64) {
+    pub(super) async fn room_for(&self, data_bytes: u64) {
         let Limits { requests, bytes, .. } = self.limits;
-        self.until(|State { in_flight, untaken, .. }| {
-            let fits = in_flight.requests < requests && in_flight.bytes + weight <= bytes;
-            in_flight.requests == 0 || fits && *untaken <= UNTAKEN_MAX
+        self.until(|State { in_flight, unsent_bytes, .. }| {
+            let fits = in_flight.requests < requests && in_flight.bytes + data_bytes <= bytes;
+            in_flight.requests == 0 || fits && *unsent_bytes <= UNSENT_BYTES_MAX
         })
         .await;
     }
 
-    pub(super) fn is_clogged(&self) -> bool {
-        self.state.borrow().clogged
+    pub(super) fn is_send_blocked(&self) -> bool {
+        self.state.borrow().send_blocked
     }
 
     /// A refusal needs no room but for its reply.
-    pub(super) async fn room_for_refusal(&self) {
-        self.until(|state| !state.clogged && state.posted.requests < self.limits.requests).await;
+    pub(super) async fn room_for_error_reply(&self) {
+        self.until(|state| !state.send_blocked && state.posted.requests < self.limits.requests)
+            .await;
     }
 
     /// Since when a request has waited through no fault of its client.
     pub(super) fn waiting_since(&self, arrived: Instant) -> Instant {
-        self.state.borrow().dawdled.map_or(arrived, |dawdled| dawdled.max(arrived))
+        self.state.borrow().slow_until.map_or(arrived, |slow_until| slow_until.max(arrived))
     }
 
     pub(super) async fn drained(&self) {
@@ -156,25 +161,25 @@ impl Outbox {
         }
     }
 
-    pub(super) fn admit(self: &Rc<Self>, ticket: Ticket) -> Reply {
+    pub(super) fn admit(self: &Rc<Self>, context: ReplyContext) -> Reply {
         let mut state = self.state.borrow_mut();
-        state.in_flight.add(&ticket);
+        state.in_flight.add(&context);
         state.unanswered += 1;
-        Reply { outbox: self.clone(), ticket: Some(ticket) }
+        Reply { outbox: self.clone(), context: Some(context) }
     }
 
-    fn post(&self, ticket: &Ticket, result: Result<Answer, Failure>) {
+    fn post(&self, context: &ReplyContext, result: Result<Answer, Failure>) {
         let mut state = self.state.borrow_mut();
         if state.closed {
             return;
         }
         let data = result.as_ref().map_or(0, Answer::data_len);
-        state.hoarded += data;
+        state.buffered += data;
         self.share.add(data);
-        encode::reply(&mut state.frames, ticket, result);
+        encode::reply(&mut state.frames, context, result);
         state.unanswered -= 1;
-        state.untaken += ticket.weight;
-        state.posted.add(ticket);
+        state.unsent_bytes += context.data_bytes;
+        state.posted.add(context);
         if state.posted.requests == 1 {
             self.posted.notify_one();
         }
@@ -189,25 +194,25 @@ impl Outbox {
             self.posted.notified().await;
             mem::swap(&mut frames, &mut self.state.borrow_mut().frames);
             let batch = mem::take(&mut self.state.borrow_mut().posted);
-            let hoarded = mem::take(&mut self.state.borrow_mut().hoarded);
-            self.state.borrow_mut().clogged = true;
+            let buffered = mem::take(&mut self.state.borrow_mut().buffered);
+            self.state.borrow_mut().send_blocked = true;
             let began = Instant::now();
             let broken = self.is_broken()
                 || match frames.write_to(&mut out, &self.share).await {
-                    Err(error @ ConnectionError::Hoarding) => return error,
+                    Err(error @ ConnectionError::SlowClient) => return error,
                     written => written.is_err(),
                 };
             if broken {
                 frames = Frames::default();
             }
-            self.share.remove(hoarded);
+            self.share.remove(buffered);
             let mut state = self.state.borrow_mut();
-            (state.broken, state.clogged) = (broken, false);
-            if began.elapsed() > DAWDLING {
-                state.dawdled = Some(Instant::now());
+            (state.broken, state.send_blocked) = (broken, false);
+            if began.elapsed() > SLOW_CLIENT_AFTER {
+                state.slow_until = Some(Instant::now());
             }
             state.in_flight.remove(batch);
-            state.untaken -= batch.bytes;
+            state.unsent_bytes -= batch.bytes;
             self.delivered.notify_waiters();
         }
     }

@@ -4,34 +4,34 @@ use std::rc::Rc;
 
 use tokio::io::AsyncRead;
 
-use super::hoard::Hoard;
 use super::inbox::Inbox;
-use super::intake::{Intake, Stop, Turn};
-use super::lookahead::{Allowance, Lookahead};
 use super::outbox::Outbox;
-use super::refusal::{fail, refuse};
+use super::read_ahead::{ReadAhead, ReadAheadBudget};
 use super::request::{Action, Request};
+use super::request_reader::{PendingRequest, RequestReader, Stop};
+use super::shed::{fail, shed_backlog};
+use super::slow_buffer::SlowClientBuffer;
+use crate::client_socket::{ClientSocket, PriorConnection};
 use crate::handshake::Session;
-use crate::line::{Elder, Line};
 use crate::wire::command;
 use crate::{Answer, Backend, ConnectionError, ConnectionId};
 
 /// Who is at the other end.
-pub(crate) struct Caller<'a> {
+pub(crate) struct Client<'a> {
     pub(crate) id: ConnectionId,
     /// None if the stream is not a socket.
-    pub(crate) line: Option<&'a Line>,
+    pub(crate) socket: Option<&'a ClientSocket>,
     /// Those that the first write must wait for.
-    pub(crate) elders: Vec<Elder>,
-    pub(crate) hoard: Rc<Hoard>,
-    pub(crate) allowance: Allowance,
+    pub(crate) prior_connections: Vec<PriorConnection>,
+    pub(crate) slow_buffer: Rc<SlowClientBuffer>,
+    pub(crate) read_ahead_budget: ReadAheadBudget,
 }
 
 pub(super) struct Receiver<'a, R, B: Backend> {
-    intake: Intake<'a, R>,
+    requests: RequestReader<'a, R>,
     backend: &'a B,
     session: Session<B::Volume>,
-    elders: Vec<Elder>,
+    prior_connections: Vec<PriorConnection>,
     has_received: bool,
 }
 
@@ -40,12 +40,12 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
         reader: R,
         backend: &'a B,
         session: Session<B::Volume>,
-        Caller { line, elders, allowance, .. }: Caller<'a>,
+        Client { socket, prior_connections, read_ahead_budget, .. }: Client<'a>,
         outbox: &'a Rc<Outbox>,
     ) -> Self {
-        let inbox = Inbox::new(Lookahead::new(reader, line, allowance));
-        let intake = Intake::new(inbox, outbox, line, backend.waking());
-        Receiver { intake, backend, session, elders, has_received: false }
+        let inbox = Inbox::new(ReadAhead::new(reader, socket, read_ahead_budget));
+        let requests = RequestReader::new(inbox, outbox, socket, backend.resuming());
+        Receiver { requests, backend, session, prior_connections, has_received: false }
     }
 
     pub(super) fn volume(&self) -> &B::Volume {
@@ -59,19 +59,20 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
 
     /// Ends well once the client has said goodbye and every request before that is finished.
     pub(super) async fn run(&mut self) -> Result<(), ConnectionError> {
-        let (outbox, terms) = (self.intake.outbox, self.session.terms);
+        let (outbox, negotiated) = (self.requests.outbox, self.session.negotiated);
         loop {
-            let (header, arrived) = self.intake.inbox.header().await?;
+            let (header, arrived) = self.requests.inbox.header().await?;
             self.has_received = true;
             if header.command == command::DISCONNECT {
-                return self.intake.after_goodbye(outbox.drained()).await;
+                return self.requests.after_disconnect(outbox.drained()).await;
             }
-            let request = Request::check(&header, arrived, terms);
+            let request = Request::check(&header, arrived, negotiated);
             match self.take(request).await {
                 Ok(()) => {}
                 Err(Stop::Overdue { unread }) => {
                     let answer = |request| fail(self.backend, outbox, request);
-                    refuse(&mut self.intake.inbox, terms, request, unread, answer).await?;
+                    shed_backlog(&mut self.requests.inbox, negotiated, request, unread, answer)
+                        .await?;
                 }
                 Err(Stop::Closed(error)) => return Err(error),
             }
@@ -79,36 +80,37 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
     }
 
     async fn take(&mut self, request: Request) -> Result<(), Stop> {
-        let (Request { action, ticket }, need) = (request, request.need());
-        let (outbox, unread) = (self.intake.outbox, ticket.header.payload());
-        let turn = Turn { backend: self.backend, volume: &self.session.volume, need, unread };
-        self.intake.wait_for(turn, outbox.room_for(ticket.weight)).await?;
+        let (Request { action, context }, info) = (request, request.info());
+        let (outbox, unread) = (self.requests.outbox, context.header.payload());
+        let pending =
+            PendingRequest { backend: self.backend, volume: &self.session.volume, info, unread };
+        self.requests.wait_for(pending, outbox.room_for(context.data_bytes)).await?;
         let answer = match action {
             // A flush covers only acknowledged writes, and those are durable already.
             Ok(Action::Flush) => Ok(Answer::Written),
             Ok(action) => {
-                while need.writes
-                    && let Some(elder) = self.elders.last()
+                while info.writes
+                    && let Some(prior) = self.prior_connections.last()
                 {
-                    self.intake.wait_for(turn, elder.settled()).await?;
-                    self.elders.pop();
+                    self.requests.wait_for(pending, prior.ended_or_alive()).await?;
+                    self.prior_connections.pop();
                 }
-                return self.intake.submit(turn, action, ticket).await;
+                return self.requests.submit(pending, action, context).await;
             }
             Err(failure) => {
-                self.intake.inbox.discard(unread).await?;
+                self.requests.inbox.discard(unread).await?;
                 Err(failure)
             }
         };
-        outbox.admit(ticket).send(answer);
+        outbox.admit(context).send(answer);
         Ok(())
     }
 }
 
 impl<R, B: Backend> Drop for Receiver<'_, R, B> {
     fn drop(&mut self) {
-        if self.intake.outbox.close() > 0 {
-            self.backend.abandon(self.intake.outbox.connection);
+        if self.requests.outbox.close() > 0 {
+            self.backend.abandon(self.requests.outbox.connection);
         }
     }
 }

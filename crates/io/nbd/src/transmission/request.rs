@@ -2,14 +2,14 @@
 
 use tokio::time::Instant;
 
-use crate::handshake::Terms;
+use crate::handshake::Negotiated;
 use crate::wire::{RequestHeader, command, command_flag};
-use crate::{BLOCK_MIN, Failure, Need, PAYLOAD_MAX};
+use crate::{BLOCK_MIN, Failure, PAYLOAD_MAX, RequestInfo};
 
 #[derive(Clone, Copy)]
 pub(super) struct Request {
     pub(super) action: Result<Action, Failure>,
-    pub(super) ticket: Ticket,
+    pub(super) context: ReplyContext,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,45 +29,50 @@ impl Action {
 
 /// What must be remembered of a request in order to answer it.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Ticket {
+pub(super) struct ReplyContext {
     pub(super) header: RequestHeader,
     pub(super) structured: bool,
     /// The bytes of data that it keeps in memory.
-    pub(super) weight: u64,
+    pub(super) data_bytes: u64,
     /// Since when it has waited for the server.
     pub(super) since: Instant,
 }
 
 impl Request {
-    pub(super) fn check(header: &RequestHeader, since: Instant, terms: Terms) -> Request {
-        let action = action(header, terms);
-        let weight = match action {
+    pub(super) fn check(header: &RequestHeader, since: Instant, negotiated: Negotiated) -> Request {
+        let action = action(header, negotiated);
+        let data_bytes = match action {
             Ok(Action::Read | Action::Write) => header.len.into(),
             _ => 0,
         };
         Request {
             action,
-            ticket: Ticket { header: *header, structured: terms.structured, weight, since },
+            context: ReplyContext {
+                header: *header,
+                structured: negotiated.structured,
+                data_bytes,
+                since,
+            },
         }
     }
 
-    pub(super) fn need(self) -> Need {
+    pub(super) fn info(self) -> RequestInfo {
         let writes = self.action.is_ok_and(Action::writes);
-        Need { bytes: self.ticket.weight, writes, since: self.ticket.since }
+        RequestInfo { bytes: self.context.data_bytes, writes, since: self.context.since }
     }
 }
 
-fn action(header: &RequestHeader, terms: Terms) -> Result<Action, Failure> {
+fn action(header: &RequestHeader, negotiated: Negotiated) -> Result<Action, Failure> {
     use command_flag::*;
     let (action, flags) = match header.command {
-        command::READ if terms.structured => (Action::Read, DONT_FRAGMENT),
+        command::READ if negotiated.structured => (Action::Read, DONT_FRAGMENT),
         command::READ => (Action::Read, 0),
         command::WRITE => (Action::Write, 0),
         command::FLUSH => (Action::Flush, 0),
         command::TRIM => (Action::Zero, 0),
         // Exports are thin and reserve no space, so there is nothing for NO_HOLE to change.
         command::WRITE_ZEROES => (Action::Zero, NO_HOLE | FAST_ZERO),
-        command::BLOCK_STATUS if terms.block_status => (Action::Map, ONE_RUN),
+        command::BLOCK_STATUS if negotiated.block_status => (Action::Map, ONE_RUN),
         command::BLOCK_STATUS => return Err(Failure::Invalid("block status was not negotiated")),
         _ => return Err(Failure::Invalid("the command is not supported")),
     };
@@ -76,11 +81,11 @@ fn action(header: &RequestHeader, terms: Terms) -> Result<Action, Failure> {
     }
     if matches!(action, Action::Read | Action::Write) && header.len > PAYLOAD_MAX {
         // Only clients that know structured replies know this error.
-        let failure = if terms.structured { Failure::TooLong } else { Failure::Invalid };
+        let failure = if negotiated.structured { Failure::TooLong } else { Failure::Invalid };
         return Err(failure("the request is longer than 32 MiB"));
     }
     if action != Action::Flush {
-        check_range(header, terms.size)?;
+        check_range(header, negotiated.size)?;
     }
     Ok(action)
 }

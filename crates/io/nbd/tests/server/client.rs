@@ -37,7 +37,7 @@ pub(crate) fn string(text: &str) -> Vec<u8> {
     [&(text.len() as u32).to_be_bytes(), text.as_bytes()].concat()
 }
 
-pub(crate) fn inquiry(export: &str) -> Vec<u8> {
+pub(crate) fn info_request(export: &str) -> Vec<u8> {
     [string(export), vec![0, 0]].concat()
 }
 
@@ -102,7 +102,7 @@ impl Client {
             client.option(option::STRUCTURED_REPLY, &[]).await;
             client.option(option::SET_META_CONTEXT, &contexts("disk", allocation::NAME)).await;
         }
-        assert_eq!(client.verdict(option::GO, &inquiry("disk")).await, option_reply::ACK);
+        assert_eq!(client.verdict(option::GO, &info_request("disk")).await, option_reply::ACK);
         client
     }
 

@@ -11,8 +11,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use twinsite_nbd::wire::command::*;
 use twinsite_nbd::wire::errno;
 use twinsite_nbd::{
-    Answer, Backend, Chunk, Command, ConnectionError, ConnectionId, Export, Failure, Limits, Need,
-    Reply,
+    Answer, Backend, Chunk, Command, ConnectionError, ConnectionId, Export, Failure, Limits, Reply,
+    RequestInfo,
 };
 
 use crate::client::*;
@@ -39,7 +39,7 @@ impl Backend for Holder {
         Some(Export { size: SIZE, volume: () })
     }
 
-    async fn permit(&self, (): &(), _: Need) -> Self::Permit {
+    async fn permit(&self, (): &(), _: RequestInfo) -> Self::Permit {
         self.room.clone()?.acquire_owned().await.ok()
     }
 
@@ -120,7 +120,7 @@ fn a_client_that_does_not_read_is_not_served() {
 }
 
 #[test]
-fn a_goodbye_finishes_what_is_in_flight() {
+fn a_disconnect_finishes_what_is_in_flight() {
     run(async {
         let (holder, mut client) = busy(Limits::default(), WRITE, 1).await;
         client.send(header(DISCONNECT, 0, 0), 0).await;
@@ -187,8 +187,9 @@ fn replies_that_are_not_taken_do_not_pile_up() {
 }
 
 /// Leaves a client stalled with 1 MiB, of a reply or of a payload, for an hour.
-async fn stall(command: u16, hoard: u64) -> Client {
-    let (holder, mut client) = busy(Limits { hoard, ..Limits::default() }, READ, 0).await;
+async fn stall(command: u16, slow_client_bytes: u64) -> Client {
+    let (holder, mut client) =
+        busy(Limits { slow_client_bytes, ..Limits::default() }, READ, 0).await;
     let mut request = Vec::new();
     header(command, 0, 1 << 20).encode(&mut request);
     client.put(&request).await;
@@ -200,21 +201,21 @@ async fn stall(command: u16, hoard: u64) -> Client {
 }
 
 #[test]
-fn a_client_that_stalls_is_cut_off_only_if_the_hoard_is_full() {
+fn a_client_that_stalls_is_cut_off_only_if_the_slow_client_buffer_is_full() {
     for command in [READ, WRITE] {
         run(async {
             assert!(!stall(command, 2 << 20).await.server.is_finished());
             let ending = stall(command, 1 << 20).await.ending().await;
-            assert!(matches!(ending, Err(ConnectionError::Hoarding)), "{ending:?}");
+            assert!(matches!(ending, Err(ConnectionError::SlowClient)), "{ending:?}");
         });
     }
 }
 
 #[test]
-fn a_slow_client_that_fills_the_hoard_waits_but_is_not_cut_off() {
+fn a_slow_client_that_fills_the_slow_client_buffer_waits_but_is_not_cut_off() {
     run(async {
         let (holder, mut client) =
-            busy(Limits { hoard: 1 << 20, ..Limits::default() }, READ, 0).await;
+            busy(Limits { slow_client_bytes: 1 << 20, ..Limits::default() }, READ, 0).await;
         let read = header(READ, 0, 1 << 20);
         client.send(read, 0).await;
         settle().await;

@@ -11,16 +11,16 @@ fn refused_options_leave_the_handshake_usable() {
             option_reply::UNKNOWN,
             b"no volume is called \"nope\", or it is not attached to this host".to_vec(),
         );
-        assert_eq!(client.option(option::GO, &inquiry("nope")).await, [unknown]);
+        assert_eq!(client.option(option::GO, &info_request("nope")).await, [unknown]);
         let too_early = contexts("disk", allocation::NAME);
         for (code, data, verdict) in [
-            (option::INFO, &inquiry("")[..], option_reply::UNKNOWN),
+            (option::INFO, &info_request("")[..], option_reply::UNKNOWN),
             (option::GO, &[0xff; 9], option_reply::INVALID),
-            (option::GO, &inquiry(&"x".repeat(4097)), option_reply::INVALID),
+            (option::GO, &info_request(&"x".repeat(4097)), option_reply::INVALID),
             (option::LIST, &[0], option_reply::INVALID),
             (option::SET_META_CONTEXT, &too_early, option_reply::INVALID),
             (999, &[1, 2, 3], option_reply::UNSUPPORTED),
-            (option::GO, &inquiry("disk"), option_reply::ACK),
+            (option::GO, &info_request("disk"), option_reply::ACK),
         ] {
             assert_eq!(client.verdict(code, data).await, verdict, "option {code}");
         }
@@ -46,7 +46,7 @@ fn block_status_holds_only_for_the_export_it_was_selected_for() {
         let mut client = Client::new(memory()).greet(3).await;
         client.option(option::STRUCTURED_REPLY, &[]).await;
         client.option(option::SET_META_CONTEXT, &contexts("other", allocation::NAME)).await;
-        client.option(option::GO, &inquiry("disk")).await;
+        client.option(option::GO, &info_request("disk")).await;
         let response = client.call(header(command::BLOCK_STATUS, 0, 512), 0).await;
         assert_eq!(response.error, errno::EINVAL);
     });

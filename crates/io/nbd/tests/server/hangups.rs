@@ -9,7 +9,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{LocalSet, spawn_local};
 use twinsite_nbd::wire::command::*;
-use twinsite_nbd::{Answer, Backend, Command, ConnectionId, Export, Limits, Need, Reply, serve};
+use twinsite_nbd::{
+    Answer, Backend, Command, ConnectionId, Export, Limits, Reply, RequestInfo, serve,
+};
 
 use crate::client::{SIZE, header, settle};
 
@@ -36,7 +38,7 @@ impl Backend for Recorder {
         Some(Export { size: SIZE, volume: () })
     }
 
-    async fn permit(&self, _: &(), _: Need) {}
+    async fn permit(&self, _: &(), _: RequestInfo) {}
 
     fn submit(&self, (): &(), command: Command, reply: Reply, (): ()) {
         let Command::Write { data, .. } = command else { panic!("{command:?}") };
@@ -167,7 +169,7 @@ fn a_busy_client_does_not_keep_a_second_from_writing() {
 }
 
 #[test]
-fn a_goodbye_and_a_close_finish_the_requests_before_them() {
+fn a_disconnect_and_a_close_finish_the_requests_before_them() {
     with_server(async |recorder, address| {
         let mut old = connect(address).await;
         let last_words = [request(WRITE, OLD).repeat(8), request(DISCONNECT, 0)].concat();

@@ -10,7 +10,9 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until};
 use twinsite_nbd::wire::command::*;
 use twinsite_nbd::wire::errno;
-use twinsite_nbd::{Answer, Backend, Chunk, Command, ConnectionId, Export, Limits, Need, Reply};
+use twinsite_nbd::{
+    Answer, Backend, Chunk, Command, ConnectionId, Export, Limits, Reply, RequestInfo,
+};
 
 use crate::client::*;
 
@@ -18,7 +20,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const LEN: u32 = 64 << 10;
 
 const SIGHTED: usize = 64 << 20;
-const BLIND: usize = 0;
+const EXHAUSTED: usize = 0;
 
 /// Lets a request in every `gap`, and gives up on one after eight seconds.
 struct Slow {
@@ -40,13 +42,13 @@ impl Backend for Slow {
         Some(Export { size: SIZE, volume: () })
     }
 
-    async fn permit(&self, (): &(), _: Need) {
+    async fn permit(&self, (): &(), _: RequestInfo) {
         sleep_until(self.next.get()).await;
         self.next.set(Instant::now() + self.gap);
     }
 
-    fn is_overdue(&self, (): &(), need: Need) -> bool {
-        need.since.elapsed() > 8 * SECOND
+    fn is_overdue(&self, (): &(), info: RequestInfo) -> bool {
+        info.since.elapsed() > 8 * SECOND
     }
 
     fn submit(&self, (): &(), command: Command, reply: Reply, (): ()) {
@@ -68,9 +70,9 @@ fn fill(offset: u64) -> u8 {
     (offset / 512) as u8
 }
 
-async fn connect(gap: Duration, lookahead: usize) -> (Rc<Slow>, Client) {
+async fn connect(gap: Duration, read_ahead_bytes: usize) -> (Rc<Slow>, Client) {
     let slow = Rc::new(Slow { gap, next: Cell::new(Instant::now()), served: RefCell::default() });
-    let limits = Limits { lookahead, requests: 4, ..Limits::default() };
+    let limits = Limits { read_ahead_bytes, requests: 4, ..Limits::default() };
     (slow.clone(), Client::raw(slow, limits, 4096).open(false).await)
 }
 
@@ -112,9 +114,9 @@ fn a_request_is_as_old_as_its_wait_in_the_client_s_queue() {
 
 #[test]
 fn a_queue_that_never_empties_is_no_reason_for_an_error() {
-    for lookahead in [SIGHTED, 1 << 20, BLIND] {
+    for read_ahead_bytes in [SIGHTED, 1 << 20, EXHAUSTED] {
         run(async {
-            let (_, client) = connect(SECOND / 4, lookahead).await;
+            let (_, client) = connect(SECOND / 4, read_ahead_bytes).await;
             let (failed, longest) = flood(client, 28, 600).await;
             assert!(failed == 0 && longest > 6 * SECOND, "{failed}, {longest:?}");
         });
@@ -124,7 +126,7 @@ fn a_queue_that_never_empties_is_no_reason_for_an_error() {
 #[test]
 fn those_that_could_not_be_seen_fail_with_the_one_before_them() {
     run(async {
-        let (slow, client) = connect(3600 * SECOND, BLIND).await;
+        let (slow, client) = connect(3600 * SECOND, EXHAUSTED).await;
         let (failed, longest) = flood(client, 100, 100).await;
         assert!(failed == 99 && longest < 9 * SECOND, "{failed}, {longest:?}");
         assert_eq!(slow.served.take().len(), 1);
@@ -150,18 +152,18 @@ fn a_client_that_pauses_between_queued_requests_has_them_all_answered_in_time() 
 
 #[test]
 fn a_request_that_follows_an_error_has_its_own_time() {
-    for lookahead in [SIGHTED, BLIND] {
+    for read_ahead_bytes in [SIGHTED, EXHAUSTED] {
         run(async {
-            let (_, client) = connect(12 * SECOND, lookahead).await;
+            let (_, client) = connect(12 * SECOND, read_ahead_bytes).await;
             assert_eq!(flood(client, 1, 3).await.0, 1);
         });
     }
 }
 
 #[test]
-fn a_flush_and_a_goodbye_are_not_swept_out() {
+fn a_flush_and_a_disconnect_are_not_swept_out() {
     run(async {
-        let (_, mut client) = connect(3600 * SECOND, BLIND).await;
+        let (_, mut client) = connect(3600 * SECOND, EXHAUSTED).await;
         for (command, len) in [(WRITE, 512), (WRITE, 512), (FLUSH, 0), (DISCONNECT, 0)] {
             client.send(header(command, 0, len), 0).await;
         }

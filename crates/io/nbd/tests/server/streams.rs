@@ -27,7 +27,7 @@ fn conversation(requests: &[RequestHeader]) -> Vec<u8> {
     bytes.extend(encode_option(option::LIST, &[]));
     bytes.extend(encode_option(option::STRUCTURED_REPLY, &[]));
     bytes.extend(encode_option(option::SET_META_CONTEXT, &contexts("disk", allocation::NAME)));
-    bytes.extend(encode_option(option::GO, &inquiry("disk")));
+    bytes.extend(encode_option(option::GO, &info_request("disk")));
     for request in requests {
         request.encode(&mut bytes);
         bytes.resize(bytes.len() + request.payload(), 1);

@@ -12,17 +12,17 @@ use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::wire::message::Lane;
 
 use super::{
-    CONFIRMATION, Endpoint, HANDSHAKE_PATIENCE, LastFailure, Opened, Proven, Socket, read_hello,
-    send,
+    AuthenticatedPeer, CONFIRMATION, Endpoint, HANDSHAKE_TIMEOUT, LastFailure, Opened, Socket,
+    read_hello, send,
 };
 use crate::Error;
 use crate::wire::{ConnectionId, Hello};
 
 /// Longer than the dialler's patience, so that the dialler is the one to give up.
-const PATIENCE: Duration = HANDSHAKE_PATIENCE.saturating_add(Duration::from_secs(1));
+const ACCEPT_TIMEOUT: Duration = HANDSHAKE_TIMEOUT.saturating_add(Duration::from_secs(1));
 
 /// Of the confirmed lanes that wait for their connection's other lane.
-const SINGLE_LANES_MAX: usize = 2048;
+const UNPAIRED_LANES_MAX: usize = 2048;
 
 /// How long to stop accepting when the process is out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -36,7 +36,7 @@ pub(crate) async fn accept_forever(endpoint: Endpoint, listener: TcpListener) {
             accepted = listener.accept() => match accepted {
                 Ok((stream, from)) => {
                     let (endpoint, slot) = (endpoint.clone(), slots.admit(Some(from.ip())));
-                    handshakes.spawn(timeout(PATIENCE, async move {
+                    handshakes.spawn(timeout(ACCEPT_TIMEOUT, async move {
                         slot.run(answer(endpoint, stream, &slot)).await?
                     }));
                 }
@@ -46,10 +46,10 @@ pub(crate) async fn accept_forever(endpoint: Endpoint, listener: TcpListener) {
                 }
             },
             Some(Ok(outcome)) = handshakes.join_next() => {
-                match outcome.unwrap_or(Err(Error::TimedOut)).map(|half| pairing.add(half)) {
+                match outcome.unwrap_or(Err(Error::TimedOut)).map(|confirmed| pairing.add(confirmed)) {
                     Ok(Some(opened)) => drop(endpoint.opened.send(opened).await),
                     Ok(None) => {}
-                    Err(error) if error.is_routine() || !last_failure.is_news(&error) => {}
+                    Err(error) if error.is_routine() || !last_failure.is_new(&error) => {}
                     Err(error) => tracing::warn!(%error, "refused a connection"),
                 }
             }
@@ -59,14 +59,18 @@ pub(crate) async fn accept_forever(endpoint: Endpoint, listener: TcpListener) {
 }
 
 /// One confirmed lane.
-struct Half {
-    proven: Proven,
+struct ConfirmedLane {
+    proven: AuthenticatedPeer,
     hello: Hello,
     answered: Instant,
     socket: Socket,
 }
 
-async fn answer(endpoint: Endpoint, stream: TcpStream, slot: &Slot) -> Result<Half, Error> {
+async fn answer(
+    endpoint: Endpoint,
+    stream: TcpStream,
+    slot: &Slot,
+) -> Result<ConfirmedLane, Error> {
     slot.wait_until_started(&stream).await?;
     let (mut socket, proven) = endpoint.tls.accept(stream).await?;
     if endpoint.revocations.contains(proven.peer) {
@@ -78,17 +82,17 @@ async fn answer(endpoint: Endpoint, stream: TcpStream, slot: &Slot) -> Result<Ha
     let answered = Instant::now();
     send(&mut socket, &hello.answer(endpoint.me).encode()).await?;
     match socket.read_u8().await? {
-        CONFIRMATION => Ok(Half { proven, hello, answered, socket }),
+        CONFIRMATION => Ok(ConfirmedLane { proven, hello, answered, socket }),
         _ => Err(Error::Handshake),
     }
 }
 
 fn check(hello: &Hello, proven: Peer, me: Peer) -> Result<(), Error> {
     match (proven, me) {
-        _ if hello.from != proven => Err(Error::Impostor { proven, claimed: hello.from }),
+        _ if hello.from != proven => Err(Error::WrongIdentity { proven, claimed: hello.from }),
         _ if hello.to != me => Err(Error::Misdirected { expected: hello.to, found: me }),
         (Peer::Node(_), _) | (Peer::Gateway(_), Peer::Node(_)) => Ok(()),
-        _ => Err(Error::Unwelcome(proven)),
+        _ => Err(Error::NotAllowed(proven)),
     }
 }
 
@@ -98,23 +102,23 @@ fn check(hello: &Hello, proven: Peer, me: Peer) -> Result<(), Error> {
 /// answered in the order they were made, even if their confirmations arrive in another.
 #[derive(Default)]
 struct Pairing {
-    single: HashMap<(Peer, ConnectionId), Half>,
+    unpaired: HashMap<(Peer, ConnectionId), ConfirmedLane>,
     newest_answered: HashMap<Peer, Instant>,
 }
 
 impl Pairing {
-    fn add(&mut self, half: Half) -> Option<Opened> {
-        let Hello { from: peer, connection, compress, .. } = half.hello;
-        let Some(other) = self.single.remove(&(peer, connection)) else {
-            if self.single.len() == SINGLE_LANES_MAX {
+    fn add(&mut self, confirmed: ConfirmedLane) -> Option<Opened> {
+        let Hello { from: peer, connection, compress, .. } = confirmed.hello;
+        let Some(other) = self.unpaired.remove(&(peer, connection)) else {
+            if self.unpaired.len() == UNPAIRED_LANES_MAX {
                 self.drop_oldest();
             }
-            self.single.insert((peer, connection), half);
+            self.unpaired.insert((peer, connection), confirmed);
             return None;
         };
-        let (heartbeat, data) = match (half.hello.lane, other.hello.lane) {
-            (Lane::Heartbeat, Lane::Data) => (half, other),
-            (Lane::Data, Lane::Heartbeat) => (other, half),
+        let (heartbeat, data) = match (confirmed.hello.lane, other.hello.lane) {
+            (Lane::Heartbeat, Lane::Data) => (confirmed, other),
+            (Lane::Data, Lane::Heartbeat) => (other, confirmed),
             _ => return None,
         };
         let newest = self.newest_answered.entry(peer).or_insert(heartbeat.answered);
@@ -128,15 +132,15 @@ impl Pairing {
 
     /// Waits until some lanes have been single for too long, and drops them.
     async fn expire(&mut self) {
-        let Some(oldest) = self.single.values().map(|half| half.answered).min() else {
+        let Some(oldest) = self.unpaired.values().map(|confirmed| confirmed.answered).min() else {
             return std::future::pending().await;
         };
-        sleep_until(oldest + PATIENCE).await;
+        sleep_until(oldest + ACCEPT_TIMEOUT).await;
         self.drop_oldest();
     }
 
     fn drop_oldest(&mut self) {
-        let oldest = self.single.values().map(|half| half.answered).min();
-        self.single.retain(|_, half| Some(half.answered) > oldest);
+        let oldest = self.unpaired.values().map(|confirmed| confirmed.answered).min();
+        self.unpaired.retain(|_, confirmed| Some(confirmed.answered) > oldest);
     }
 }

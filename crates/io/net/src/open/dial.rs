@@ -10,8 +10,8 @@ use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::wire::message::Lane;
 
 use super::{
-    CONFIRMATION, Endpoint, HANDSHAKE_PATIENCE, LastFailure, Opened, Proven, Socket, read_hello,
-    send,
+    AuthenticatedPeer, CONFIRMATION, Endpoint, HANDSHAKE_TIMEOUT, LastFailure, Opened, Socket,
+    read_hello, send,
 };
 use crate::Error;
 use crate::addresses::{AddressBook, Destination};
@@ -21,7 +21,7 @@ use crate::wire::{ConnectionId, Hello};
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// For the peer's kernel to answer. A cut link says nothing, so this is how soon a heal is noticed.
-const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Most outages are brief, so for this long a dialler that has lost its connection is **eager**.
 const EAGER_FOR: Duration = Duration::from_secs(3);
@@ -45,7 +45,7 @@ pub(crate) async fn dial_forever(
         endpoint.mutes.lifted(peer).await;
         let retry_at = Instant::now() + RETRY_PAUSE;
         let eager = lost.is_some_and(|at| at.elapsed() < EAGER_FOR);
-        let attempt = timeout(HANDSHAKE_PATIENCE, dial(&endpoint, peer, &address, compress, eager));
+        let attempt = timeout(HANDSHAKE_TIMEOUT, dial(&endpoint, peer, &address, compress, eager));
         match attempt.await.unwrap_or(Err(Error::TimedOut)) {
             Ok((proven, heartbeat, data)) => {
                 last_failure = LastFailure::default();
@@ -55,7 +55,7 @@ pub(crate) async fn dial_forever(
                 let _ = dropped.await;
                 lost = Some(Instant::now());
             }
-            Err(error) if !last_failure.is_news(&error) => {}
+            Err(error) if !last_failure.is_new(&error) => {}
             Err(error) if error.is_routine() => {
                 tracing::info!(?peer, address, %error, "cannot dial")
             }
@@ -76,7 +76,7 @@ async fn dial(
     address: &str,
     compress: bool,
     eager: bool,
-) -> Result<(Proven, Socket, Socket), Error> {
+) -> Result<(AuthenticatedPeer, Socket, Socket), Error> {
     let (from, connection) = (endpoint.me, ConnectionId(rand::random()));
     let hello = |lane| Hello { from, to: peer, lane, connection, compress };
     let lane = |lane| greet(endpoint, address, hello(lane), eager);
@@ -93,8 +93,8 @@ async fn greet(
     address: &str,
     hello: Hello,
     eager: bool,
-) -> Result<(Socket, Proven), Error> {
-    let stream = timeout(CONNECT_PATIENCE, connect(address, eager)).await;
+) -> Result<(Socket, AuthenticatedPeer), Error> {
+    let stream = timeout(CONNECT_TIMEOUT, connect(address, eager)).await;
     let (mut socket, proven) = endpoint.tls.connect(stream.map_err(|_| Error::TimedOut)??).await?;
     if proven.peer != hello.to {
         return Err(Error::Misdirected { expected: hello.to, found: proven.peer });

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 pub(crate) use accept::accept_forever;
 pub(crate) use dial::dial_forever;
-pub(crate) use tls::{Proven, Socket, Tls};
+pub(crate) use tls::{AuthenticatedPeer, Socket, Tls};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use twinsite_protocol::types::ids::Peer;
@@ -25,7 +25,7 @@ use crate::{Error, Revocations};
 
 /// For a whole attempt. It is long because a machine that is short of CPU would otherwise spend
 /// what it has on handshakes that are given up half done, and so never finish one.
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(8);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 
 const CONFIRMATION: u8 = b'!';
 
@@ -41,7 +41,7 @@ pub(crate) struct Endpoint {
 
 /// A connection whose handshake is complete.
 pub(crate) struct Opened {
-    pub(crate) proven: Proven,
+    pub(crate) proven: AuthenticatedPeer,
     pub(crate) heartbeat: Socket,
     pub(crate) data: Socket,
     /// As in the dialler's hello.
@@ -66,7 +66,7 @@ async fn read_hello(socket: &mut Socket) -> Result<Hello, Error> {
 struct LastFailure(String);
 
 impl LastFailure {
-    fn is_news(&mut self, error: &Error) -> bool {
+    fn is_new(&mut self, error: &Error) -> bool {
         std::mem::replace(&mut self.0, error.to_string()) != self.0
     }
 }

@@ -34,7 +34,7 @@ static HANDSHAKER: LazyLock<Runtime> = LazyLock::new(|| {
 
 /// What the certificate of a peer says.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Proven {
+pub(crate) struct AuthenticatedPeer {
     pub(crate) peer: Peer,
     pub(crate) site: Option<Site>,
 }
@@ -56,11 +56,17 @@ impl Tls {
         Tls { connector: credential.client().into(), acceptor, read_ahead }
     }
 
-    pub(super) async fn connect(&self, stream: TcpStream) -> Result<(Socket, Proven), Error> {
+    pub(super) async fn connect(
+        &self,
+        stream: TcpStream,
+    ) -> Result<(Socket, AuthenticatedPeer), Error> {
         shake_hands(self.connector.connect(server_name(), self.prepare(stream)?)).await
     }
 
-    pub(super) async fn accept(&self, stream: TcpStream) -> Result<(Socket, Proven), Error> {
+    pub(super) async fn accept(
+        &self,
+        stream: TcpStream,
+    ) -> Result<(Socket, AuthenticatedPeer), Error> {
         shake_hands(self.acceptor.accept(self.prepare(stream)?)).await
     }
 
@@ -72,7 +78,7 @@ impl Tls {
 
 async fn shake_hands<S: Into<Socket> + Send + 'static>(
     handshake: impl Future<Output = io::Result<S>> + Send + 'static,
-) -> Result<(Socket, Proven), Error> {
+) -> Result<(Socket, AuthenticatedPeer), Error> {
     // Dropping the set ends the handshake.
     let mut task = JoinSet::new();
     task.spawn_on(handshake, HANDSHAKER.handle());
@@ -84,5 +90,5 @@ async fn shake_hands<S: Into<Socket> + Send + 'static>(
     let identity = Identity::of_peer(socket.get_ref().1)?;
     let role = identity.role();
     let peer = role.peer().ok_or(Error::NotAPeer(identity))?;
-    Ok((socket, Proven { peer, site: role.site() }))
+    Ok((socket, AuthenticatedPeer { peer, site: role.site() }))
 }

@@ -5,7 +5,7 @@
 use lz4_flex::block::{compress_into, decompress_into, get_maximum_output_size};
 
 use super::FrameError;
-use super::ration::rationed;
+use super::cpu_budget::within_cpu_budget;
 
 /// Shorter bodies hold no data, and somebody is waiting for them. Longer ones are rare, and would
 /// hold up heartbeats at both ends.
@@ -31,7 +31,7 @@ pub(super) struct Compressor {
 impl Compressor {
     /// Returns nothing if `plain` is better sent as it is.
     pub(super) fn compress(&mut self, plain: &[u8]) -> Option<&[u8]> {
-        if self.is_due(plain.len()) { rationed(|| self.try_on(plain))? } else { None }
+        if self.is_due(plain.len()) { within_cpu_budget(|| self.try_on(plain))? } else { None }
     }
 
     fn is_due(&mut self, len: usize) -> bool {
@@ -99,11 +99,11 @@ mod tests {
 
     #[test]
     fn it_follows_the_data() {
-        let (noise, half) = (block(4096), block(2048));
+        let (noise, confirmed) = (block(4096), block(2048));
         let mut compressor = Compressor::default();
         assert_eq!(tally(&mut compressor, &[noise]), (99, 0));
-        assert!(tally(&mut compressor, &[half]).1 >= 6400 - SAMPLING);
-        assert_eq!(tally(&mut compressor, &[noise, half]), (6400, 3200));
+        assert!(tally(&mut compressor, &[confirmed]).1 >= 6400 - SAMPLING);
+        assert_eq!(tally(&mut compressor, &[noise, confirmed]), (6400, 3200));
         assert!(tally(&mut compressor, &[noise]).0 < 1024 + 100);
     }
 }

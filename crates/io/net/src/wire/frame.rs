@@ -49,7 +49,7 @@ pub struct Outbox {
     /// Frames end to end, from the first byte that has not been taken. The last may still be open.
     bytes: BytesMut,
     /// What is left of each sealed frame, and the length of the open one.
-    sealed: VecDeque<usize>,
+    closed: VecDeque<usize>,
     open: usize,
     outgrown: bool,
     compressor: Option<Compressor>,
@@ -70,7 +70,7 @@ impl Outbox {
             .expect("every message can be encoded");
         self.open = self.bytes.len() - start;
         if self.open >= FRAME_FULL || message.ends_frame() {
-            self.seal();
+            self.close_frame();
         }
     }
 
@@ -85,19 +85,19 @@ impl Outbox {
 
     /// Everything pushed and not yet taken, a frame at a time.
     pub fn chunks(&mut self) -> impl Iterator<Item = &[u8]> {
-        self.seal();
+        self.close_frame();
         let mut rest = &self.bytes[..];
-        self.sealed.iter().map_while(move |len| rest.split_off(..*len))
+        self.closed.iter().map_while(move |len| rest.split_off(..*len))
     }
 
     /// Forgets the first `len` bytes of [`Outbox::chunks`].
     pub fn advance(&mut self, mut len: usize) {
         self.outgrown |= self.bytes.len() > BUFFER_KEPT_MAX;
         self.bytes.advance(len);
-        while let Some(frame) = self.sealed.pop_front_if(|frame| *frame <= len) {
+        while let Some(frame) = self.closed.pop_front_if(|frame| *frame <= len) {
             len -= frame;
         }
-        if let Some(first) = self.sealed.front_mut() {
+        if let Some(first) = self.closed.front_mut() {
             *first -= len;
         } else if self.bytes.is_empty() && std::mem::take(&mut self.outgrown) {
             self.bytes = BytesMut::new();
@@ -108,7 +108,7 @@ impl Outbox {
         }
     }
 
-    fn seal(&mut self) {
+    fn close_frame(&mut self) {
         let start = self.bytes.len() - std::mem::take(&mut self.open);
         let Some(plain) = self.bytes.get(start + HEADER_LEN..) else { return };
         assert!(plain.len() <= BODY_LEN_MAX, "a message is longer than Message::LEN_MAX");
@@ -122,7 +122,7 @@ impl Outbox {
         header.put_u32_le(len);
         header.put_u32_le(!len);
         header.put_u32_le(checksum(body));
-        self.sealed.push_back(self.bytes.len() - start);
+        self.closed.push_back(self.bytes.len() - start);
     }
 }
 

@@ -1,9 +1,9 @@
 //! What a stream carries inside TLS: a [`Hello`] each way, one byte of confirmation, and then frames.
 
 mod compress;
+mod cpu_budget;
 mod frame;
 mod hello;
-mod ration;
 
 pub use frame::{FrameError, Inbox, Outbox};
 pub use hello::{ConnectionId, Hello, HelloError};

@@ -39,7 +39,7 @@ pub(super) enum Access {
 
 impl Health {
     pub(crate) const TICK: Duration = Duration::from_millis(50);
-    const PATIENCE_TICKS: u64 = (DISK_TIMEOUT.as_millis() / Health::TICK.as_millis()) as u64;
+    const TIMEOUT_TICKS: u64 = (DISK_TIMEOUT.as_millis() / Health::TICK.as_millis()) as u64;
 
     pub(crate) fn new(report: impl Fn(bool) + Send + Sync + 'static) -> Health {
         Health { state: Mutex::default(), report: Box::new(report) }
@@ -124,7 +124,7 @@ impl Health {
     fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock().expect("no holder of the lock panics");
         let result = change(&mut state);
-        let hung = state.outstanding.iter().any(|began| state.ticks - began > Self::PATIENCE_TICKS);
+        let hung = state.outstanding.iter().any(|began| state.ticks - began > Self::TIMEOUT_TICKS);
         let full = state.waiting_for_space > 0;
         if state.stalled != (hung || full) && !state.closed {
             state.stalled = hung || full;

@@ -7,18 +7,18 @@ use std::time::{Duration, Instant};
 use twinsite_protocol::types::store::Unencoded;
 
 use super::ballast::Ballast;
-use super::journaler::JournalJob;
+use super::journal_writer::JournalJob;
 use super::lock;
+use super::paced_writer::PacedWriter;
 use super::threads::Context;
-use super::trickle::Trickle;
 use super::warm_up::WarmUp;
 use crate::checkpoint::Checkpoint;
 use crate::disk::DiskError;
-use crate::journal::Mark;
-use crate::store::{Sealed, Store};
+use crate::journal::ReplayPoint;
+use crate::store::{FrozenStore, Store};
 
 /// How often it looks for something to do.
-const LOOK: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Changes are saved once none has come for this long, or else when the first is this old.
 const QUIET: Duration = Duration::from_secs(2);
@@ -33,8 +33,8 @@ const REST_BESIDE_WRITES: u32 = 9;
 
 pub(super) struct Checkpointer {
     pub(super) store: Arc<Mutex<Store>>,
-    pub(super) sealed: Receiver<(Sealed, Unencoded)>,
-    pub(super) marks: Receiver<Mark>,
+    pub(super) frozen: Receiver<(FrozenStore, Unencoded)>,
+    pub(super) points: Receiver<ReplayPoint>,
     pub(super) journal: Sender<JournalJob>,
     pub(super) ballast: Ballast,
 }
@@ -42,12 +42,12 @@ pub(super) struct Checkpointer {
 impl Checkpointer {
     pub(super) fn run(self, mut context: Context, mut warm_up: WarmUp) -> Result<(), DiskError> {
         let (mut saved_at, mut changed_at) = (Instant::now(), Instant::now());
-        let (mut unsaved, mut rest, mut took) = (0, LOOK, Duration::ZERO);
+        let (mut unsaved, mut rest, mut took) = (0, POLL_INTERVAL, Duration::ZERO);
         while !context.is_stopped() {
-            match self.sealed.recv_timeout(rest) {
-                Ok((sealed, state)) => {
+            match self.frozen.recv_timeout(rest) {
+                Ok((frozen, state)) => {
                     let began = Instant::now();
-                    self.save(&mut context, sealed, &state)?;
+                    self.save(&mut context, frozen, &state)?;
                     (saved_at, took) = (Instant::now(), began.elapsed());
                     self.ballast.restore();
                 }
@@ -60,18 +60,18 @@ impl Checkpointer {
             }
             let quiet = now - changed_at >= QUIET;
             let overdue = unsaved > 0 && (quiet || now - saved_at >= UNSAVED_AGE_MAX);
-            let chores = (store.has_chores() || store.has_unsaved_drop())
+            let cleanup = (store.has_cleanup_work() || store.has_unsaved_drop())
                 && (quiet || now - saved_at >= QUIET);
-            if (overdue || chores) && now - saved_at >= took * REST_BETWEEN_SAVES {
+            if (overdue || cleanup) && now - saved_at >= took * REST_BETWEEN_SAVES {
                 self.journal.send(JournalJob::WantCheckpoint).ok();
             }
             let hole = store.take_hole();
-            let spent = quiet.then(|| store.take_spent());
-            drop((store, spent));
+            let flushed = quiet.then(|| store.take_flushed());
+            drop((store, flushed));
             warm_up.consider(unsaved);
             rest = match hole.map(|hole| hole.punch(&mut context.disk)).transpose()? {
-                None => LOOK,
-                Some(()) if now - changed_at >= LOOK => Duration::ZERO,
+                None => POLL_INTERVAL,
+                Some(()) if now - changed_at >= POLL_INTERVAL => Duration::ZERO,
                 Some(()) => now.elapsed() * REST_BESIDE_WRITES,
             };
         }
@@ -81,22 +81,22 @@ impl Checkpointer {
     fn save(
         &self,
         context: &mut Context,
-        sealed: Sealed,
+        frozen: FrozenStore,
         state: &Unencoded,
     ) -> Result<(), DiskError> {
-        let Ok(mark) = self.marks.recv() else { return Ok(()) };
-        let spent = lock(&self.store).take_spent();
-        drop(spent);
-        context.gauge.start(sealed.weight());
-        while lock(&self.store).has_stale_readings() {
+        let Ok(point) = self.points.recv() else { return Ok(()) };
+        let flushed = lock(&self.store).take_flushed();
+        drop(flushed);
+        context.backpressure.start(frozen.data_bytes());
+        while lock(&self.store).has_stale_reads() {
             if context.is_stopped() {
                 return Ok(());
             }
             std::thread::sleep(Duration::from_millis(1));
         }
-        let mut checkpoint = Checkpoint::new(mark, sealed, state.encode());
-        checkpoint.save(&mut Trickle::new(&mut context.disk, &context.gauge))?;
-        context.gauge.finish();
+        let mut checkpoint = Checkpoint::new(point, frozen, state.encode());
+        checkpoint.save(&mut PacedWriter::new(&mut context.disk, &context.backpressure))?;
+        context.backpressure.finish();
         // The store hears first, because the journal may ask for the next one at once.
         checkpoint.finish_store(&mut lock(&self.store));
         self.journal.send(JournalJob::FinishCheckpoint).ok();
@@ -124,12 +124,12 @@ mod tests {
         let mut threads = Threads::new(Folder::lock(dir.path()).unwrap(), Arc::new(drop));
         let empty = Store::restore(Snapshot::empty(Geometry::TINY.store), None);
         let store = Arc::new(Mutex::new(empty));
-        let ((to_saver, sealed), (to_marks, marks)) = (channel(), channel());
+        let ((to_saver, frozen), (to_points, points)) = (channel(), channel());
         let (journal, jobs) = channel();
         let saver = Checkpointer {
             store: store.clone(),
-            sealed,
-            marks,
+            frozen,
+            points,
             journal,
             ballast: Ballast::new(dir.path(), 0),
         };
@@ -140,7 +140,7 @@ mod tests {
         let begin = |byte| {
             let mut store = lock(&store);
             store.apply(Change::Write { volume, piece: piece(byte) });
-            to_marks.send(Mark::first(Geometry::TINY, NodeId(0), 0)).unwrap();
+            to_points.send(ReplayPoint::first(Geometry::TINY, NodeId(0), 0)).unwrap();
             to_saver.send((store.begin_checkpoint(), Unencoded::new(Bytes::new))).unwrap();
         };
         let is_finish = |job| matches!(job, JournalJob::FinishCheckpoint);
@@ -150,7 +150,7 @@ mod tests {
         begin(2);
         assert!(jobs.iter().any(is_finish));
         begin(3);
-        assert!(!jobs.recv_timeout(2 * LOOK).is_ok_and(is_finish));
+        assert!(!jobs.recv_timeout(2 * POLL_INTERVAL).is_ok_and(is_finish));
         let answer = reading.answer(&mut threads.context().disk).unwrap();
         assert!(matches!(answer, Answer::Read(pieces) if pieces == [piece(1)]));
         drop(reading);

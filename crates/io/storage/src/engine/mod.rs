@@ -12,13 +12,13 @@
 //! loop: the node limits its queries and the bytes that it has not seen synced, every change comes
 //! from a record, and the journal cannot lap the checkpoint.
 
+mod backpressure;
 mod ballast;
 mod checkpointer;
-mod gauge;
-mod journaler;
+mod journal_writer;
+mod paced_writer;
 mod readers;
 mod threads;
-mod trickle;
 mod warm_up;
 mod watchdog;
 
@@ -28,26 +28,26 @@ use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use twinsite_busy_poll::BusyPoll;
 use twinsite_protocol::node::{DurableState, NodeInput, Record};
 use twinsite_protocol::types::ids::{Lsn, NodeId};
 use twinsite_protocol::types::store::{StoreOp, Unencoded};
-use twinsite_vigil::Vigil;
 
 use self::ballast::Ballast;
 use self::checkpointer::Checkpointer;
-use self::journaler::{JournalJob, Journaler};
+use self::journal_writer::{JournalJob, JournalWriter};
 use self::readers::Readers;
 use self::threads::Threads;
 use self::warm_up::WarmUp;
 use crate::disk::DiskError;
 use crate::folder::{ClaimError, Folder};
 use crate::geometry::Geometry;
+use crate::quarantine;
 use crate::recovery::{OpenError, Recovered, recover};
-use crate::ruins;
-use crate::store::{Sealed, Store};
+use crate::store::{FrozenStore, Store};
 
 /// How long lazy records wait for one that is not.
-const LAZE: Duration = Duration::from_millis(10);
+const LAZY_FLUSH_DELAY: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug)]
 pub struct EngineOptions {
@@ -56,7 +56,7 @@ pub struct EngineOptions {
     /// The size of the ring, if not that of [`Geometry::PRODUCTION`].
     pub journal_bytes: Option<u64>,
     /// For the journal's thread.
-    pub vigil: Vigil,
+    pub busy_poll: BusyPoll,
     /// For tests: a file that may hold [`twinsite_settings::DiskFaults`].
     pub disk_faults_file: Option<PathBuf>,
 }
@@ -70,7 +70,7 @@ pub struct Engine {
     /// The checkpointer holds the lock too, but never across I/O.
     store: Arc<Mutex<Store>>,
     readers: Readers,
-    checkpointer: Sender<(Sealed, Unencoded)>,
+    checkpointer: Sender<(FrozenStore, Unencoded)>,
     /// Last, so that the channels have closed when it waits for the threads.
     _threads: Threads,
 }
@@ -87,12 +87,12 @@ impl Engine {
         let deliver: threads::Deliver = Arc::new(deliver);
         let start = || Engine::start(options.clone(), deliver.clone());
         let start_empty = |reason| {
-            let kept = ruins::set_aside(&Folder::lock(&options.dir)?)?;
+            let kept = quarantine::set_aside(&Folder::lock(&options.dir)?)?;
             tracing::error!(%reason, kept = %kept.display(), "the node starts with an empty disk");
             start()
         };
         let started = match start() {
-            Err(reason @ OpenError::RottenCheckpoints) => start_empty(reason),
+            Err(reason @ OpenError::CorruptCheckpoints) => start_empty(reason),
             other => other,
         };
         started.map_err(|reason| ClaimError { path: options.dir, reason })
@@ -106,7 +106,7 @@ impl Engine {
         let urgent = self.records[kept..].iter().any(|(_, record)| !record.is_lazy());
         if urgent
             || !self.records.is_empty()
-                && self.lazy_since.get_or_insert_with(Instant::now).elapsed() > LAZE
+                && self.lazy_since.get_or_insert_with(Instant::now).elapsed() > LAZY_FLUSH_DELAY
         {
             // A thread that has gone has delivered its error, so there is nothing to do about it here.
             self.journal.send(JournalJob::Append(std::mem::take(&mut self.records))).ok();
@@ -155,17 +155,18 @@ impl Engine {
             );
         }
 
-        let ((to_journal, jobs), (to_marks, marks)) = (channel(), channel());
-        let journaler = Journaler { journal, jobs, marks: to_marks, vigil: options.vigil };
-        let (store, (to_saver, sealed)) = (Arc::new(Mutex::new(store)), channel());
+        let ((to_journal, jobs), (to_points, points)) = (channel(), channel());
+        let journal_writer =
+            JournalWriter { journal, jobs, points: to_points, busy_poll: options.busy_poll };
+        let (store, (to_saver, frozen)) = (Arc::new(Mutex::new(store)), channel());
         let saver = Checkpointer {
             store: store.clone(),
-            sealed,
-            marks,
+            frozen,
+            points,
             journal: to_journal.clone(),
             ballast,
         };
-        threads.spawn("journal", |context| journaler.run(context))?;
+        threads.spawn("journal", |context| journal_writer.run(context))?;
         let warm_up = WarmUp::new(geometry.journal_bytes);
         threads.spawn("checkpoint", |context| saver.run(context, warm_up))?;
         let readers = Readers::start(&mut threads)?;

@@ -9,7 +9,7 @@ use twinsite_protocol::types::store::{Asker, QueryId};
 use super::lock;
 use super::threads::{Context, Threads};
 use crate::disk::DiskError;
-use crate::store::Reading;
+use crate::store::PendingRead;
 
 /// How many of the hosts' reads may wait for the disk at once.
 const HOST_READERS: usize = 8;
@@ -17,7 +17,7 @@ const HOST_READERS: usize = 8;
 /// A longer read would hold up the caller's writes, even with all of it in memory.
 const AT_ONCE_MAX: u64 = 32 << 10;
 
-type Job = (QueryId, Reading);
+type Job = (QueryId, PendingRead);
 
 /// Dropping it ends its threads.
 pub(super) struct Readers {
@@ -42,7 +42,7 @@ impl Readers {
     }
 
     /// Never blocks.
-    pub(super) fn answer(&self, id: QueryId, reading: Reading, asker: Asker) {
+    pub(super) fn answer(&self, id: QueryId, reading: PendingRead, asker: Asker) {
         if asker == Asker::Host
             && reading.reach() <= AT_ONCE_MAX
             && let Ok(answer) = reading.answer(&mut self.context.disk.cached())

@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 
 use twinsite_protocol::node::NodeInput;
 
-use super::gauge::Gauge;
+use super::backpressure::CheckpointBackpressure;
 use crate::disk::{DiskError, FileDisk, Health};
 use crate::folder::Folder;
 
@@ -23,7 +23,7 @@ pub(super) struct Threads {
 #[derive(Clone)]
 pub(super) struct Context {
     pub(super) disk: FileDisk,
-    pub(super) gauge: Arc<Gauge>,
+    pub(super) backpressure: Arc<CheckpointBackpressure>,
     pub(super) health: Arc<Health>,
     deliver: Deliver,
     stopped: Arc<AtomicBool>,
@@ -35,8 +35,8 @@ impl Threads {
         let health =
             Arc::new(Health::new(move |stalled| report(Ok(NodeInput::DiskStalled(stalled)))));
         let disk = FileDisk::watched(folder.path(), health.clone());
-        let gauge = Arc::default();
-        let context = Context { disk, gauge, health, deliver, stopped: Arc::default() };
+        let backpressure = Arc::default();
+        let context = Context { disk, backpressure, health, deliver, stopped: Arc::default() };
         Threads { context, handles: Vec::new(), _folder: folder }
     }
 

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::types::ids::{Lsn, NodeId};
 
-use super::superblock::{SUPERBLOCK_LEN, Stamp};
+use super::superblock::{SUPERBLOCK_LEN, SlotValue};
 use crate::checksum;
 use crate::disk::FileId;
 use crate::geometry::Geometry;
@@ -33,14 +33,14 @@ pub(super) struct Cursor {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Place {
+pub(super) enum JournalFile {
     Ring,
     Spill,
 }
 
 /// The journal from one recovery to the next.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Run {
+pub(super) struct Incarnation {
     pub(super) geometry: Geometry,
     #[serde(with = "postcard::fixint::le")]
     pub(super) salt: u64,
@@ -48,11 +48,11 @@ pub(super) struct Run {
 
 /// The journal's part of a checkpoint: the records after `lsn` are found from `cursor` on.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Mark {
+pub(crate) struct ReplayPoint {
     /// The salts of the runs that led to this one, the latest first. The folder's first run also fills
     /// the places that are left. A copy from before the folder was restored or formatted has others.
     pub(super) earlier_runs: [[u8; 8]; EARLIER_RUNS],
-    pub(super) run: Run,
+    pub(super) incarnation: Incarnation,
     pub(super) cursor: Cursor,
     pub(crate) lsn: Lsn,
     /// How many checkpoints came before this one.
@@ -69,55 +69,62 @@ pub(super) struct Header {
     pub(super) body_sum: u64,
 }
 
-impl Mark {
-    pub(crate) fn first(geometry: Geometry, node: NodeId, salt: u64) -> Mark {
-        let run = Run { geometry, salt };
+impl ReplayPoint {
+    pub(crate) fn first(geometry: Geometry, node: NodeId, salt: u64) -> ReplayPoint {
+        let incarnation = Incarnation { geometry, salt };
         let earlier_runs = [salt.to_le_bytes(); EARLIER_RUNS];
-        Mark { earlier_runs, run, cursor: Cursor::default(), lsn: Lsn(0), sequence: 0, node }
+        ReplayPoint {
+            earlier_runs,
+            incarnation,
+            cursor: Cursor::default(),
+            lsn: Lsn(0),
+            sequence: 0,
+            node,
+        }
     }
 
     /// Whether replay can start here without its counters overflowing.
-    pub(crate) fn is_sound(&self) -> bool {
+    pub(crate) fn is_valid(&self) -> bool {
         let counters = [self.cursor.ring, self.cursor.spill, self.lsn.0, self.sequence];
-        self.run.geometry.is_valid() && counters.iter().all(|count| *count < 1 << 62)
+        self.incarnation.geometry.is_valid() && counters.iter().all(|count| *count < 1 << 62)
     }
 
     /// The mark of the checkpoint that ends a recovery. `seed` must be random.
-    pub(crate) fn next_run(self, geometry: Geometry, lsn: Lsn, seed: u64) -> Mark {
+    pub(crate) fn next_incarnation(self, geometry: Geometry, lsn: Lsn, seed: u64) -> ReplayPoint {
         let salt = match mutants::active(Mutant::PredictableSalt) {
-            true => self.run.salt.wrapping_add(1),
-            false => checksum::of_bytes(seed, &self.run.salt.to_le_bytes()),
+            true => self.incarnation.salt.wrapping_add(1),
+            false => checksum::of_bytes(seed, &self.incarnation.salt.to_le_bytes()),
         };
         let mut earlier_runs = self.earlier_runs;
         earlier_runs.rotate_right(1);
-        earlier_runs[0] = self.run.salt.to_le_bytes();
+        earlier_runs[0] = self.incarnation.salt.to_le_bytes();
         let sequence = self.sequence + 1;
-        Mark { earlier_runs, lsn, sequence, ..Mark::first(geometry, self.node, salt) }
+        ReplayPoint { earlier_runs, lsn, sequence, ..ReplayPoint::first(geometry, self.node, salt) }
     }
 
     /// Whether this checkpoint came after the one with that stamp, in its run or in a run that followed.
-    pub(super) fn follows(&self, earlier: Stamp) -> bool {
+    pub(super) fn follows(&self, earlier: SlotValue) -> bool {
         earlier.count < self.sequence
-            && (earlier.salt == self.run.salt
+            && (earlier.salt == self.incarnation.salt
                 || self.earlier_runs.contains(&earlier.salt.to_le_bytes()))
     }
 
     /// Tells this checkpoint from every other, in this folder or elsewhere.
-    pub(super) fn stamp(&self) -> Stamp {
-        Stamp { salt: self.run.salt, count: self.sequence }
+    pub(super) fn slot_value(&self) -> SlotValue {
+        SlotValue { salt: self.incarnation.salt, count: self.sequence }
     }
 }
 
 impl Cursor {
-    pub(super) fn advanced(self, place: Place, len: u64) -> Cursor {
+    pub(super) fn advanced(self, place: JournalFile, len: u64) -> Cursor {
         match place {
-            Place::Ring => Cursor { ring: self.ring + len, ..self },
-            Place::Spill => Cursor { spill: self.spill + len, ..self },
+            JournalFile::Ring => Cursor { ring: self.ring + len, ..self },
+            JournalFile::Spill => Cursor { spill: self.spill + len, ..self },
         }
     }
 }
 
-impl Run {
+impl Incarnation {
     pub(super) fn batch_len(&self, body_len: u64) -> u64 {
         (HEADER_LEN as u64 + body_len).next_multiple_of(self.geometry.journal_align)
     }
@@ -126,16 +133,16 @@ impl Run {
     /// parts if they wrap round the ring.
     pub(super) fn locate(
         &self,
-        place: Place,
+        place: JournalFile,
         cursor: Cursor,
         len: usize,
     ) -> impl Iterator<Item = (FileId, u64, Range<usize>)> + use<> {
         let size = self.geometry.journal_bytes;
         let (file, offset, room) = match place {
-            Place::Ring => {
+            JournalFile::Ring => {
                 (FileId::Ring, SUPERBLOCK_LEN + cursor.ring % size, size - cursor.ring % size)
             }
-            Place::Spill => (FileId::Spill, cursor.spill, u64::MAX),
+            JournalFile::Spill => (FileId::Spill, cursor.spill, u64::MAX),
         };
         let cut = room.min(len as u64) as usize;
         [(file, offset, 0..cut), (file, SUPERBLOCK_LEN, cut..len)]
@@ -149,17 +156,17 @@ impl Run {
 }
 
 impl Header {
-    pub(super) fn encode(&self, run: &Run) -> [u8; HEADER_LEN] {
+    pub(super) fn encode(&self, incarnation: &Incarnation) -> [u8; HEADER_LEN] {
         let Header { cursor, after, body_len, body_sum } = *self;
-        let words = [run.salt, cursor.ring, cursor.spill, after.0, body_len, body_sum];
+        let words = [incarnation.salt, cursor.ring, cursor.spill, after.0, body_len, body_sum];
         let mut encoded = [0; HEADER_LEN];
         let (fields, sum) = encoded.split_at_mut(HEADER_LEN - size_of::<u64>());
         fields.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
-        sum.copy_from_slice(&run.checksum(fields).to_le_bytes());
+        sum.copy_from_slice(&incarnation.checksum(fields).to_le_bytes());
         encoded
     }
 
-    pub(super) fn decode(bytes: &[u8], run: &Run) -> Option<Header> {
+    pub(super) fn decode(bytes: &[u8], incarnation: &Incarnation) -> Option<Header> {
         let encoded = bytes.get(..HEADER_LEN)?;
         let word = |index: usize| u64::from_le_bytes(encoded.as_chunks().0[index]);
         let header = Header {
@@ -168,6 +175,6 @@ impl Header {
             body_len: word(4),
             body_sum: word(5),
         };
-        (word(0) == run.salt && header.encode(run) == encoded).then_some(header)
+        (word(0) == incarnation.salt && header.encode(incarnation) == encoded).then_some(header)
     }
 }

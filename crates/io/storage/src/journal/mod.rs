@@ -23,8 +23,8 @@ use twinsite_protocol::node::Record;
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::Lsn;
 
-pub(crate) use self::format::Mark;
-use self::format::{Cursor, HEADER_LEN, Header, LENGTH_LEN, Place, Run};
+pub(crate) use self::format::ReplayPoint;
+use self::format::{Cursor, HEADER_LEN, Header, Incarnation, JournalFile, LENGTH_LEN};
 pub(crate) use self::replay::Replay;
 use self::superblock::SUPERBLOCK_LEN;
 pub(crate) use self::superblock::Superblock;
@@ -40,9 +40,9 @@ const SPARES_MAX: usize = 2;
 /// calls [`Batch::write`], [`Batch::sync`] and [`synced`](Journal::synced). After any of these it
 /// asks [`take_checkpoint_due`](Journal::take_checkpoint_due).
 pub struct Journal {
-    run: Run,
+    incarnation: Incarnation,
     /// The mark of the last checkpoint that has begun.
-    mark: Mark,
+    point: ReplayPoint,
     /// Where the last checkpoint's replay starts. The ring is in use from here to `head`.
     tail: Cursor,
     /// The end of the last durable batch.
@@ -50,8 +50,8 @@ pub struct Journal {
     /// The last record, the end and the toll of each durable batch after `tail`.
     history: VecDeque<(Lsn, Cursor, u64)>,
     /// Of the batches from `tail` to `head`.
-    toll: u64,
-    queue: VecDeque<Draft>,
+    replay_cost: u64,
+    queue: VecDeque<OpenBatch>,
     appended: Lsn,
     durable: Lsn,
     /// The last record that may not be left waiting in the queue.
@@ -65,11 +65,11 @@ pub struct Journal {
 }
 
 /// A batch that is still taking records.
-struct Draft {
+struct OpenBatch {
     /// Starts with room for the header.
     bytes: Buffer,
     last: Lsn,
-    toll: u64,
+    replay_cost: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,17 +77,17 @@ enum Progress {
     Idle,
     Wanted,
     Asked,
-    Saving { tail: Cursor, toll: u64 },
+    Saving { tail: Cursor, replay_cost: u64 },
 }
 
 /// Records on their way to the disk. There is one batch at a time.
 pub struct Batch {
-    run: Run,
-    place: Place,
+    incarnation: Incarnation,
+    place: JournalFile,
     cursor: Cursor,
     bytes: Buffer,
     last: Lsn,
-    toll: u64,
+    replay_cost: u64,
 }
 
 impl Journal {
@@ -98,19 +98,19 @@ impl Journal {
     }
 
     /// Begins a run whose first checkpoint has been saved.
-    pub(crate) fn start(disk: &mut impl Disk, mark: Mark) -> Result<Journal, DiskError> {
+    pub(crate) fn start(disk: &mut impl Disk, point: ReplayPoint) -> Result<Journal, DiskError> {
         disk.remove(FileId::Spill)?;
         Ok(Journal {
-            run: mark.run,
-            mark,
-            tail: mark.cursor,
-            head: mark.cursor,
+            incarnation: point.incarnation,
+            point,
+            tail: point.cursor,
+            head: point.cursor,
             history: VecDeque::new(),
-            toll: 0,
+            replay_cost: 0,
             queue: VecDeque::new(),
-            appended: mark.lsn,
-            durable: mark.lsn,
-            urgent: mark.lsn,
+            appended: point.lsn,
+            durable: point.lsn,
+            urgent: point.lsn,
             batch_in_flight: false,
             unsealed: false,
             checkpoint: Progress::Idle,
@@ -133,14 +133,14 @@ impl Journal {
     ) {
         assert_eq!(lsn.0, self.appended.0 + 1, "records are numbered without gaps");
         self.appended = lsn;
-        let batch_bytes = self.run.geometry.batch_bytes as usize;
-        if self.queue.back().is_none_or(|draft| draft.bytes.len() >= batch_bytes) {
-            self.open_draft();
+        let batch_bytes = self.incarnation.geometry.batch_bytes as usize;
+        if self.queue.back().is_none_or(|batch| batch.bytes.len() >= batch_bytes) {
+            self.open_batch();
         }
-        let draft = self.queue.back_mut().expect("a draft is open");
-        draft.push(lsn, record);
-        draft.toll += write.map_or(0, |write| self.run.geometry.toll(write));
-        if !lazy || draft.bytes.len() >= batch_bytes {
+        let batch = self.queue.back_mut().expect("a draft is open");
+        batch.push(lsn, record);
+        batch.replay_cost += write.map_or(0, |write| self.incarnation.geometry.replay_cost(write));
+        if !lazy || batch.bytes.len() >= batch_bytes {
             self.urgent = lsn;
         }
     }
@@ -150,7 +150,7 @@ impl Journal {
     /// there is anything to do.
     pub fn seal(&mut self) -> bool {
         if self.queue.is_empty() && self.unsealed && !self.batch_in_flight {
-            self.open_draft();
+            self.open_batch();
         }
         self.urgent = self.appended;
         !self.queue.is_empty()
@@ -163,14 +163,21 @@ impl Journal {
 
     pub fn next_batch(&mut self) -> Option<Batch> {
         let place = self.next_place()?;
-        let Draft { mut bytes, last, toll } = self.queue.pop_front()?;
+        let OpenBatch { mut bytes, last, replay_cost } = self.queue.pop_front()?;
         let body = &bytes[HEADER_LEN..];
-        let (body_len, body_sum) = (body.len() as u64, self.run.checksum(body));
+        let (body_len, body_sum) = (body.len() as u64, self.incarnation.checksum(body));
         let header = Header { cursor: self.head, after: self.durable, body_len, body_sum };
-        bytes[..HEADER_LEN].copy_from_slice(&header.encode(&self.run));
-        bytes.resize(self.run.batch_len(body_len) as usize, 0);
+        bytes[..HEADER_LEN].copy_from_slice(&header.encode(&self.incarnation));
+        bytes.resize(self.incarnation.batch_len(body_len) as usize, 0);
         self.batch_in_flight = true;
-        Some(Batch { run: self.run, place, cursor: self.head, bytes, last, toll })
+        Some(Batch {
+            incarnation: self.incarnation,
+            place,
+            cursor: self.head,
+            bytes,
+            last,
+            replay_cost,
+        })
     }
 
     /// Takes back a batch that is durable, and returns the last durable record.
@@ -180,9 +187,9 @@ impl Journal {
         self.unsealed = batch.last > self.durable;
         self.durable = batch.last;
         self.head = self.head.advanced(batch.place, batch.bytes.len() as u64);
-        self.history.push_back((self.durable, self.head, batch.toll));
-        self.toll += batch.toll;
-        if batch.bytes.capacity() as u64 <= 4 * self.run.geometry.batch_bytes
+        self.history.push_back((self.durable, self.head, batch.replay_cost));
+        self.replay_cost += batch.replay_cost;
+        if batch.bytes.capacity() as u64 <= 4 * self.incarnation.geometry.batch_bytes
             && self.spares.len() < SPARES_MAX
         {
             self.spares.push(batch.bytes);
@@ -192,11 +199,11 @@ impl Journal {
 
     /// The bytes and tolls that it takes before a checkpoint has to free some.
     pub(crate) fn room(&self) -> u64 {
-        self.room_in_ring().saturating_sub(self.toll)
+        self.room_in_ring().saturating_sub(self.replay_cost)
     }
 
     fn room_in_ring(&self) -> u64 {
-        self.run.geometry.journal_bytes - (self.head.ring - self.tail.ring)
+        self.incarnation.geometry.journal_bytes - (self.head.ring - self.tail.ring)
     }
 
     /// Makes a checkpoint due however empty the ring is, unless one is under way.
@@ -209,9 +216,9 @@ impl Journal {
     /// Whether to tell the node `CheckpointDue`. True once for each checkpoint.
     pub fn take_checkpoint_due(&mut self) -> bool {
         let queued: u64 =
-            self.queue.iter().map(|draft| draft.bytes.len() as u64 + draft.toll).sum();
+            self.queue.iter().map(|batch| batch.bytes.len() as u64 + batch.replay_cost).sum();
         let used = (self.head.ring - self.tail.ring) + (self.head.spill - self.tail.spill);
-        if used + self.toll + queued >= self.run.geometry.journal_bytes / 2 {
+        if used + self.replay_cost + queued >= self.incarnation.geometry.journal_bytes / 2 {
             self.want_checkpoint();
         }
         let due = self.checkpoint == Progress::Wanted;
@@ -221,56 +228,57 @@ impl Journal {
         due
     }
 
-    pub(crate) fn begin_checkpoint(&mut self, lsn: Lsn) -> Mark {
+    pub(crate) fn begin_checkpoint(&mut self, lsn: Lsn) -> ReplayPoint {
         assert!(lsn <= self.durable, "a checkpoint covers only durable records");
         assert!(!matches!(self.checkpoint, Progress::Saving { .. }), "one checkpoint at a time");
         let covered = self.history.partition_point(|(last, ..)| *last <= lsn);
         let covered = self.history.drain(..covered);
-        let (tail, toll) =
-            covered.fold((self.tail, 0), |(_, sum), (_, end, toll)| (end, sum + toll));
-        self.checkpoint = Progress::Saving { tail, toll };
-        self.mark = Mark { cursor: tail, lsn, sequence: self.mark.sequence + 1, ..self.mark };
-        self.mark
+        let (tail, replay_cost) = covered
+            .fold((self.tail, 0), |(_, sum), (_, end, replay_cost)| (end, sum + replay_cost));
+        self.checkpoint = Progress::Saving { tail, replay_cost };
+        self.point =
+            ReplayPoint { cursor: tail, lsn, sequence: self.point.sequence + 1, ..self.point };
+        self.point
     }
 
     pub(crate) fn finish_checkpoint(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
-        let Progress::Saving { tail, toll } = self.checkpoint else {
+        let Progress::Saving { tail, replay_cost } = self.checkpoint else {
             panic!("no checkpoint has begun")
         };
         if tail.spill > self.tail.spill {
             disk.punch(FileId::Spill, self.tail.spill, tail.spill - self.tail.spill)?;
         }
         self.tail = tail;
-        self.toll -= toll;
+        self.replay_cost -= replay_cost;
         self.checkpoint = Progress::Idle;
         Ok(())
     }
 
-    fn open_draft(&mut self) {
+    fn open_batch(&mut self) {
         let mut bytes = self.spares.pop().unwrap_or_else(|| Buffer::new(0));
         bytes.clear();
         bytes.resize(HEADER_LEN, 0);
-        self.queue.push_back(Draft { bytes, last: self.appended, toll: 0 });
+        self.queue.push_back(OpenBatch { bytes, last: self.appended, replay_cost: 0 });
     }
 
     /// Where the first draft goes, if it is to be written now.
-    fn next_place(&self) -> Option<Place> {
-        let draft = self.queue.front().filter(|_| !self.batch_in_flight)?;
-        let is_seal = draft.last == self.durable;
+    fn next_place(&self) -> Option<JournalFile> {
+        let batch = self.queue.front().filter(|_| !self.batch_in_flight)?;
+        let is_seal = batch.last == self.durable;
         // A checkpoint that was asked for may be waiting for lazy records.
         if self.urgent <= self.durable && !is_seal && self.checkpoint != Progress::Asked {
             return None;
         }
-        let len = self.run.batch_len((draft.bytes.len() - HEADER_LEN) as u64);
+        let len = self.incarnation.batch_len((batch.bytes.len() - HEADER_LEN) as u64);
         match self.checkpoint {
-            Progress::Saving { .. } if len + draft.toll > self.room() => None,
-            _ if len <= self.room_in_ring() => Some(Place::Ring),
-            _ => Some(Place::Spill),
+            Progress::Saving { .. } if len + batch.replay_cost > self.room() => None,
+            _ if len <= self.room_in_ring() => Some(JournalFile::Ring),
+            _ => Some(JournalFile::Spill),
         }
     }
 }
 
-impl Draft {
+impl OpenBatch {
     fn push(&mut self, lsn: Lsn, record: &impl Serialize) {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(&[0; LENGTH_LEN]);
@@ -281,7 +289,7 @@ impl Draft {
     }
 }
 
-impl Flavor for &mut Draft {
+impl Flavor for &mut OpenBatch {
     type Output = ();
 
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
@@ -300,20 +308,20 @@ impl Flavor for &mut Draft {
 
 impl Batch {
     pub fn write(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
-        self.run
+        self.incarnation
             .locate(self.place, self.cursor, self.bytes.len())
             .try_for_each(|(file, offset, part)| disk.write_at(file, offset, &self.bytes[part]))
     }
 
     pub fn sync(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
-        if self.place == Place::Ring {
+        if self.place == JournalFile::Ring {
             return disk.sync(FileId::Ring);
         }
         disk.sync(FileId::Spill)?;
         if self.cursor.spill == 0 {
             disk.sync_folder()?;
         }
-        let end = self.cursor.advanced(Place::Spill, self.bytes.len() as u64);
-        Superblock::record_spill(disk, &self.run, end)
+        let end = self.cursor.advanced(JournalFile::Spill, self.bytes.len() as u64);
+        Superblock::record_spill(disk, &self.incarnation, end)
     }
 }

@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::types::ids::Lsn;
 
-use super::format::{Cursor, HEADER_LEN, Header, Mark, Place, Run};
+use super::format::{Cursor, HEADER_LEN, Header, Incarnation, JournalFile, ReplayPoint};
 use super::superblock::{SUPERBLOCK_LEN, Superblock};
 use crate::disk::{Disk, DiskError, FileId, salvage};
 use crate::recovery::OpenError;
@@ -18,7 +18,7 @@ use crate::recovery::OpenError;
 const SCAN_STEP: u64 = 4 << 20;
 
 pub(crate) struct Replay {
-    run: Run,
+    incarnation: Incarnation,
     /// The end of the last good batch.
     cursor: Cursor,
     /// The last record returned, or else the checkpoint's.
@@ -33,9 +33,9 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    pub(crate) fn new(Mark { run, cursor, lsn, .. }: Mark) -> Replay {
+    pub(crate) fn new(ReplayPoint { incarnation, cursor, lsn, .. }: ReplayPoint) -> Replay {
         Replay {
-            run,
+            incarnation,
             cursor,
             last: lsn,
             body: Bytes::new(),
@@ -64,7 +64,9 @@ impl Replay {
                 }
             }
             self.unreadable = false;
-            if !self.load_batch(disk, Place::Ring)? && !self.load_batch(disk, Place::Spill)? {
+            if !self.load_batch(disk, JournalFile::Ring)?
+                && !self.load_batch(disk, JournalFile::Spill)?
+            {
                 return Ok(None);
             }
             let may_overlap =
@@ -86,30 +88,30 @@ impl Replay {
         disk: &mut impl Disk,
         superblock: &Superblock,
     ) -> Result<bool, DiskError> {
-        let ring_end = SUPERBLOCK_LEN + self.run.geometry.journal_bytes;
+        let ring_end = SUPERBLOCK_LEN + self.incarnation.geometry.journal_bytes;
         let spill_len = disk.size(FileId::Spill)?.unwrap_or(0);
         Ok(self.unreadable
             || disk.size(FileId::Ring)?.unwrap_or(0) < ring_end
-            || self.cursor.spill < superblock.spilled(&self.run)
+            || self.cursor.spill < superblock.spilled(&self.incarnation)
             || self.has_later_header(disk, FileId::Ring, SUPERBLOCK_LEN, ring_end)?
             || self.has_later_header(disk, FileId::Spill, self.cursor.spill, spill_len)?)
     }
 
-    fn load_batch(&mut self, disk: &mut impl Disk, place: Place) -> Result<bool, DiskError> {
+    fn load_batch(&mut self, disk: &mut impl Disk, place: JournalFile) -> Result<bool, DiskError> {
         let mut batch = Vec::new();
-        self.read_up_to(disk, place, &mut batch, self.run.geometry.journal_align)?;
-        let header = Header::decode(&batch, &self.run);
+        self.read_up_to(disk, place, &mut batch, self.incarnation.geometry.journal_align)?;
+        let header = Header::decode(&batch, &self.incarnation);
         let Some(header) = header.filter(|header| header.cursor == self.cursor) else {
             return Ok(false);
         };
-        let fits_ring = header.body_len <= self.run.geometry.journal_bytes;
+        let fits_ring = header.body_len <= self.incarnation.geometry.journal_bytes;
         if !fits_ring && header.body_len > disk.size(FileId::Spill)?.unwrap_or(0) {
             return Ok(false);
         }
-        let len = self.run.batch_len(header.body_len);
+        let len = self.incarnation.batch_len(header.body_len);
         self.read_up_to(disk, place, &mut batch, len)?;
         let body = Bytes::from(batch).slice(HEADER_LEN..HEADER_LEN + header.body_len as usize);
-        if self.run.checksum(&body) != header.body_sum {
+        if self.incarnation.checksum(&body) != header.body_sum {
             return Ok(false);
         }
         (self.body, self.body_after) = (body, header.after);
@@ -121,16 +123,16 @@ impl Replay {
     fn read_up_to(
         &mut self,
         disk: &mut impl Disk,
-        place: Place,
+        place: JournalFile,
         batch: &mut Vec<u8>,
         len: u64,
     ) -> Result<(), DiskError> {
         let had = batch.len();
         batch.resize(len as usize, 0);
         let rest = &mut batch[had..];
-        let unit = self.run.geometry.journal_align as usize;
+        let unit = self.incarnation.geometry.journal_align as usize;
         let from = self.cursor.advanced(place, had as u64);
-        for (file, offset, part) in self.run.locate(place, from, rest.len()) {
+        for (file, offset, part) in self.incarnation.locate(place, from, rest.len()) {
             salvage(disk, file, offset, &mut rest[part], unit, |_| self.unreadable = true)?;
         }
         Ok(())
@@ -143,12 +145,13 @@ impl Replay {
         start: u64,
         end: u64,
     ) -> Result<bool, DiskError> {
-        let unit = self.run.geometry.journal_align as usize;
+        let unit = self.incarnation.geometry.journal_align as usize;
         let mut buffer = Vec::new();
         for offset in (start..end).step_by(SCAN_STEP as usize) {
             buffer.resize(((end - offset).min(SCAN_STEP) as usize).next_multiple_of(unit), 0);
             salvage(disk, file, offset, &mut buffer, unit, |_| ())?;
-            let mut headers = buffer.chunks(unit).filter_map(|at| Header::decode(at, &self.run));
+            let mut headers =
+                buffer.chunks(unit).filter_map(|at| Header::decode(at, &self.incarnation));
             if headers.any(|header| header.cursor > self.cursor) {
                 return Ok(true);
             }

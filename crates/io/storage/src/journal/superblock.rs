@@ -7,7 +7,7 @@
 //! The superblock has three slots, each in a block of its own with its own checksum. Recovery needs
 //! only one of the first two, unless a crash came in the middle of a checkpoint.
 
-use super::format::{Cursor, Mark, Run};
+use super::format::{Cursor, Incarnation, ReplayPoint};
 use crate::checksum;
 use crate::disk::{DIRECT_ALIGN, Disk, DiskError, FileId, salvage};
 
@@ -26,13 +26,13 @@ enum Slot {
 
 /// What a slot holds: the salt of a run, and a checkpoint's sequence number or a length in bytes.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Stamp {
+pub(super) struct SlotValue {
     pub(super) salt: u64,
     pub(super) count: u64,
 }
 
 /// The slots as recovery found them. One that is empty, damaged or unreadable is `None`.
-pub(crate) struct Superblock([Option<Stamp>; 3]);
+pub(crate) struct Superblock([Option<SlotValue>; 3]);
 
 impl Superblock {
     pub(crate) fn read(disk: &mut impl Disk) -> Result<Superblock, DiskError> {
@@ -43,35 +43,41 @@ impl Superblock {
     }
 
     /// Whether replay from this checkpoint finds all that the journal was given.
-    pub(crate) fn names(&self, mark: &Mark) -> bool {
-        [Slot::Begun, Slot::Completed].iter().any(|it| self.0[*it as usize] == Some(mark.stamp()))
+    pub(crate) fn names(&self, point: &ReplayPoint) -> bool {
+        [Slot::Begun, Slot::Completed]
+            .iter()
+            .any(|it| self.0[*it as usize] == Some(point.slot_value()))
     }
 
     /// Whether this checkpoint follows the last that the journal knows of. The journal is then old.
-    pub(crate) fn precedes(&self, mark: &Mark) -> bool {
-        self.0[Slot::Begun as usize].is_some_and(|begun| mark.follows(begun))
+    pub(crate) fn precedes(&self, point: &ReplayPoint) -> bool {
+        self.0[Slot::Begun as usize].is_some_and(|begun| point.follows(begun))
     }
 
     /// How many bytes a run is known to have made durable in the spill file.
-    pub(super) fn spilled(&self, run: &Run) -> u64 {
-        let stamp = self.0[Slot::Spilled as usize].filter(|stamp| stamp.salt == run.salt);
-        stamp.map_or(0, |stamp| stamp.count)
+    pub(super) fn spilled(&self, incarnation: &Incarnation) -> u64 {
+        let slot_value =
+            self.0[Slot::Spilled as usize].filter(|slot_value| slot_value.salt == incarnation.salt);
+        slot_value.map_or(0, |slot_value| slot_value.count)
     }
 
-    pub(crate) fn record_begun(disk: &mut impl Disk, mark: &Mark) -> Result<(), DiskError> {
-        Slot::Begun.write(disk, mark.stamp())
+    pub(crate) fn record_begun(disk: &mut impl Disk, point: &ReplayPoint) -> Result<(), DiskError> {
+        Slot::Begun.write(disk, point.slot_value())
     }
 
-    pub(crate) fn record_completed(disk: &mut impl Disk, mark: &Mark) -> Result<(), DiskError> {
-        Slot::Completed.write(disk, mark.stamp())
+    pub(crate) fn record_completed(
+        disk: &mut impl Disk,
+        point: &ReplayPoint,
+    ) -> Result<(), DiskError> {
+        Slot::Completed.write(disk, point.slot_value())
     }
 
     pub(super) fn record_spill(
         disk: &mut impl Disk,
-        run: &Run,
+        incarnation: &Incarnation,
         end: Cursor,
     ) -> Result<(), DiskError> {
-        Slot::Spilled.write(disk, Stamp { salt: run.salt, count: end.spill })
+        Slot::Spilled.write(disk, SlotValue { salt: incarnation.salt, count: end.spill })
     }
 
     /// Makes it name no checkpoint, so that every recovery reports damage until one has been saved.
@@ -87,22 +93,22 @@ impl Slot {
     }
 
     /// The stamp lies within one sector, so a power loss leaves either the old one or the new.
-    fn write(self, disk: &mut impl Disk, stamp: Stamp) -> Result<(), DiskError> {
-        let (mut block, encoded) = ([0; SLOT_LEN], self.encode(stamp));
+    fn write(self, disk: &mut impl Disk, slot_value: SlotValue) -> Result<(), DiskError> {
+        let (mut block, encoded) = ([0; SLOT_LEN], self.encode(slot_value));
         block[..size_of_val(&encoded)].copy_from_slice(encoded.as_flattened());
         disk.write_at(FileId::Ring, self.offset() as u64, &block)?;
         disk.sync(FileId::Ring)
     }
 
     /// The checksum depends on the slot, in case a write lands in the wrong one.
-    fn encode(self, Stamp { salt, count }: Stamp) -> [[u8; 8]; 3] {
+    fn encode(self, SlotValue { salt, count }: SlotValue) -> [[u8; 8]; 3] {
         let [salt, count] = [salt, count].map(u64::to_le_bytes);
         [salt, count, checksum::of_bytes(self as u64, [salt, count].as_flattened()).to_le_bytes()]
     }
 
-    fn decode(self, bytes: &[u8]) -> Option<Stamp> {
+    fn decode(self, bytes: &[u8]) -> Option<SlotValue> {
         let words: &[[u8; 8]; 3] = bytes.as_chunks().0.first_chunk()?;
         let [salt, count, _] = words.map(u64::from_le_bytes);
-        Some(Stamp { salt, count }).filter(|stamp| self.encode(*stamp) == *words)
+        Some(SlotValue { salt, count }).filter(|slot_value| self.encode(*slot_value) == *words)
     }
 }

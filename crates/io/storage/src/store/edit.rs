@@ -6,8 +6,8 @@ use std::sync::Arc;
 use twinsite_protocol::types::extent::{BLOCK, Content};
 use twinsite_protocol::types::ids::VolumeId;
 
-use super::Sealed;
-use super::heap::{Cause, READS_AT_ONCE, Scribe, Unwanted};
+use super::FrozenStore;
+use super::heap::{BlockWriter, Cause, READS_AT_ONCE, SegmentsToPunch};
 use super::layer::{Edits, Layer};
 use super::leaf::{Block, Entry, Leaf};
 use super::lookup::Lookup;
@@ -19,64 +19,68 @@ use crate::disk::{Disk, DiskError};
 use crate::geometry::Shape;
 
 /// A new snapshot, whose blocks are durable, and what the running store must know of its making.
-pub(crate) struct Edition {
+pub(crate) struct NewSnapshot {
     pub(crate) snapshot: Arc<Snapshot>,
     pub(super) folded_away: Vec<(VolumeId, LayerId)>,
-    pub(super) unwanted: Unwanted,
+    pub(super) to_punch: SegmentsToPunch,
 }
 
 /// Where the blocks of a snapshot in the making come from, and go back to.
-pub(super) struct Workshop<'a, D> {
+pub(super) struct CheckpointContext<'a, D> {
     pub(super) disk: &'a mut D,
-    pub(super) data: Scribe,
-    pub(super) index: Scribe,
-    pub(super) doomed: Vec<Leaf>,
+    pub(super) data: BlockWriter,
+    pub(super) index: BlockWriter,
+    pub(super) to_free: Vec<Leaf>,
 }
 
-impl Edition {
-    pub(super) fn write(disk: &mut impl Disk, sealed: &Sealed) -> Result<Edition, DiskError> {
-        let Sealed { stacks, snapshot: old, .. } = sealed;
-        let (data, index) = (Scribe::new(old.data.clone()), Scribe::new(old.index.clone()));
-        let mut shop = Workshop { disk, data, index, doomed: old.doomed.clone() };
+impl NewSnapshot {
+    pub(super) fn write(
+        disk: &mut impl Disk,
+        frozen: &FrozenStore,
+    ) -> Result<NewSnapshot, DiskError> {
+        let FrozenStore { stacks, snapshot: old, .. } = frozen;
+        let (data, index) =
+            (BlockWriter::new(old.data.clone()), BlockWriter::new(old.index.clone()));
+        let mut context = CheckpointContext { disk, data, index, to_free: old.to_free.clone() };
         let mut layers = old.layers.clone();
 
         let named: BTreeSet<LayerId> = stacks.layers().collect();
         for (_, dropped) in layers.extract_if(.., |id, _| !named.contains(id)) {
-            shop.doomed.extend(&dropped.leaves);
+            context.to_free.extend(&dropped.leaves);
         }
         // Folding must outrun the writes to the layers that it empties.
-        let mut fold_budget = shop.shape().fold_entries;
+        let mut fold_budget = context.shape().fold_entries;
         for (_, stack) in stacks.images() {
             for depth in 1..=stack.len() {
-                let written = shop.flush(sealed, &stack[..depth], &mut layers)?;
+                let written = context.flush(frozen, &stack[..depth], &mut layers)?;
                 fold_budget += if depth > 1 { written } else { 0 };
             }
         }
         for staged in stacks.all_staged() {
-            shop.flush(sealed, &[*staged], &mut layers)?;
+            context.flush(frozen, &[*staged], &mut layers)?;
         }
 
         let (mut stacks, mut folded_away) = (stacks.clone(), Vec::new());
-        for (volume, stack) in sealed.stacks.images() {
-            let folded = shop.fold(stack, &mut layers, &mut fold_budget)?;
+        for (volume, stack) in frozen.stacks.images() {
+            let folded = context.fold(stack, &mut layers, &mut fold_budget)?;
             for layer in &stack[..folded] {
                 Arc::make_mut(&mut stacks).remove(volume, *layer);
                 folded_away.push((volume, *layer));
             }
         }
         layers.retain(|_, layer| !layer.is_empty());
-        shop.free_doomed()?;
+        context.free_dropped_leaves()?;
 
-        let Workshop { disk, data, index, doomed } = shop;
-        let mut unwanted = Unwanted::new();
-        let (data, index) = (data.finish(disk, &mut unwanted)?, index.finish(disk, &mut unwanted)?);
-        let snapshot = Snapshot { stacks, layers, doomed, data, index };
-        debug_assert!(snapshot.is_sound(), "recovery would refuse this checkpoint");
-        Ok(Edition { snapshot: Arc::new(snapshot), folded_away, unwanted })
+        let CheckpointContext { disk, data, index, to_free } = context;
+        let mut to_punch = SegmentsToPunch::new();
+        let (data, index) = (data.finish(disk, &mut to_punch)?, index.finish(disk, &mut to_punch)?);
+        let snapshot = Snapshot { stacks, layers, to_free, data, index };
+        debug_assert!(snapshot.is_valid(), "recovery would refuse this checkpoint");
+        Ok(NewSnapshot { snapshot: Arc::new(snapshot), folded_away, to_punch })
     }
 }
 
-impl<D: Disk> Workshop<'_, D> {
+impl<D: Disk> CheckpointContext<'_, D> {
     pub(super) fn shape(&self) -> Shape {
         self.index.heap.shape
     }
@@ -84,13 +88,13 @@ impl<D: Disk> Workshop<'_, D> {
     /// Writes out the patches of the top layer of `stack`. Returns how many blocks they came to.
     fn flush(
         &mut self,
-        sealed: &Sealed,
+        frozen: &FrozenStore,
         stack: &[LayerId],
         layers: &mut Layers,
     ) -> Result<u64, DiskError> {
         let top = stack[stack.len() - 1];
-        let Some(patches) = sealed.generation.get(&top) else { return Ok(0) };
-        let mut lookup = Lookup::new(stack, &[&sealed.generation], &sealed.snapshot);
+        let Some(patches) = frozen.generation.get(&top) else { return Ok(0) };
+        let mut lookup = Lookup::new(stack, &[&frozen.generation], &frozen.snapshot);
         let edits = self.write_blocks(patches, &mut lookup)?;
         layer_mut(layers, top).edit(self, &edits, Cause::Rewritten)?;
         Ok(edits.entries.len() as u64)
@@ -178,10 +182,10 @@ impl<D: Disk> Workshop<'_, D> {
         Ok(bottom)
     }
 
-    fn free_doomed(&mut self) -> Result<(), DiskError> {
+    fn free_dropped_leaves(&mut self) -> Result<(), DiskError> {
         self.index.drain(self.disk)?;
-        let kept = self.doomed.len().saturating_sub(self.shape().free_leaves);
-        for leaf in self.doomed.split_off(kept) {
+        let kept = self.to_free.len().saturating_sub(self.shape().free_leaves);
+        for leaf in self.to_free.split_off(kept) {
             self.index.free(leaf.page, Cause::Dropped);
             // The blocks of a page that has rotted are never found again.
             for entry in leaf.read(self.disk, &self.index.heap)?.unwrap_or_default() {

@@ -36,7 +36,7 @@ pub(super) enum HeapKind {
 }
 
 /// The segments whose free space should go back to the file system.
-pub(super) type Unwanted = BTreeSet<(HeapKind, u64)>;
+pub(super) type SegmentsToPunch = BTreeSet<(HeapKind, u64)>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Heap {
@@ -106,7 +106,7 @@ impl Heap {
         })
     }
 
-    pub(super) fn is_sound(&self, kind: HeapKind) -> bool {
+    pub(super) fn is_valid(&self, kind: HeapKind) -> bool {
         let whole = || Mask::of(0..self.shape.segment_blocks);
         self.kind == kind
             && self.shape.is_valid()
@@ -137,7 +137,7 @@ pub(super) enum Cause {
 }
 
 /// Writes one checkpoint's blocks. What that checkpoint frees stays untouched until the next.
-pub(super) struct Scribe {
+pub(super) struct BlockWriter {
     pub(super) heap: Heap,
     /// The segments that had room, the emptiest last.
     candidates: Vec<u64>,
@@ -152,8 +152,8 @@ pub(super) struct Scribe {
     freed: Vec<(Address, Cause)>,
 }
 
-impl Scribe {
-    pub(super) fn new(heap: Heap) -> Scribe {
+impl BlockWriter {
+    pub(super) fn new(heap: Heap) -> BlockWriter {
         // There are millions, so they are put in bins rather than sorted.
         let (mut by_room, mut live) = (vec![Vec::new(); heap.shape.segment_blocks as usize], 0);
         for (segment, used) in heap.used.iter().enumerate().rev() {
@@ -165,7 +165,7 @@ impl Scribe {
         }
         let candidates = by_room.concat();
         let spare = heap.used.len() as u64 * heap.shape.segment_blocks - live;
-        Scribe {
+        BlockWriter {
             excess: spare.saturating_sub(live.min(SPARE_BLOCKS).max(live / SPARE_SHARE)),
             heap,
             candidates,
@@ -207,11 +207,11 @@ impl Scribe {
     pub(super) fn finish(
         mut self,
         disk: &mut impl Disk,
-        unwanted: &mut Unwanted,
+        to_punch: &mut SegmentsToPunch,
     ) -> Result<Heap, DiskError> {
         self.drain(disk)?;
         self.unsynced.iter().try_for_each(|file| disk.sync(*file))?;
-        let Scribe { mut heap, freed, .. } = self;
+        let BlockWriter { mut heap, freed, .. } = self;
         let mut shrank = false;
         for (Address(block), cause) in freed {
             let (segment, block) =
@@ -219,12 +219,12 @@ impl Scribe {
             let Some(used) = heap.used.get_mut(segment as usize) else { continue };
             *used = *used - Mask::of(block..block + 1);
             if cause == Cause::Dropped {
-                unwanted.insert((heap.kind, segment));
+                to_punch.insert((heap.kind, segment));
                 shrank = true;
             }
         }
         if shrank {
-            unwanted.extend(heap.empty_segments());
+            to_punch.extend(heap.empty_segments());
         }
         Ok(heap)
     }
@@ -245,7 +245,7 @@ impl Scribe {
 
     /// Short gaps are slow to fill, so they are used only to keep the heap from growing too much.
     fn next_segment(&mut self) -> u64 {
-        let Scribe { heap, candidates, excess, .. } = self;
+        let BlockWriter { heap, candidates, excess, .. } = self;
         let is_roomy =
             |at: u64| u64::from(heap.free_in(at).count()) * 8 >= heap.shape.segment_blocks * 7;
         candidates.pop_if(|emptiest| *excess > 0 || is_roomy(*emptiest)).unwrap_or_else(|| {

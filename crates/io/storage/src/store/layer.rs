@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::edit::Workshop;
+use super::edit::CheckpointContext;
 use super::heap::{Address, Cause, READS_AT_ONCE};
 use super::leaf::{Entry, Leaf};
 use crate::disk::{Disk, DiskError};
@@ -48,42 +48,46 @@ impl Layer {
     /// Rewrites the pages that `edits` touch, and frees the blocks that they replace.
     pub(super) fn edit<D: Disk>(
         &mut self,
-        shop: &mut Workshop<D>,
+        context: &mut CheckpointContext<D>,
         edits: &Edits,
         cause: Cause,
     ) -> Result<(), DiskError> {
         let mut cleared = edits.zeros.clone();
         edits.lost.iter().for_each(|blocks| cleared.insert(blocks));
         let mut ahead = self.pages_touched(edits, &cleared).into_iter();
-        let mut prefetch = |shop: &mut Workshop<D>, count| {
-            ahead.by_ref().take(count).for_each(|page| shop.index.heap.prefetch(shop.disk, page));
+        let mut prefetch = |context: &mut CheckpointContext<D>, count| {
+            ahead
+                .by_ref()
+                .take(count)
+                .for_each(|page| context.index.heap.prefetch(context.disk, page));
         };
-        prefetch(shop, READS_AT_ONCE);
+        prefetch(context, READS_AT_ONCE);
         let (old, mut new) = (std::mem::take(&mut self.leaves), &edits.entries[..]);
-        let mut binder = Binder { leaves: Vec::with_capacity(old.len()), loose: Vec::new() };
-        let shape = shop.shape();
+        let mut builder =
+            LeafBuilder { leaves: Vec::with_capacity(old.len()), pending: Vec::new() };
+        let shape = context.shape();
         for (leaf, next) in old.iter().zip(old.iter().skip(1).map(Some).chain([None])) {
             let zone = shape.zone_of(leaf.blocks().start);
-            binder.add(shop, take_below(&mut new, zone.start))?;
+            builder.add(context, take_below(&mut new, zone.start))?;
             let end = next.map_or(zone.end, |next| zone.end.min(next.blocks().start));
             let added = take_below(&mut new, end);
             if cleared.covers(leaf.blocks()) {
-                shop.doomed.push(*leaf);
-                binder.add(shop, added)?;
+                context.to_free.push(*leaf);
+                builder.add(context, added)?;
             } else if added.is_empty() && !cleared.overlaps(leaf.blocks()) {
-                binder.keep(shop, *leaf)?;
+                builder.keep(context, *leaf)?;
             } else {
-                prefetch(shop, 1);
-                let held = self.dissolve(shop, leaf, Cause::Rewritten)?;
+                prefetch(context, 1);
+                let held = self.unpack_and_free(context, leaf, Cause::Rewritten)?;
                 let merged = merge(held, added, &cleared, |gone, replaced| {
-                    shop.data.free(gone.address, if replaced { cause } else { Cause::Dropped });
+                    context.data.free(gone.address, if replaced { cause } else { Cause::Dropped });
                 });
-                binder.add(shop, &merged)?;
+                builder.add(context, &merged)?;
             }
         }
-        binder.add(shop, new)?;
-        binder.bind(shop)?;
-        self.leaves = binder.leaves;
+        builder.add(context, new)?;
+        builder.write_pages(context)?;
+        self.leaves = builder.leaves;
 
         for ranges in [&mut self.zeros, &mut self.lost].into_iter().filter(|it| !it.is_empty()) {
             let written = edits.entries.iter().map(|entry| entry.block..entry.block + 1);
@@ -108,7 +112,7 @@ impl Layer {
     /// Takes out the layer's first `budget` entries or so, as edits for the layer below.
     pub(super) fn take_front<D: Disk>(
         &mut self,
-        shop: &mut Workshop<D>,
+        context: &mut CheckpointContext<D>,
         budget: &mut u64,
     ) -> Result<Edits, DiskError> {
         let affordable = self.leaves.iter().take_while(|leaf| {
@@ -117,7 +121,7 @@ impl Layer {
         let count = affordable.count();
         let mut edits = Edits::default();
         for leaf in self.leaves.drain(..count).collect::<Vec<_>>() {
-            edits.entries.extend(self.dissolve(shop, &leaf, Cause::Dropped)?);
+            edits.entries.extend(self.unpack_and_free(context, &leaf, Cause::Dropped)?);
         }
         let end = self.leaves.first().map_or(u64::MAX, |leaf| leaf.blocks().start);
         self.zeros.remove(0..end).into_iter().for_each(|blocks| edits.zeros.insert(blocks));
@@ -126,34 +130,34 @@ impl Layer {
     }
 
     /// Frees a leaf's page and returns its entries. If those are gone, so are its blocks.
-    fn dissolve<D: Disk>(
+    fn unpack_and_free<D: Disk>(
         &mut self,
-        shop: &mut Workshop<D>,
+        context: &mut CheckpointContext<D>,
         leaf: &Leaf,
         cause: Cause,
     ) -> Result<Vec<Entry>, DiskError> {
-        shop.index.free(leaf.page, cause);
-        Ok(leaf.read(shop.disk, &shop.index.heap)?.unwrap_or_else(|| {
+        context.index.free(leaf.page, cause);
+        Ok(leaf.read(context.disk, &context.index.heap)?.unwrap_or_else(|| {
             self.zeros.remove(leaf.blocks());
             self.lost.insert(leaf.blocks());
             Vec::new()
         }))
     }
 
-    pub(super) fn is_sound(&self, shape: Shape) -> bool {
+    pub(super) fn is_valid(&self, shape: Shape) -> bool {
         let are_runs = |ranges: &Ranges| {
             let edges = ranges.iter().flat_map(|run| [run.start, run.end]);
             edges.chain([BLOCKS_MAX]).is_sorted_by(|edge, next| edge < next)
         };
         are_runs(&self.zeros)
             && are_runs(&self.lost)
-            && self.leaves.iter().all(|leaf| is_sound(leaf.blocks(), shape))
+            && self.leaves.iter().all(|leaf| is_valid(leaf.blocks(), shape))
             && self.leaves.is_sorted_by(|one, next| one.blocks().end <= next.blocks().start)
     }
 }
 
 /// Whether a leaf could have these blocks.
-pub(super) fn is_sound(blocks: Range<u64>, shape: Shape) -> bool {
+pub(super) fn is_valid(blocks: Range<u64>, shape: Shape) -> bool {
     blocks.end < BLOCKS_MAX && blocks.end <= shape.zone_of(blocks.start).end
 }
 
@@ -184,37 +188,48 @@ fn merge(
 
 /// Makes leaves of entries that come in order. Neighbours that are rewritten together share their
 /// entries out afresh, which keeps the pages well filled.
-struct Binder {
+struct LeafBuilder {
     leaves: Vec<Leaf>,
-    loose: Vec<Entry>,
+    pending: Vec<Entry>,
 }
 
-impl Binder {
-    fn add<D: Disk>(&mut self, shop: &mut Workshop<D>, new: &[Entry]) -> Result<(), DiskError> {
-        self.loose.extend_from_slice(new);
-        match self.loose.len() >= PAGES_AT_ONCE * shop.shape().leaf_entries {
-            true => self.bind(shop),
+impl LeafBuilder {
+    fn add<D: Disk>(
+        &mut self,
+        context: &mut CheckpointContext<D>,
+        new: &[Entry],
+    ) -> Result<(), DiskError> {
+        self.pending.extend_from_slice(new);
+        match self.pending.len() >= PAGES_AT_ONCE * context.shape().leaf_entries {
+            true => self.write_pages(context),
             false => Ok(()),
         }
     }
 
-    fn keep<D: Disk>(&mut self, shop: &mut Workshop<D>, leaf: Leaf) -> Result<(), DiskError> {
-        self.bind(shop)?;
+    fn keep<D: Disk>(
+        &mut self,
+        context: &mut CheckpointContext<D>,
+        leaf: Leaf,
+    ) -> Result<(), DiskError> {
+        self.write_pages(context)?;
         self.leaves.push(leaf);
         Ok(())
     }
 
-    fn bind<D: Disk>(&mut self, shop: &mut Workshop<D>) -> Result<(), DiskError> {
-        let Shape { zone_blocks, leaf_entries, .. } = shop.shape();
-        let mut rest = &self.loose[..];
+    fn write_pages<D: Disk>(
+        &mut self,
+        context: &mut CheckpointContext<D>,
+    ) -> Result<(), DiskError> {
+        let Shape { zone_blocks, leaf_entries, .. } = context.shape();
+        let mut rest = &self.pending[..];
         while let Some(first) = rest.first() {
             let end = (first.block + 1).next_multiple_of(zone_blocks);
             let zone = take_below(&mut rest, end);
             for entries in zone.chunks(zone.len().div_ceil(zone.len().div_ceil(leaf_entries))) {
-                self.leaves.push(Leaf::write(shop.disk, &mut shop.index, entries)?);
+                self.leaves.push(Leaf::write(context.disk, &mut context.index, entries)?);
             }
         }
-        self.loose.clear();
+        self.pending.clear();
         Ok(())
     }
 }

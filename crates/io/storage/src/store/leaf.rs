@@ -8,7 +8,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::BLOCK;
 
-use super::heap::{Address, Heap, Scribe};
+use super::heap::{Address, BlockWriter, Heap};
 use crate::checksum;
 use crate::disk::{Disk, DiskError, ReadDisk};
 
@@ -45,7 +45,7 @@ pub(super) struct Leaf {
 impl Leaf {
     pub(super) fn write(
         disk: &mut impl Disk,
-        index: &mut Scribe,
+        index: &mut BlockWriter,
         entries: &[Entry],
     ) -> Result<Leaf, DiskError> {
         let (first, last) = (entries[0].block, entries[entries.len() - 1].block);

@@ -16,12 +16,12 @@ use crate::disk::{DiskError, ReadDisk, salvage};
 
 pub(super) struct Lookup<'a> {
     /// The topmost first.
-    sheets: Vec<Sheet<'a>>,
+    sources: Vec<LayerSource<'a>>,
     snapshot: &'a Snapshot,
 }
 
 /// One layer's share of a generation, or of the snapshot.
-enum Sheet<'a> {
+enum LayerSource<'a> {
     Patches(&'a Patches),
     Saved { layer: &'a Layer, open: Option<OpenLeaf> },
 }
@@ -33,7 +33,7 @@ struct OpenLeaf {
 }
 
 /// What lies at the start of some bytes, and for how long it goes on.
-pub(super) struct Stretch {
+pub(super) struct Span {
     pub(super) bytes: Range<u64>,
     found: Found,
 }
@@ -44,7 +44,7 @@ enum Found {
     Blocks(Vec<Entry>),
 }
 
-impl Stretch {
+impl Span {
     pub(super) fn is_hole(&self) -> bool {
         matches!(self.found, Found::Content(Content::Zero(_)))
     }
@@ -57,38 +57,41 @@ impl<'a> Lookup<'a> {
         generations: &[&'a Generation],
         snapshot: &'a Snapshot,
     ) -> Lookup<'a> {
-        let mut sheets = Vec::new();
+        let mut sources = Vec::new();
         for id in stack.iter().rev() {
-            sheets.extend(generations.iter().filter_map(|it| it.get(id)).map(Sheet::Patches));
-            sheets.extend(snapshot.layers.get(id).map(|layer| Sheet::Saved { layer, open: None }));
+            sources
+                .extend(generations.iter().filter_map(|it| it.get(id)).map(LayerSource::Patches));
+            sources.extend(
+                snapshot.layers.get(id).map(|layer| LayerSource::Saved { layer, open: None }),
+            );
         }
-        Lookup { sheets, snapshot }
+        Lookup { sources, snapshot }
     }
 
     /// It reads index pages, but no data.
-    pub(super) fn stretch(
+    pub(super) fn span(
         &mut self,
         disk: &mut impl ReadDisk,
         mut bytes: Range<u64>,
-    ) -> Result<Stretch, DiskError> {
-        for sheet in &mut self.sheets {
-            if let Some(found) = sheet.probe(disk, self.snapshot, &mut bytes)? {
-                return Ok(Stretch { bytes, found });
+    ) -> Result<Span, DiskError> {
+        for source in &mut self.sources {
+            if let Some(found) = source.probe(disk, self.snapshot, &mut bytes)? {
+                return Ok(Span { bytes, found });
             }
         }
-        Ok(Stretch { found: Found::Content(Content::Zero(bytes.end - bytes.start)), bytes })
+        Ok(Span { found: Found::Content(Content::Zero(bytes.end - bytes.start)), bytes })
     }
 
     /// Appends the pieces of a stretch, as far as `end`.
     pub(super) fn fetch(
         &self,
         disk: &mut impl ReadDisk,
-        stretch: Stretch,
+        span: Span,
         end: u64,
         pieces: &mut Vec<Piece>,
     ) -> Result<(), DiskError> {
-        let (start, end) = (stretch.bytes.start, stretch.bytes.end.min(end));
-        let mut entries = match stretch.found {
+        let (start, end) = (span.bytes.start, span.bytes.end.min(end));
+        let mut entries = match span.found {
             Found::Blocks(entries) => entries,
             Found::Content(content) => {
                 pieces.push(Piece { offset: start, content: content.slice(0..end - start) });
@@ -125,10 +128,10 @@ impl<'a> Lookup<'a> {
     ) -> Result<Option<(Block, u8)>, DiskError> {
         let (mut offset, end, mut pieces) = (block * BLOCK, (block + 1) * BLOCK, Vec::new());
         while offset < end {
-            let stretch = self.stretch(disk, offset..end)?;
-            offset = stretch.bytes.end;
-            if !stretch.is_hole() {
-                self.fetch(disk, stretch, end, &mut pieces)?;
+            let span = self.span(disk, offset..end)?;
+            offset = span.bytes.end;
+            if !span.is_hole() {
+                self.fetch(disk, span, end, &mut pieces)?;
             }
         }
         let (mut bytes, mut lost): (Block, u8) = ([0; _], 0);
@@ -148,8 +151,8 @@ impl<'a> Lookup<'a> {
         disk: &mut impl ReadDisk,
         blocks: &[u64],
     ) -> Result<(), DiskError> {
-        for sheet in &self.sheets {
-            let Sheet::Saved { layer, .. } = sheet else { continue };
+        for source in &self.sources {
+            let LayerSource::Saved { layer, .. } = source else { continue };
             for leaf in blocks.iter().filter_map(|block| layer.leaf_from(*block)) {
                 self.snapshot.index.prefetch(disk, leaf.page);
             }
@@ -157,7 +160,7 @@ impl<'a> Lookup<'a> {
         for block in blocks {
             let (mut offset, end) = (block * BLOCK, (block + 1) * BLOCK);
             while offset < end {
-                let Stretch { bytes, found } = self.stretch(disk, offset..end)?;
+                let Span { bytes, found } = self.span(disk, offset..end)?;
                 if let Found::Blocks(entries) = found {
                     self.snapshot.data.prefetch(disk, entries[0].address);
                     break;
@@ -186,7 +189,7 @@ impl<'a> Lookup<'a> {
     }
 }
 
-impl Sheet<'_> {
+impl LayerSource<'_> {
     /// What this sheet has at the start of `bytes`, which it cuts short where that changes.
     fn probe(
         &mut self,
@@ -195,8 +198,8 @@ impl Sheet<'_> {
         bytes: &mut Range<u64>,
     ) -> Result<Option<Found>, DiskError> {
         let (layer, open) = match self {
-            Sheet::Patches(patches) => return Ok(probe_patches(patches, bytes)),
-            Sheet::Saved { layer, open } => (*layer, open),
+            LayerSource::Patches(patches) => return Ok(probe_patches(patches, bytes)),
+            LayerSource::Saved { layer, open } => (*layer, open),
         };
         if reaches(layer.zeros.run_from(bytes.start / BLOCK), bytes) {
             return Ok(Some(Found::Content(Content::Zero(bytes.end - bytes.start))));

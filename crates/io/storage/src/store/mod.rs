@@ -11,6 +11,7 @@
 //! the stack, and later checkpoints **fold** it into the one below. None of it moves any data.
 
 mod edit;
+mod flushed;
 mod heap;
 mod layer;
 mod leaf;
@@ -21,7 +22,6 @@ mod query;
 #[cfg(test)]
 mod scale;
 mod snapshot;
-mod spent;
 mod stacks;
 mod steps;
 
@@ -31,13 +31,13 @@ use std::sync::{Arc, Weak};
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::store::{Change, Query};
 
-pub(crate) use self::edit::Edition;
+pub(crate) use self::edit::NewSnapshot;
+use self::flushed::FlushedGeneration;
 pub use self::heap::Hole;
-use self::heap::Unwanted;
+use self::heap::SegmentsToPunch;
 use self::patches::Patches;
-pub use self::query::Reading;
+pub use self::query::PendingRead;
 pub(crate) use self::snapshot::Snapshot;
-use self::spent::Spent;
 use self::stacks::{LayerId, Stacks};
 use crate::chain::Chain;
 use crate::disk::{Disk, DiskError};
@@ -45,26 +45,26 @@ use crate::disk::{Disk, DiskError};
 /// No method of it touches the disk. They hand out the work that does, to be done on any thread.
 pub struct Store {
     stacks: Arc<Stacks>,
-    gathering: Generation,
+    active: Generation,
     /// The changes since the last checkpoint began.
     unsaved: u64,
     /// Whether one of those dropped a volume that held something.
     unsaved_drop: bool,
     /// The generation that a checkpoint is saving.
-    sealed: Option<Arc<Generation>>,
-    spent: Spent,
+    frozen: Option<Arc<Generation>>,
+    flushed: FlushedGeneration,
     snapshot: Arc<Snapshot>,
     /// Where its map is kept, if not in the checkpoint itself.
     chain: Option<Chain>,
     /// The snapshot before it, whose blocks a slow reading may still want.
     former: Weak<Snapshot>,
-    unwanted: Unwanted,
+    to_punch: SegmentsToPunch,
 }
 
 type Generation = BTreeMap<LayerId, Patches>;
 
 /// The store as a checkpoint found it.
-pub(crate) struct Sealed {
+pub(crate) struct FrozenStore {
     stacks: Arc<Stacks>,
     generation: Arc<Generation>,
     pub(crate) snapshot: Arc<Snapshot>,
@@ -75,13 +75,13 @@ impl Store {
     pub(crate) fn restore(snapshot: Snapshot, chain: Option<Chain>) -> Store {
         Store {
             stacks: snapshot.stacks.clone(),
-            gathering: Generation::new(),
+            active: Generation::new(),
             unsaved: 0,
             unsaved_drop: false,
-            sealed: None,
-            spent: Spent::default(),
+            frozen: None,
+            flushed: FlushedGeneration::default(),
             former: Weak::new(),
-            unwanted: snapshot.empty_segments(),
+            to_punch: snapshot.empty_segments(),
             snapshot: Arc::new(snapshot),
             chain,
         }
@@ -110,8 +110,8 @@ impl Store {
     }
 
     /// Fixes what a query will see. Later changes do not reach it.
-    pub fn read(&self, query: Query) -> Reading {
-        Reading::new(self, query)
+    pub fn read(&self, query: Query) -> PendingRead {
+        PendingRead::new(self, query)
     }
 
     /// How many changes only the journal holds, and no checkpoint has begun to save.
@@ -125,46 +125,46 @@ impl Store {
     }
 
     /// Whether a checkpoint would fold a layer or give space back, even with nothing unsaved.
-    pub fn has_chores(&self) -> bool {
-        self.snapshot.has_chores()
+    pub fn has_cleanup_work(&self) -> bool {
+        self.snapshot.has_cleanup_work()
     }
 
     /// While this is so, no checkpoint may be saved: it would reuse blocks that are being read.
-    pub fn has_stale_readings(&self) -> bool {
+    pub fn has_stale_reads(&self) -> bool {
         self.former.strong_count() > 0
     }
 
     pub fn has_holes(&self) -> bool {
-        !self.unwanted.is_empty() && self.sealed.is_none() && !self.has_stale_readings()
+        !self.to_punch.is_empty() && self.frozen.is_none() && !self.has_stale_reads()
     }
 
     /// A little space to give back. That must be done, if at all, before the next save begins.
     pub fn take_hole(&mut self) -> Option<Hole> {
-        let (kind, segment) = self.has_holes().then(|| self.unwanted.pop_first())??;
+        let (kind, segment) = self.has_holes().then(|| self.to_punch.pop_first())??;
         Some(self.snapshot.heap(kind).hole(segment))
     }
 
     /// Memory that new changes have not yet claimed, for the caller to drop.
-    pub(crate) fn take_spent(&mut self) -> impl Sized + use<> {
-        std::mem::take(&mut self.spent)
+    pub(crate) fn take_flushed(&mut self) -> impl Sized + use<> {
+        std::mem::take(&mut self.flushed)
     }
 
-    pub(crate) fn begin_checkpoint(&mut self) -> Sealed {
-        let generation = Arc::new(std::mem::take(&mut self.gathering));
-        assert!(self.sealed.replace(generation.clone()).is_none(), "one checkpoint at a time");
+    pub(crate) fn begin_checkpoint(&mut self) -> FrozenStore {
+        let generation = Arc::new(std::mem::take(&mut self.active));
+        assert!(self.frozen.replace(generation.clone()).is_none(), "one checkpoint at a time");
         (self.unsaved, self.unsaved_drop) = (0, false);
         let (stacks, snapshot) = (self.stacks.clone(), self.snapshot.clone());
-        Sealed { stacks, generation, snapshot, chain: self.chain }
+        FrozenStore { stacks, generation, snapshot, chain: self.chain }
     }
 
     /// Both copies of the checkpoint are in place.
-    pub(crate) fn finish_checkpoint(&mut self, edition: &Edition, chain: Option<Chain>) {
+    pub(crate) fn finish_checkpoint(&mut self, new_snapshot: &NewSnapshot, chain: Option<Chain>) {
         self.chain = chain;
-        self.spent = Spent::new(self.sealed.take());
+        self.flushed = FlushedGeneration::new(self.frozen.take());
         self.former = Arc::downgrade(&self.snapshot);
-        self.snapshot = edition.snapshot.clone();
-        self.unwanted.extend(&edition.unwanted);
-        for (volume, layer) in &edition.folded_away {
+        self.snapshot = new_snapshot.snapshot.clone();
+        self.to_punch.extend(&new_snapshot.to_punch);
+        for (volume, layer) in &new_snapshot.folded_away {
             self.stacks_mut().remove(*volume, *layer);
         }
     }
@@ -174,22 +174,22 @@ impl Store {
     }
 
     fn patch(&mut self, layer: LayerId, pieces: impl IntoIterator<Item = Piece>) {
-        let patches = self.gathering.entry(layer).or_default();
+        let patches = self.active.entry(layer).or_default();
         for piece in pieces {
-            self.spent.release(piece.payload());
+            self.flushed.release(piece.payload());
             patches.insert(piece);
         }
     }
 }
 
-impl Sealed {
+impl FrozenStore {
     /// About how many bytes of data saving it writes.
-    pub(crate) fn weight(&self) -> u64 {
-        self.generation.values().map(Patches::weight).sum()
+    pub(crate) fn data_bytes(&self) -> u64 {
+        self.generation.values().map(Patches::data_bytes).sum()
     }
 
     /// Writes the generation out, and makes it durable. It may be repeated if the disk is full.
-    pub(crate) fn save(&self, disk: &mut impl Disk) -> Result<Edition, DiskError> {
-        Edition::write(disk, self)
+    pub(crate) fn save(&self, disk: &mut impl Disk) -> Result<NewSnapshot, DiskError> {
+        NewSnapshot::write(disk, self)
     }
 }

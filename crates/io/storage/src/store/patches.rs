@@ -61,7 +61,7 @@ impl Patches {
     }
 
     /// About how many bytes of data they come to on disk.
-    pub(super) fn weight(&self) -> u64 {
+    pub(super) fn data_bytes(&self) -> u64 {
         let blocks = self.iter().filter(|(_, content)| matches!(content, Content::Data(_)));
         let mut next = 0;
         let new_blocks = blocks.map(|(offset, content)| {

@@ -22,38 +22,40 @@ const MAP_STEPS_MAX: usize = 4096;
 const PATCHES_MAX: usize = 2 * (PART_MAX / SECTOR) as usize;
 
 /// A query, with the store as it was when the query came.
-pub struct Reading {
-    question: Question,
+pub struct PendingRead {
+    kind: QueryKind,
     /// What it is about, cut short if too much of that is in memory.
     extents: Vec<Extent>,
     stack: Vec<LayerId>,
     /// The part of the gathering generation that lies in `extents`.
-    excerpt: Generation,
-    sealed: Option<Arc<Generation>>,
+    active: Generation,
+    frozen: Option<Arc<Generation>>,
     snapshot: Arc<Snapshot>,
 }
 
-enum Question {
+enum QueryKind {
     Read { budget: u64 },
     Map,
     Digest { limit: u32 },
 }
 
-impl Reading {
-    pub(super) fn new(store: &Store, query: Query) -> Reading {
-        let (volume, mut extents, question) = match query {
-            Query::Read { volume, extents, budget } => (volume, extents, Question::Read { budget }),
-            Query::Map { volume, extent } => (volume, vec![extent], Question::Map),
+impl PendingRead {
+    pub(super) fn new(store: &Store, query: Query) -> PendingRead {
+        let (volume, mut extents, kind) = match query {
+            Query::Read { volume, extents, budget } => {
+                (volume, extents, QueryKind::Read { budget })
+            }
+            Query::Map { volume, extent } => (volume, vec![extent], QueryKind::Map),
             Query::Digest { volume, from, limit } => {
                 let end = VOLUME_SIZE_MAX / BLOCK;
-                (volume, vec![Extent::of_blocks(from.min(end)..end)], Question::Digest { limit })
+                (volume, vec![Extent::of_blocks(from.min(end)..end)], QueryKind::Digest { limit })
             }
         };
         let stack = store.stacks.image(volume).to_vec();
-        let gathered = stack.iter().filter_map(|id| store.gathering.get_key_value(id));
-        let excerpt = gathered.map(|(id, all)| (*id, excerpt(all, &mut extents))).collect();
-        let (sealed, snapshot) = (store.sealed.clone(), store.snapshot.clone());
-        Reading { question, extents, stack, excerpt, sealed, snapshot }
+        let gathered = stack.iter().filter_map(|id| store.active.get_key_value(id));
+        let active = gathered.map(|(id, all)| (*id, copy_patches(all, &mut extents))).collect();
+        let (frozen, snapshot) = (store.frozen.clone(), store.snapshot.clone());
+        PendingRead { kind, extents, stack, active, frozen, snapshot }
     }
 
     /// The bytes that it asks about.
@@ -63,14 +65,14 @@ impl Reading {
 
     pub fn answer(&self, disk: &mut impl ReadDisk) -> Result<Answer, DiskError> {
         let generations: Vec<_> =
-            [&self.excerpt].into_iter().chain(self.sealed.as_deref()).collect();
+            [&self.active].into_iter().chain(self.frozen.as_deref()).collect();
         let lookup = &mut Lookup::new(&self.stack, &generations, &self.snapshot);
-        match self.question {
-            Question::Read { budget } => {
+        match self.kind {
+            QueryKind::Read { budget } => {
                 read(disk, lookup, &self.extents, budget).map(Answer::Read)
             }
-            Question::Map => holes(disk, lookup, self.extents[0]).map(Answer::Map),
-            Question::Digest { limit } => {
+            QueryKind::Map => holes(disk, lookup, self.extents[0]).map(Answer::Map),
+            QueryKind::Digest { limit } => {
                 digest(disk, lookup, self.extents[0], limit).map(Answer::Digest)
             }
         }
@@ -78,7 +80,7 @@ impl Reading {
 }
 
 /// Copies the patches in `extents`. If those are too many, it ends `extents` at an earlier block.
-fn excerpt(patches: &Patches, extents: &mut Vec<Extent>) -> Patches {
+fn copy_patches(patches: &Patches, extents: &mut Vec<Extent>) -> Patches {
     let (mut copy, mut count) = (Patches::default(), 0);
     for (index, extent) in extents.iter_mut().enumerate() {
         for piece in patches.within(extent.offset..extent.end()) {
@@ -108,13 +110,13 @@ fn read(
             if budget == 0 && pieces.last().is_some_and(at_boundary) {
                 return Ok(pieces);
             }
-            let stretch = lookup.stretch(disk, offset..extent.end())?;
-            let mut end = stretch.bytes.end;
-            if !stretch.is_hole() || budget == 0 {
+            let span = lookup.span(disk, offset..extent.end())?;
+            let mut end = span.bytes.end;
+            if !span.is_hole() || budget == 0 {
                 end = end.min((offset + budget.clamp(1, end - offset)).next_multiple_of(BLOCK));
             }
             let had = pieces.len();
-            lookup.fetch(disk, stretch, end, &mut pieces)?;
+            lookup.fetch(disk, span, end, &mut pieces)?;
             budget = budget.saturating_sub(pieces[had..].iter().map(Piece::payload).sum());
             offset = end;
         }
@@ -132,8 +134,8 @@ fn holes(
         if offset == extent.end() {
             break;
         }
-        let stretch = lookup.stretch(disk, offset..extent.end())?;
-        let (len, hole) = (stretch.bytes.end - offset, stretch.is_hole());
+        let span = lookup.span(disk, offset..extent.end())?;
+        let (len, hole) = (span.bytes.end - offset, span.is_hole());
         match runs.last_mut() {
             Some(last) if last.hole == hole => last.len += len,
             _ => runs.push(Run { len, hole }),
@@ -152,8 +154,8 @@ fn digest(
     let (mut blocks, mut offset) = (Vec::new(), extent.offset);
     let mut left = u64::from(limit.max(1));
     while offset < extent.end() && left > 0 {
-        let stretch = lookup.stretch(disk, offset..extent.end())?;
-        let (first, end) = (offset / BLOCK, stretch.bytes.end / BLOCK);
+        let span = lookup.span(disk, offset..extent.end())?;
+        let (first, end) = (offset / BLOCK, span.bytes.end / BLOCK);
         if end == first {
             // Several stretches make up this block.
             if let Some((bytes, lost)) = lookup.block(disk, first)? {
@@ -164,22 +166,22 @@ fn digest(
                 });
             }
             (offset, left) = (offset + BLOCK, left - 1);
-        } else if stretch.is_hole() {
+        } else if span.is_hole() {
             offset = end * BLOCK;
         } else {
             let (end, mut pieces) = (end.min(first + left), Vec::new());
-            lookup.fetch(disk, stretch, end * BLOCK, &mut pieces)?;
+            lookup.fetch(disk, span, end * BLOCK, &mut pieces)?;
             pieces.iter().for_each(|piece| fingerprint_all(piece, &mut blocks));
             (offset, left) = (end * BLOCK, left - (end - first));
         }
     }
     // A volume whose last data has just been looked at is done, and needs no further step.
     while offset < extent.end() {
-        let stretch = lookup.stretch(disk, offset..extent.end())?;
-        if !stretch.is_hole() || !stretch.bytes.end.is_multiple_of(BLOCK) {
+        let span = lookup.span(disk, offset..extent.end())?;
+        if !span.is_hole() || !span.bytes.end.is_multiple_of(BLOCK) {
             break;
         }
-        offset = stretch.bytes.end;
+        offset = span.bytes.end;
     }
     let next = if offset == VOLUME_SIZE_MAX { Digests::END } else { offset / BLOCK };
     Ok(Digests { blocks, next })

@@ -10,7 +10,7 @@ use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::VolumeId;
 
 use super::Snapshot;
-use super::heap::{Address, Cause, Scribe, Unwanted};
+use super::heap::{Address, BlockWriter, Cause, SegmentsToPunch};
 use super::layer::Layer;
 use super::leaf::Leaf;
 use super::mask::Mask;
@@ -66,12 +66,12 @@ fn rewritten(old: &Snapshot, leaves: u64, round: u64) -> Snapshot {
         layer.leaves[(number % VOLUME_LEAVES) as usize] = leaf(number, round);
     }
     for (heap, next) in [(&old.data, &mut new.data), (&old.index, &mut new.index)] {
-        let (mut scribe, blocks) = (Scribe::new(heap.clone()), heap.used.len() as u64 * 256);
+        let (mut writer, blocks) = (BlockWriter::new(heap.clone()), heap.used.len() as u64 * 256);
         for pick in picks() {
-            scribe.allocate();
-            scribe.free(Address(pick % blocks), Cause::Rewritten);
+            writer.allocate();
+            writer.free(Address(pick % blocks), Cause::Rewritten);
         }
-        *next = scribe.finish(&mut SimDisk::new(), &mut Unwanted::new()).unwrap();
+        *next = writer.finish(&mut SimDisk::new(), &mut SegmentsToPunch::new()).unwrap();
     }
     new
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::BLOCK;
 
-use super::heap::{Heap, HeapKind, Unwanted};
+use super::heap::{Heap, HeapKind, SegmentsToPunch};
 use super::layer::{self, Layer};
 use super::leaf::Leaf;
 use super::stacks::{LayerId, Stacks};
@@ -22,7 +22,7 @@ pub(crate) struct Snapshot {
     /// An empty layer has no entry.
     pub(super) layers: Layers,
     /// Leaves that no layer has any more. Their pages must be read to free their blocks.
-    pub(super) doomed: Vec<Leaf>,
+    pub(super) to_free: Vec<Leaf>,
     pub(super) data: Heap,
     pub(super) index: Heap,
 }
@@ -32,7 +32,7 @@ impl Snapshot {
         Snapshot {
             stacks: Arc::default(),
             layers: Layers::new(),
-            doomed: Vec::new(),
+            to_free: Vec::new(),
             data: Heap::new(HeapKind::Data, shape),
             index: Heap::new(HeapKind::Index, shape),
         }
@@ -40,13 +40,13 @@ impl Snapshot {
 
     /// A checksum shows only that a checkpoint is as it was written. This is what the store takes
     /// for granted besides.
-    pub(crate) fn is_sound(&self) -> bool {
+    pub(crate) fn is_valid(&self) -> bool {
         let shape = self.index.shape;
-        self.data.is_sound(HeapKind::Data)
-            && self.index.is_sound(HeapKind::Index)
-            && self.stacks.is_sound()
-            && self.layers.values().all(|layer| layer.is_sound(shape))
-            && self.doomed.iter().all(|leaf| layer::is_sound(leaf.blocks(), shape))
+        self.data.is_valid(HeapKind::Data)
+            && self.index.is_valid(HeapKind::Index)
+            && self.stacks.is_valid()
+            && self.layers.values().all(|layer| layer.is_valid(shape))
+            && self.to_free.iter().all(|leaf| layer::is_valid(leaf.blocks(), shape))
             && self.index.holds_once_each(self.leaves().map(|leaf| leaf.page))
     }
 
@@ -67,11 +67,11 @@ impl Snapshot {
     }
 
     fn leaves(&self) -> impl Iterator<Item = &Leaf> {
-        self.layers.values().flat_map(|layer| &layer.leaves).chain(&self.doomed)
+        self.layers.values().flat_map(|layer| &layer.leaves).chain(&self.to_free)
     }
 
-    pub(super) fn has_chores(&self) -> bool {
-        !self.doomed.is_empty() || self.stacks.images().any(|(_, stack)| stack.len() > 1)
+    pub(super) fn has_cleanup_work(&self) -> bool {
+        !self.to_free.is_empty() || self.stacks.images().any(|(_, stack)| stack.len() > 1)
     }
 
     pub(super) fn heap(&self, kind: HeapKind) -> &Heap {
@@ -81,7 +81,7 @@ impl Snapshot {
         }
     }
 
-    pub(super) fn empty_segments(&self) -> Unwanted {
+    pub(super) fn empty_segments(&self) -> SegmentsToPunch {
         self.data.empty_segments().chain(self.index.empty_segments()).collect()
     }
 }

@@ -73,7 +73,7 @@ impl Stacks {
         self.images.entry(volume).and_modify(|stack| stack.retain(|it| *it != layer));
     }
 
-    pub(super) fn is_sound(&self) -> bool {
+    pub(super) fn is_valid(&self) -> bool {
         let mut layers: Vec<_> = self.layers().collect();
         layers.sort_unstable();
         self.last.0 < 1 << 62

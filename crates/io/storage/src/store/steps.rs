@@ -23,8 +23,8 @@ enum Step {
     Leaf(Leaf),
     DropLayer(LayerId),
     /// Keeps so many of the doomed leaves.
-    KeepDoomed(usize),
-    Doom(Leaf),
+    KeepToFree(usize),
+    AddToFree(Leaf),
     Heap(HeapKind),
     /// Skips so many of that heap's segments, and flips these blocks of the next.
     Flip(usize, Mask),
@@ -34,7 +34,7 @@ impl Snapshot {
     /// Whether the map is too small to be worth keeping apart.
     pub(crate) fn is_small(&self) -> bool {
         let leaves: usize = self.layers.values().map(|layer| layer.leaves.len()).sum();
-        leaves + self.doomed.len() <= 2 * self.index.shape.leaf_entries
+        leaves + self.to_free.len() <= 2 * self.index.shape.leaf_entries
     }
 
     pub(crate) fn without_map(&self) -> Snapshot {
@@ -59,9 +59,10 @@ impl Snapshot {
                 leaf_steps(before.map_or(&[], |it| &it.leaves), &layer.leaves, &mut emit);
             }
         }
-        let kept = old.doomed.iter().zip(&self.doomed).take_while(|(old, new)| old == new).count();
-        emit(Step::KeepDoomed(kept));
-        self.doomed[kept..].iter().for_each(|leaf| emit(Step::Doom(*leaf)));
+        let kept =
+            old.to_free.iter().zip(&self.to_free).take_while(|(old, new)| old == new).count();
+        emit(Step::KeepToFree(kept));
+        self.to_free[kept..].iter().for_each(|leaf| emit(Step::AddToFree(*leaf)));
         for kind in [HeapKind::Data, HeapKind::Index] {
             emit(Step::Heap(kind));
             heap_steps(old.heap(kind), self.heap(kind), &mut emit);
@@ -85,8 +86,8 @@ impl Snapshot {
                 }
                 Step::Leaf(leaf) => layer.as_mut()?.leaves.push(leaf),
                 Step::DropLayer(id) => (layer, _) = (None, layers.remove(&id)),
-                Step::KeepDoomed(count) => self.doomed.truncate(count),
-                Step::Doom(leaf) => self.doomed.push(leaf),
+                Step::KeepToFree(count) => self.to_free.truncate(count),
+                Step::AddToFree(leaf) => self.to_free.push(leaf),
                 Step::Heap(HeapKind::Data) => (heap, segment) = (&mut self.data.used, 0),
                 Step::Heap(HeapKind::Index) => (heap, segment) = (&mut self.index.used, 0),
                 Step::Flip(skip, blocks) => {

@@ -5,13 +5,13 @@ use std::path::Path;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
+use twinsite_busy_poll::BusyPoll;
 use twinsite_protocol::node::{DurableState, NodeInput, Record};
 use twinsite_protocol::types::extent::{Extent, SECTOR};
 use twinsite_protocol::types::ids::{Lsn, NodeId, VolumeId};
 use twinsite_protocol::types::store::{Answer, Asker, Query, QueryId, StoreOp, Unencoded};
 use twinsite_settings::DiskFaults;
 use twinsite_storage::{DiskError, Engine, EngineOptions};
-use twinsite_vigil::Vigil;
 
 use crate::model::{Model, Op, Sector, sectors_of};
 use crate::rig::rng;
@@ -29,7 +29,7 @@ struct Node {
 impl Node {
     fn open(dir: &Path) -> Node {
         let options = EngineOptions {
-            vigil: Vigil::new(true),
+            busy_poll: BusyPoll::new(true),
             dir: dir.join("node"),
             node: NodeId(1),
             journal_bytes: Some(64 << 10),
@@ -213,10 +213,10 @@ fn the_ballast_goes_when_the_disk_is_full_and_returns_with_a_restart_or_a_checkp
 }
 
 #[test]
-fn with_both_checkpoints_rotten_it_starts_empty_and_keeps_the_old_files() {
+fn with_both_checkpoints_corrupt_it_starts_empty_and_keeps_the_old_files() {
     let dir = tempfile::tempdir().unwrap();
     let file = |name: &str| dir.path().join("node").join(name);
-    for ruins in ["ruins-1", "ruins-2"] {
+    for quarantine in ["quarantine-1", "quarantine-2"] {
         let mut node = Node::open(dir.path());
         node.append_until(|input| matches!(input, NodeInput::Synced(_))).unwrap();
         drop(node);
@@ -225,7 +225,7 @@ fn with_both_checkpoints_rotten_it_starts_empty_and_keeps_the_old_files() {
             std::fs::write(file(copy), "rot, and more rot").unwrap();
         }
         assert_eq!(Node::open(dir.path()).last, Lsn(0));
-        assert!(std::fs::read(file(ruins).join("journal")).unwrap() == journal);
+        assert!(std::fs::read(file(quarantine).join("journal")).unwrap() == journal);
     }
 }
 

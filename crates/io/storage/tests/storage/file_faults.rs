@@ -197,7 +197,7 @@ fn a_checkpoint_of_another_node_is_never_loaded() {
     assert_eq!(with_files_of_other(&[first]).unwrap(), [filler(1)]);
     assert_eq!(with_files_of_other(&[first, FileId::Ring]).unwrap(), [filler(1), Op::Damaged]);
     for files in [&[first, second][..], &[first, second, FileId::Ring]] {
-        assert!(matches!(with_files_of_other(files), Err(OpenError::RottenCheckpoints)));
+        assert!(matches!(with_files_of_other(files), Err(OpenError::CorruptCheckpoints)));
     }
 }
 

@@ -128,7 +128,7 @@ fn a_torn_batch_of_an_earlier_run_never_comes_back() {
 fn two_bad_checkpoints_are_an_error() {
     let mut rig = five_batches();
     (0..2).for_each(|copy| overwrite(&mut rig.disk, FileId::Checkpoint(copy), 3, b"rot"));
-    assert!(matches!(Rig::recover(&mut rig.disk, GEOMETRY), Err(OpenError::RottenCheckpoints)));
+    assert!(matches!(Rig::recover(&mut rig.disk, GEOMETRY), Err(OpenError::CorruptCheckpoints)));
 }
 
 /// The newer checkpoint frees a block that the older one needs, and recovery reuses free blocks.
@@ -204,7 +204,7 @@ fn either_copy_of_the_map_may_rot_and_recovery_renews_it() {
 fn rot_at_the_end_of_both_copies_of_the_map_is_an_error() {
     let mut disk = large_store(2).disk;
     map_files(&mut disk).into_iter().for_each(|file| rot_the_end(&mut disk, file));
-    assert!(matches!(Rig::recover(&mut disk, GEOMETRY), Err(OpenError::RottenCheckpoints)));
+    assert!(matches!(Rig::recover(&mut disk, GEOMETRY), Err(OpenError::CorruptCheckpoints)));
 }
 
 #[test]

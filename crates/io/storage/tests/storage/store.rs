@@ -152,7 +152,7 @@ fn folding_outruns_the_writes_to_the_layer_that_it_empties() {
         rig.run([write(all.clone(), Sector::Data(3))]);
         rig.checkpoint();
     }
-    assert!(!rig.store.has_chores());
+    assert!(!rig.store.has_cleanup_work());
 }
 
 #[test]
@@ -161,7 +161,7 @@ fn space_that_a_crash_kept_from_being_given_back_is_given_back_after_it() {
     rig.checkpoint();
     rig.run([Op::Drop { volume: 0 }]);
     rig.checkpoint();
-    assert!(!rig.store.has_chores() && rig.disk.bytes_used(FileKind::Data) > 0);
+    assert!(!rig.store.has_cleanup_work() && rig.disk.bytes_used(FileKind::Data) > 0);
     let mut rig = Rig::recover(&mut rig.disk, GEOMETRY).unwrap();
     rig.tidy_up();
     assert_eq!(rig.disk.bytes_used(FileKind::Data), 0);
@@ -263,7 +263,7 @@ proptest! {
         let reading = rig.store.read(Query::Read { volume: VolumeId(0), extents, budget: u64::MAX });
         later.iter().filter_map(Op::change).for_each(|change| rig.store.apply(change));
         rig.checkpoint();
-        prop_assert!(rig.store.has_stale_readings() && rig.store.take_hole().is_none());
+        prop_assert!(rig.store.has_stale_reads() && rig.store.take_hole().is_none());
         let Ok(Answer::Read(pieces)) = reading.answer(&mut rig.disk) else { panic!() };
         prop_assert!(sectors_of(&pieces).into_iter().map(|(_, sector)| sector).eq(model));
     }
@@ -279,7 +279,7 @@ proptest! {
         let (_, mut rig) = after(ops);
         rig.checkpoint();
         // In a layer that is yet to be folded, those holes hide data.
-        let is_layered = rig.store.has_chores() || later.iter().any(|op| matches!(op, Op::Admit { .. }));
+        let is_layered = rig.store.has_cleanup_work() || later.iter().any(|op| matches!(op, Op::Admit { .. }));
         match unreadable {
             true => rig.disk.ruin(kind, rng(seed)),
             false => rig.disk.rot(kind, rng(seed)),

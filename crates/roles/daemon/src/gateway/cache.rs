@@ -5,19 +5,19 @@ use std::path::Path;
 
 use twinsite_api::sync::Directory;
 
-use crate::sealed;
+use crate::checksummed;
 
 /// The number is the format's. A cache in another is not found, and so counts as empty.
 const FILE: &str = "directory-3";
 
 /// A cache that is missing or damaged counts as empty. The manager fills it again.
 pub(super) fn load(dir: &Path) -> Directory {
-    sealed::load(&dir.join(FILE))
+    checksummed::load(&dir.join(FILE))
 }
 
 /// A crash leaves the old cache or the new.
 pub(super) fn save(dir: &Path, directory: &Directory) -> io::Result<()> {
-    sealed::save(&dir.join(FILE), directory)
+    checksummed::save(&dir.join(FILE), directory)
 }
 
 #[cfg(test)]

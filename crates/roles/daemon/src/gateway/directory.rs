@@ -10,16 +10,16 @@ use twinsite_settings::GatewaySettings;
 use super::cache;
 
 /// How long after a start the manager has to correct the cache, before hosts are told what it says.
-const CACHE_DOUBT: Duration = Duration::from_millis(500);
+const CACHE_REFRESH_WAIT: Duration = Duration::from_millis(500);
 
 /// How long a lookup waits for an unknown name. The manager does not wait for a gateway that it
 /// has not heard from, such as one that has only just started or been reconnected.
-const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(super) struct Volumes {
     directory: watch::Receiver<Directory>,
-    doubted_until: Instant,
+    refresh_wait_until: Instant,
 }
 
 impl Volumes {
@@ -38,7 +38,7 @@ impl Volumes {
     }
 
     pub(super) fn new(directory: watch::Receiver<Directory>) -> Volumes {
-        Volumes { directory, doubted_until: Instant::now() + CACHE_DOUBT }
+        Volumes { directory, refresh_wait_until: Instant::now() + CACHE_REFRESH_WAIT }
     }
 
     pub(super) fn current(&self) -> watch::Ref<'_, Directory> {
@@ -52,12 +52,12 @@ impl Volumes {
         allowed: impl Fn(&Listing) -> bool,
     ) -> Option<Listing> {
         let mut directory = self.directory.clone();
-        if Instant::now() < self.doubted_until {
-            let _ = timeout_at(self.doubted_until, directory.changed()).await;
+        if Instant::now() < self.refresh_wait_until {
+            let _ = timeout_at(self.refresh_wait_until, directory.changed()).await;
         }
         let listed =
             directory.wait_for(|directory| directory.volumes.get(name).is_some_and(&allowed));
-        timeout(LOOKUP_PATIENCE, listed).await.ok()?.ok()?.volumes.get(name).cloned()
+        timeout(LOOKUP_TIMEOUT, listed).await.ok()?.ok()?.volumes.get(name).cloned()
     }
 
     /// Waits for the next change. Returns false if there will be none.

@@ -1,19 +1,19 @@
 //! `twinsite gateway`.
 //!
-//! The NBD server reads a request once the `turnstile` finds room for it in the `budget`, and the
-//! `desk` hands it to the machine. The `directory` says where each volume is, and the `entrance`
+//! The NBD server reads a request once the `admission_queue` finds room for it in the `memory_budget`, and the
+//! `backend` hands it to the machine. The `directory` says where each volume is, and the `listen`
 //! who may use it.
 
-mod budget;
+mod admission_queue;
+mod aging;
+mod backend;
 mod cache;
-mod desk;
 mod directory;
-mod entrance;
-mod patience;
-mod ration;
-mod seniority;
+mod inflight_limit;
+mod listen;
+mod memory_budget;
+mod queue_timeout;
 mod translate;
-mod turnstile;
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -28,9 +28,9 @@ use twinsite_protocol::gateway::Gateway;
 use twinsite_settings::GatewaySettings;
 use twinsite_storage::{Folder, Owner};
 
-use self::desk::Desk;
+use self::backend::NbdBackend;
 use self::directory::Volumes;
-use self::entrance::Admission;
+use self::listen::ExportAcl;
 use crate::monitor::Monitor;
 use crate::{Args, process, removals};
 
@@ -42,9 +42,8 @@ async fn serve(settings: GatewaySettings, file: PathBuf) -> anyhow::Result<Infal
     let role = Role::Gateway(settings.site, settings.id);
     let credential = Credential::load_as(&settings.credential, role)?;
     let _folder = Folder::claim(&settings.dir, Owner::Gateway(settings.id))?;
-    let listener = entrance::listen(&settings).await?;
-    let (tls, admission) =
-        (entrance::tls(&settings, &credential), Admission::new(&settings, &credential));
+    let listener = listen::listen(&settings).await?;
+    let (tls, acl) = (listen::tls(&settings, &credential), ExportAcl::new(&settings, &credential));
     let monitor = Monitor::start(role, &settings.nodes, settings.metrics)?;
     let (address, chart) = (settings.manager.clone(), monitor.chart());
     let (removals, revocations) = removals::load(&settings.dir);
@@ -63,11 +62,12 @@ async fn serve(settings: GatewaySettings, file: PathBuf) -> anyhow::Result<Infal
     }));
     tracing::info!(volumes = volumes.current().volumes.len(), "the gateway is up");
 
-    let desk = Rc::new(Desk::new(volumes, admission, monitor, process::vigil(settings.poll)));
-    spawn_local(desk.clone().follow_directory());
-    spawn_local(twinsite_nbd::serve(listener, Some(tls), desk.clone(), Limits::default()));
+    let backend =
+        Rc::new(NbdBackend::new(volumes, acl, monitor, process::busy_poll(settings.poll)));
+    spawn_local(backend.clone().follow_directory());
+    spawn_local(twinsite_nbd::serve(listener, Some(tls), backend.clone(), Limits::default()));
     let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now());
-    match drive(gateway, network, &*desk).await? {}
+    match drive(gateway, network, &*backend).await? {}
 }
 
 fn compression(settings: &GatewaySettings) -> Compression {

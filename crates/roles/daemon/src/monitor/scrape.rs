@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use twinsite_api::sync::{Chart, Vitals};
-use twinsite_metrics::{Health, Page, Subject};
+use twinsite_metrics::{Health, MetricsSource, Page};
 use twinsite_net::clock;
 use twinsite_protocol::types::ids::Peer;
 
@@ -25,7 +25,7 @@ pub(super) fn serve(address: SocketAddr, me: Peer, chart: Chart) -> std::io::Res
     twinsite_metrics::serve(address, role, Process { me, chart })
 }
 
-impl Subject for Process {
+impl MetricsSource for Process {
     fn health(&self) -> Health {
         match self.chart.latest() {
             None => Health::Unready("it is starting"),

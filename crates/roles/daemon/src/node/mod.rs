@@ -13,8 +13,9 @@ use std::task::{Context, Poll};
 use anyhow::Context as _;
 use tokio::sync::mpsc;
 use twinsite_api::sync::{self, Contact, NodeOrder, NodeStatus, SyncThread, Update};
+use twinsite_busy_poll::BusyPoll;
 use twinsite_identity::{Credential, Role};
-use twinsite_net::{Compression, Host, Network, Options, Revocations, clock, drive};
+use twinsite_net::{Compression, Environment, Network, Options, Revocations, clock, drive};
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput, Record};
 use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::{Lsn, NodeId, Peer};
@@ -24,12 +25,11 @@ use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
 use twinsite_settings::NodeSettings;
 use twinsite_storage::{DiskError, Engine, EngineOptions};
-use twinsite_vigil::Vigil;
 
-use self::diverged::Keeper;
+use self::diverged::DivergedHandle;
 use self::shutdown::{Shutdown, shutdown};
 use self::space::{Space, WriteCounter};
-use crate::mailbox::{Courier, Mailbox, mailbox};
+use crate::mailbox::{Mailbox, MailboxSender, mailbox};
 use crate::monitor::Monitor;
 use crate::{Args, process, removals};
 
@@ -37,9 +37,9 @@ use crate::{Args, process, removals};
 const COMPLETIONS_PER_TURN: usize = 64;
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let (farewell, shutdown) = shutdown();
+    let (handover, shutdown) = shutdown();
     let settings = twinsite_settings::load(&args.config)?;
-    process::run_with_farewell(serve(settings, args.config.clone(), shutdown), farewell)
+    process::run_with_handover(serve(settings, args.config.clone(), shutdown), handover)
 }
 
 async fn serve(
@@ -61,11 +61,11 @@ async fn serve(
     let (removals, revocations) = removals::load(&settings.dir);
     let manager = Contact { address, credential: credential.clone(), chart, removals };
 
-    let (courier, mailbox) = mailbox();
-    let (for_space, for_saves) = (courier.clone(), courier.clone());
+    let (sender, mailbox) = mailbox();
+    let (for_space, for_saves) = (sender.clone(), sender.clone());
     let space = Space::new(&settings);
     let written = space.clone().watch(move |input| for_space.order(input))?;
-    let keeper = Keeper::start(&settings, &manager, move |id| {
+    let diverged_data = DivergedHandle::start(&settings, &manager, move |id| {
         for_saves.order(NodeInput::DivergedSaved(id))
     })?;
 
@@ -73,11 +73,11 @@ async fn serve(
     let network =
         start_network(&settings, credential, revocations).await?.with_address_book(address_book);
     tracing::info!(last_record = last.0, "the node is up");
-    let _manager = follow_manager(&manager, settings.id, courier, keeper.clone(), space);
+    let _manager = follow_manager(&manager, settings.id, sender, diverged_data.clone(), space);
     let node = Node::new(node_options(&settings), durable_state, last, clock::now());
     let (records, ops, synced) = (Vec::new(), Vec::new(), last);
-    let vigil = process::vigil(settings.poll);
-    let host = NodeHost {
+    let busy_poll = process::busy_poll(settings.poll);
+    let environment = NodeEnvironment {
         engine,
         records,
         ops,
@@ -85,12 +85,12 @@ async fn serve(
         synced,
         written,
         completions,
-        keeper,
+        diverged_data,
         mailbox,
         shutdown,
-        vigil,
+        busy_poll,
     };
-    let failed = drive(node, network, host).await;
+    let failed = drive(node, network, environment).await;
     failed.with_context(|| format!("the disk under {} has failed", settings.dir.display()))
 }
 
@@ -99,7 +99,7 @@ fn engine_options(settings: &NodeSettings) -> EngineOptions {
         dir: settings.dir.clone(),
         node: settings.id,
         journal_bytes: settings.journal_bytes,
-        vigil: process::vigil(settings.poll),
+        busy_poll: process::busy_poll(settings.poll),
         disk_faults_file: settings.disk_faults_file.clone(),
     }
 }
@@ -143,11 +143,11 @@ fn compression(settings: &NodeSettings) -> Compression {
 fn follow_manager(
     manager: &Contact,
     id: NodeId,
-    courier: Courier<NodeInput, Update<ReplicaStatus>>,
-    keeper: Keeper,
+    sender: MailboxSender<NodeInput, Update<ReplicaStatus>>,
+    diverged_data: DivergedHandle,
     space: Space,
 ) -> SyncThread {
-    let (asker, kept) = (courier.clone(), keeper.clone());
+    let (asker, kept) = (sender.clone(), diverged_data.clone());
     let status = move || {
         Some(NodeStatus {
             copies: asker.status()?,
@@ -155,19 +155,21 @@ fn follow_manager(
             disk: space.last_seen(),
         })
     };
-    let obey = move |order| match order {
-        NodeOrder::Layout(layout) => courier.order(NodeInput::Layout(layout)),
+    let apply = move |order| match order {
+        NodeOrder::Layout(layout) => sender.order(NodeInput::Layout(layout)),
         NodeOrder::DeleteGroup(group, volumes) => {
-            courier.order(NodeInput::DeleteGroup(group, volumes));
+            sender.order(NodeInput::DeleteGroup(group, volumes));
         }
-        NodeOrder::ResyncLimit(limit) => courier.order(NodeInput::ResyncLimit(limit)),
-        NodeOrder::ReadDiverged { errand, parcel, from } => keeper.read(errand, parcel, from),
-        NodeOrder::DiscardDiverged(group) => keeper.discard(group),
+        NodeOrder::ResyncLimit(limit) => sender.order(NodeInput::ResyncLimit(limit)),
+        NodeOrder::ReadDiverged { errand, parcel, from } => {
+            diverged_data.read(errand, parcel, from)
+        }
+        NodeOrder::DiscardDiverged(group) => diverged_data.discard(group),
     };
-    sync::node(manager, id, status, move |orders| orders.into_iter().for_each(&obey))
+    sync::node(manager, id, status, move |orders| orders.into_iter().for_each(&apply))
 }
 
-struct NodeHost {
+struct NodeEnvironment {
     /// Dropping it would wait for its threads, and a failing disk may never let them go.
     engine: ManuallyDrop<Engine>,
     /// Those of this turn. Handed over together, they share a sync.
@@ -177,13 +179,13 @@ struct NodeHost {
     monitor: Monitor,
     synced: Lsn,
     written: WriteCounter,
-    keeper: Keeper,
+    diverged_data: DivergedHandle,
     shutdown: Shutdown,
-    vigil: Vigil,
+    busy_poll: BusyPoll,
     mailbox: Mailbox<NodeInput, Update<ReplicaStatus>>,
 }
 
-impl Host<Node> for NodeHost {
+impl Environment<Node> for NodeEnvironment {
     type Error = DiskError;
 
     fn poll_inputs(
@@ -219,8 +221,8 @@ impl Host<Node> for NodeHost {
                 self.written.add(record.write().map_or(0, |write| write.payload().max(BLOCK)));
                 self.records.push((lsn, record));
             }
-            NodeOutput::GiveUp(id, diverged) => self.keeper.save(id, diverged),
-            NodeOutput::GroupDeleted(group) => self.keeper.discard(group),
+            NodeOutput::GiveUp(id, diverged) => self.diverged_data.save(id, diverged),
+            NodeOutput::GroupDeleted(group) => self.diverged_data.discard(group),
             NodeOutput::Refused(group, refusal) => {
                 tracing::error!(group = group.0, "refused an order of the manager: {refusal}");
             }
@@ -230,7 +232,7 @@ impl Host<Node> for NodeHost {
 
     fn before_sending(&mut self) {
         if !self.records.is_empty() {
-            self.vigil.worked();
+            self.busy_poll.worked();
         }
         self.engine.append(self.records.drain(..));
     }
@@ -239,7 +241,7 @@ impl Host<Node> for NodeHost {
         self.engine.perform(self.ops.drain(..));
     }
 
-    fn stays_awake(&mut self) -> bool {
-        self.vigil.keep()
+    fn should_busy_poll(&mut self) -> bool {
+        self.busy_poll.should_poll()
     }
 }

@@ -16,14 +16,14 @@ pub(super) struct Shutdown {
 
 /// The future asks the node to depart, and ends when it has or has run out of time.
 pub(super) fn shutdown() -> (impl Future<Output = ()>, Shutdown) {
-    let ((ask, asked), (done, departed)) = (oneshot::channel(), oneshot::channel());
-    let farewell = async move {
+    let ((ask, asked), (done, finished)) = (oneshot::channel(), oneshot::channel());
+    let handover = async move {
         let _ = ask.send(());
-        if tokio::time::timeout(GRACE, departed).await.is_err() {
+        if tokio::time::timeout(GRACE, finished).await.is_err() {
             tracing::warn!("stopping before every group has been handed over");
         }
     };
-    (farewell, Shutdown { asked, done: Some(done) })
+    (handover, Shutdown { asked, done: Some(done) })
 }
 
 impl Shutdown {

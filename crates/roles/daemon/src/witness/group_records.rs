@@ -10,12 +10,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_protocol::types::ids::GroupId;
 
-use crate::sealed::{seal, unseal};
+use crate::checksummed::{decode, encode};
 
-const FILE: &str = "group records.redb";
-const DRAFT: &str = "group records.draft";
-const SET_ASIDE: &str = "group records.unreadable";
-const TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("group records");
+const FILE: &str = "group-records.redb";
+const DRAFT: &str = "group-records.draft";
+const SET_ASIDE: &str = "group-records.unreadable";
+const TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("group-records");
 
 /// Group records to store, or with `None` to remove.
 pub(super) type Batch<D> = BTreeMap<GroupId, Option<D>>;
@@ -46,7 +46,7 @@ impl<D: Serialize + DeserializeOwned> GroupRecords<D> {
         let mut known = Vec::new();
         for entry in database.begin_write()?.open_table(TABLE)?.iter()? {
             let (key, value) = entry?;
-            match unseal(value.value()) {
+            match decode(value.value()) {
                 Ok(entry) => known.push(entry),
                 Err(damage) => {
                     tracing::warn!(group = key.value(), %damage, "ignored a group record")
@@ -63,7 +63,7 @@ impl<D: Serialize + DeserializeOwned> GroupRecords<D> {
         for (group, group_record) in batch {
             match group_record {
                 // The group is sealed in too, so that a damaged key cannot misfile the group record.
-                Some(group_record) => table.insert(group.0, &*seal(&(group, group_record)))?,
+                Some(group_record) => table.insert(group.0, &*encode(&(group, group_record)))?,
                 None => table.remove(group.0)?,
             };
         }

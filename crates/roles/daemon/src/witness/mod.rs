@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use anyhow::Context as _;
 use twinsite_api::sync::{self, Contact, Update, WitnessOrder, WitnessSync};
 use twinsite_identity::{Credential, Role};
-use twinsite_net::{Compression, Host, Network, Options, clock, drive};
+use twinsite_net::{Compression, Environment, Network, Options, clock, drive};
 use twinsite_protocol::types::ids::WitnessId;
 use twinsite_protocol::types::status::GroupStatus;
 use twinsite_protocol::types::time::Instant;
@@ -21,7 +21,7 @@ use twinsite_storage::{Folder, Owner};
 
 use self::group_records::GroupRecords;
 use self::saver::Saver;
-use crate::mailbox::{Courier, Mailbox, mailbox};
+use crate::mailbox::{Mailbox, MailboxSender, mailbox};
 use crate::monitor::Monitor;
 use crate::{Args, process, removals};
 
@@ -50,38 +50,39 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
     })?;
     tracing::info!(group_records = known.len(), "the witness is up");
 
-    let (courier, mailbox) = mailbox();
+    let (sender, mailbox) = mailbox();
     let saver = Saver::start(move |batch| group_records.save(batch))?;
-    let manager = follow_manager(&manager, settings.id, courier);
-    let host = WitnessHost { saver, mailbox, manager, monitor };
-    drive(Witness::new(settings.id, rand::random(), known, clock::now()), network, host).await
+    let manager = follow_manager(&manager, settings.id, sender);
+    let environment = WitnessEnvironment { saver, mailbox, manager, monitor };
+    drive(Witness::new(settings.id, rand::random(), known, clock::now()), network, environment)
+        .await
 }
 
 fn follow_manager(
     manager: &Contact,
     id: WitnessId,
-    courier: Courier<WitnessInput, Update<GroupStatus>>,
+    sender: MailboxSender<WitnessInput, Update<GroupStatus>>,
 ) -> WitnessSync {
-    let asker = courier.clone();
-    let obey = move |orders: Vec<WitnessOrder>| {
+    let asker = sender.clone();
+    let apply = move |orders: Vec<WitnessOrder>| {
         for order in orders {
-            courier.order(match order {
+            sender.order(match order {
                 WitnessOrder::Promote(group, promotion) => WitnessInput::Promote(group, promotion),
                 WitnessOrder::DeleteGroup(group) => WitnessInput::DeleteGroup(group),
             });
         }
     };
-    sync::witness(manager, id, move || asker.status(), obey)
+    sync::witness(manager, id, move || asker.status(), apply)
 }
 
-struct WitnessHost {
+struct WitnessEnvironment {
     saver: Saver<GroupRecord>,
     mailbox: Mailbox<WitnessInput, Update<GroupStatus>>,
     manager: WitnessSync,
     monitor: Monitor,
 }
 
-impl Host<Witness> for WitnessHost {
+impl Environment<Witness> for WitnessEnvironment {
     type Error = anyhow::Error;
 
     fn poll_inputs(

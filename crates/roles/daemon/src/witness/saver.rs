@@ -26,7 +26,7 @@ impl<D: Send + 'static> Saver<D> {
     ) -> io::Result<Saver<D>> {
         let (batches, mut to_save) = mpsc::channel(1);
         let (saved, outcomes) = mpsc::channel(1);
-        std::thread::Builder::new().name("group records".into()).spawn(move || {
+        std::thread::Builder::new().name("group-records".into()).spawn(move || {
             while let Some(batch) = to_save.blocking_recv() {
                 let _ = saved.blocking_send(save(batch));
             }

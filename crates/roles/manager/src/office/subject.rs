@@ -1,12 +1,12 @@
 //! What the process tells Prometheus and health checks, whether or not it holds the office.
 
 use twinsite_api::Standing;
-use twinsite_metrics::{Health, Page, Subject};
+use twinsite_metrics::{Health, MetricsSource, Page};
 
 use super::Office;
 use crate::state::SILENCE;
 
-impl Subject for Office {
+impl MetricsSource for Office {
     fn health(&self) -> Health {
         if has_catalog(self.standing()) {
             Health::Ready

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, mpsc};
 use twinsite_nbd::{
-    Answer, Backend, Command, ConnectionId, Export, Failure, Limits, Need, Reply, serve_connection,
+    Answer, Backend, Command, ConnectionId, Export, Failure, Limits, Reply, RequestInfo,
+    serve_connection,
 };
 
 use super::ring::Ring;
@@ -77,7 +78,7 @@ impl Backend for Lane {
         Some(Export { size: EXPORT_SIZE, volume: () })
     }
 
-    async fn permit(&self, _: &(), _: Need) {}
+    async fn permit(&self, _: &(), _: RequestInfo) {}
 
     fn submit(&self, (): &(), command: Command, reply: Reply, (): ()) {
         let Command::Write { data, .. } = command else {

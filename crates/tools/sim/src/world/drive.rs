@@ -171,7 +171,8 @@ impl World {
         if self.now > engine.last_record + IDLE {
             engine.journal.seal();
         }
-        if (engine.store.has_chores() || engine.store.unsaved() > 0) && self.rng.chance(0.02) {
+        if (engine.store.has_cleanup_work() || engine.store.unsaved() > 0) && self.rng.chance(0.02)
+        {
             engine.journal.want_checkpoint();
         }
         let hung = engine.busy_since.iter().flatten().any(|since| self.now > *since + DISK_TIMEOUT);
@@ -321,7 +322,7 @@ pub(super) fn recover_or_format(
     seed: u64,
 ) -> Recovered {
     let recovered = match recover(disk, geometry, node, seed) {
-        Err(OpenError::RottenCheckpoints) => {
+        Err(OpenError::CorruptCheckpoints) => {
             *disk = SimDisk::new();
             recover(disk, geometry, node, seed)
         }

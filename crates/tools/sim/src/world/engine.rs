@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::store::{Asker, QueryId, StoreOp};
-use twinsite_storage::{Batch, Checkpoint, DiskError, Journal, Reading, SimDisk, Store};
+use twinsite_storage::{Batch, Checkpoint, DiskError, Journal, PendingRead, SimDisk, Store};
 
 use crate::agenda::Time;
 use crate::rng::Rng;
@@ -22,7 +22,7 @@ pub(super) const WORKERS: [Worker; 3] = [Worker::Journal, Worker::Reader, Worker
 pub(super) struct Engine {
     pub(super) journal: Journal,
     pub(super) store: Store,
-    readings: VecDeque<(QueryId, Reading, Asker)>,
+    readings: VecDeque<(QueryId, PendingRead, Asker)>,
     /// Each of these is done in two steps, and says whether the first is over.
     batch: Option<(Batch, bool)>,
     checkpoint: Option<(Checkpoint, bool)>,
@@ -59,7 +59,7 @@ impl Engine {
             Worker::Journal => self.batch.is_some() || self.journal.has_batch(),
             Worker::Reader => !self.readings.is_empty(),
             Worker::Checkpoint => match self.checkpoint {
-                Some(_) => !self.store.has_stale_readings(),
+                Some(_) => !self.store.has_stale_reads(),
                 None => self.store.has_holes(),
             },
         }
@@ -123,7 +123,7 @@ impl Engine {
             return checkpoint.finish(&mut self.journal, &mut self.store, disk);
         }
         match &mut self.checkpoint {
-            Some(_) if self.store.has_stale_readings() => Ok(()),
+            Some(_) if self.store.has_stale_reads() => Ok(()),
             Some((checkpoint, saved)) => checkpoint.save(disk).map(|()| *saved = true),
             None => self.store.take_hole().map_or(Ok(()), |hole| hole.punch(disk)),
         }

@@ -2,7 +2,7 @@
 //! them. One thread saves them, and another reads them out for the manager.
 
 mod saver;
-mod shelf;
+mod store;
 
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
@@ -15,7 +15,7 @@ use twinsite_protocol::types::ids::GroupId;
 use twinsite_settings::NodeSettings;
 
 use self::saver::{Job, Saver};
-use self::shelf::Shelf;
+use self::store::DivergedStore;
 use super::space::Space;
 
 const FOLDER: &str = "diverged";
@@ -27,27 +27,27 @@ type Read = (Errand, Parcel, u64);
 
 /// None of its methods block.
 #[derive(Clone)]
-pub(super) struct Keeper {
+pub(super) struct DivergedHandle {
     /// Bounded by the resync's window, which waits for the answers, and by the manager's orders.
     jobs: Sender<Job>,
     reads: SyncSender<Read>,
     status: watch::Receiver<Vec<DivergedStatus>>,
 }
 
-impl Keeper {
+impl DivergedHandle {
     /// The node's folder must have been claimed. `saved` hears of each save, in order.
     pub(super) fn start(
         settings: &NodeSettings,
         manager: &Contact,
         saved: impl Fn(GiveUpId) + Send + 'static,
-    ) -> io::Result<Keeper> {
+    ) -> io::Result<DivergedHandle> {
         let root = std::path::absolute(settings.dir.join(FOLDER))?;
         let ((jobs, to_do), (reads, to_read)) = (mpsc::channel(), mpsc::sync_channel(READS_MAX));
         let (publish, status) = watch::channel(Vec::new());
-        let (shelf, space) = (root.clone(), Space::new(settings));
+        let (store, space) = (root.clone(), Space::new(settings));
         thread::Builder::new().name("diverged".into()).spawn(move || {
             let saver = Saver {
-                shelf: Shelf::load(shelf),
+                store: DivergedStore::load(store),
                 jobs: to_do,
                 status: publish,
                 check_not_full: Box::new(move || space.check_not_full()),
@@ -59,7 +59,7 @@ impl Keeper {
         thread::Builder::new()
             .name("export".into())
             .spawn(move || export(&root, to_read, &porter))?;
-        Ok(Keeper { jobs, reads, status })
+        Ok(DivergedHandle { jobs, reads, status })
     }
 
     pub(super) fn save(&self, id: GiveUpId, diverged: Diverged) {
@@ -88,7 +88,7 @@ impl Keeper {
 /// Needs no word with the saver, because a list only ever names data that is there.
 fn export(root: &Path, reads: Receiver<Read>, porter: &Porter) {
     for (errand, parcel, from) in reads {
-        let place = shelf::place(root, parcel);
+        let place = store::place(root, parcel);
         let excerpt = match place.read(from, EXCERPT_BYTES) {
             Ok((pieces, next)) => Ok(Excerpt { pieces, next }),
             Err(error) => Err(format!("{}: {error}", place.list().display())),

@@ -11,7 +11,7 @@ use twinsite_protocol::node::{Diverged, GiveUpId};
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::{GroupId, GroupKey};
 
-use super::shelf::Shelf;
+use super::store::DivergedStore;
 
 const RETRY: Duration = Duration::from_millis(250);
 
@@ -21,7 +21,7 @@ pub(super) enum Job {
 }
 
 pub(super) struct Saver {
-    pub shelf: Shelf,
+    pub store: DivergedStore,
     pub jobs: Receiver<Job>,
     pub status: watch::Sender<Vec<DivergedStatus>>,
     pub check_not_full: Box<dyn Fn() -> io::Result<()>>,
@@ -32,18 +32,18 @@ impl Saver {
     /// Nothing is acknowledged until it is durable, so while the disk refuses the resync waits and
     /// the old image stays. Discarding goes on meanwhile, as it may be what makes room.
     pub(super) fn run(mut self) {
-        let (mut unsaved, mut troubled) = (Vec::new(), false);
+        let (mut unsaved, mut was_failing) = (Vec::new(), false);
         self.publish(&[], None);
         loop {
-            let patience = if unsaved.is_empty() { Duration::MAX } else { RETRY };
-            let first = match self.jobs.recv_timeout(patience) {
+            let wait = if unsaved.is_empty() { Duration::MAX } else { RETRY };
+            let first = match self.jobs.recv_timeout(wait) {
                 Err(RecvTimeoutError::Disconnected) => return,
                 first => first.ok(),
             };
             for job in first.into_iter().chain(self.jobs.try_iter()) {
                 match job {
                     Job::Save(id, diverged) => unsaved.push((id, diverged)),
-                    Job::Discard(group) => self.shelf.discard(group).unwrap_or_else(|error| {
+                    Job::Discard(group) => self.store.discard(group).unwrap_or_else(|error| {
                         tracing::error!(?group, %error, "cannot discard diverged extents");
                     }),
                 }
@@ -53,10 +53,10 @@ impl Saver {
             self.publish(&unsaved, trouble.as_ref());
             match &trouble {
                 None => unsaved.drain(..).for_each(|(id, _)| (self.saved)(id)),
-                Some(_) if troubled => {}
+                Some(_) if was_failing => {}
                 Some(error) => tracing::warn!(%error, "cannot save diverged extents; resync waits"),
             }
-            troubled = trouble.is_some();
+            was_failing = trouble.is_some();
         }
     }
 
@@ -68,16 +68,16 @@ impl Saver {
         }
         parcels.into_iter().try_for_each(|(parcel, (key, pieces))| {
             (self.check_not_full)()?;
-            self.shelf.add(parcel, key, pieces)
+            self.store.add(parcel, key, pieces)
         })
     }
 
     fn publish(&self, unsaved: &[(GiveUpId, Diverged)], trouble: Option<&io::Error>) {
         let mut groups = BTreeMap::new();
         let blank = |group, key| DivergedStatus { group, key, parcels: Vec::new(), trouble: None };
-        for status in self.shelf.status() {
+        for status in self.store.status() {
             let group = status.parcel.group;
-            let Some(key) = self.shelf.key(group) else { continue };
+            let Some(key) = self.store.key(group) else { continue };
             groups.entry(group).or_insert_with(|| blank(group, key)).parcels.push(status);
         }
         for (_, Diverged { group, key, .. }) in unsaved {
@@ -122,14 +122,14 @@ mod tests {
         let ((send, jobs), (answer, answers)) = (channel(), channel());
         let (status, mut shown) = watch::channel(Vec::new());
         let full = Arc::new(AtomicBool::new(true));
-        let (shelf, is_full) = (Shelf::load(root.clone()), full.clone());
+        let (store, is_full) = (DivergedStore::load(root.clone()), full.clone());
         std::thread::spawn(move || {
             let check_not_full = Box::new(move || match is_full.load(SeqCst) {
                 true => Err(io::ErrorKind::StorageFull.into()),
                 false => Ok(()),
             });
             let saved = Box::new(move |id| answer.send(id).unwrap());
-            Saver { shelf, jobs, status, check_not_full, saved }.run();
+            Saver { store, jobs, status, check_not_full, saved }.run();
         });
 
         for (id, offset) in [(1, 0), (2, 8192), (3, 0)] {
@@ -142,7 +142,7 @@ mod tests {
         assert_eq!(Vec::from_iter(answers.iter().take(3)), [1, 2, 3].map(GiveUpId));
         let saved = shown.wait_for(|all| all[0].trouble.is_none()).await.unwrap()[0].clone();
         assert_eq!((saved.parcels[0].bytes, saved.parcels[0].extents), (8192, 2));
-        let reloaded = Shelf::load(root.clone());
+        let reloaded = DivergedStore::load(root.clone());
         assert_eq!(Vec::from_iter(reloaded.status()), saved.parcels);
         assert_eq!([reloaded.key(saved.group), Some(saved.key)], [Some(block(0).key); 2]);
 

@@ -14,28 +14,28 @@ use twinsite_protocol::types::config::{Term, Timeline};
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::{GroupId, GroupKey, VolumeId, WitnessId};
 
-use crate::sealed::{self, unseal};
+use crate::checksummed::{self, decode};
 
 const KEY_FILE: &str = "key";
 
-pub(super) struct Shelf {
+pub(super) struct DivergedStore {
     keys: BTreeMap<GroupId, GroupKey>,
     root: PathBuf,
     parcels: BTreeMap<Parcel, Writer>,
 }
 
-impl Shelf {
+impl DivergedStore {
     /// What cannot be read is left alone, and does not keep the node from its work.
-    pub(super) fn load(root: PathBuf) -> Shelf {
-        let mut shelf = Shelf { root, keys: BTreeMap::new(), parcels: BTreeMap::new() };
-        let lists = children(&shelf.root).flat_map(|it| children(&it)).flat_map(|it| children(&it));
+    pub(super) fn load(root: PathBuf) -> DivergedStore {
+        let mut store = DivergedStore { root, keys: BTreeMap::new(), parcels: BTreeMap::new() };
+        let lists = children(&store.root).flat_map(|it| children(&it)).flat_map(|it| children(&it));
         for path in lists.collect::<Vec<_>>() {
             let Some(parcel) = parcel_at(&path) else { continue };
-            if let Err(error) = shelf.writer(parcel).map(drop).and(shelf.load_key(parcel.group)) {
+            if let Err(error) = store.writer(parcel).map(drop).and(store.load_key(parcel.group)) {
                 tracing::error!(path = %path.display(), %error, "cannot read diverged extents");
             }
         }
-        shelf
+        store
     }
 
     pub(super) fn add<'a>(
@@ -54,7 +54,7 @@ impl Shelf {
 
     fn load_key(&mut self, group: GroupId) -> io::Result<()> {
         let bytes = fs::read(group_folder(&self.root, group).join(KEY_FILE))?;
-        self.keys.insert(group, unseal(&bytes).map_err(io::Error::other)?);
+        self.keys.insert(group, decode(&bytes).map_err(io::Error::other)?);
         Ok(())
     }
 
@@ -62,7 +62,7 @@ impl Shelf {
         if self.key(group) != Some(key) {
             let folder = group_folder(&self.root, group);
             fs::create_dir_all(&folder)?;
-            sealed::save(&folder.join(KEY_FILE), &key)?;
+            checksummed::save(&folder.join(KEY_FILE), &key)?;
             self.keys.insert(group, key);
         }
         Ok(())

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use super::Generation;
 
 #[derive(Default)]
-pub(super) struct Spent(Option<Arc<Generation>>);
+pub(super) struct FlushedGeneration(Option<Arc<Generation>>);
 
-impl Spent {
-    pub(super) fn new(generation: Option<Arc<Generation>>) -> Spent {
-        Spent(generation)
+impl FlushedGeneration {
+    pub(super) fn new(generation: Option<Arc<Generation>>) -> FlushedGeneration {
+        FlushedGeneration(generation)
     }
 
     /// Frees at least one patch, and about `bytes`, unless a reading still has the generation.

@@ -9,25 +9,25 @@ use std::time::{Duration, Instant};
 use twinsite_protocol::gateway::SEND_DEADLINE;
 
 /// It leaves a request twice the time in which its ration should be cleared.
-const USUAL: Duration = Duration::from_secs(8);
+const NORMAL: Duration = Duration::from_secs(8);
 
 const SHORT: Duration = Duration::from_secs(4);
 const SHORT_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct Patience {
+pub(super) struct QueueTimeout {
     short_until: Option<Instant>,
 }
 
-impl Patience {
-    pub(super) fn is_over(&self, now: Instant, since: Instant) -> bool {
+impl QueueTimeout {
+    pub(super) fn has_expired(&self, now: Instant, since: Instant) -> bool {
         let short = self.short_until.is_some_and(|until| now < until);
-        now - since > if short { SHORT } else { USUAL }
+        now - since > if short { SHORT } else { NORMAL }
     }
 
-    /// A request that came at `since`, and was let in at `entered`, has been answered.
-    pub(super) fn learn(&mut self, now: Instant, since: Instant, entered: Instant) {
-        if now - since >= SEND_DEADLINE && entered - since > SHORT {
+    /// A request that came at `since`, and was let in at `admitted`, has been answered.
+    pub(super) fn learn(&mut self, now: Instant, since: Instant, admitted: Instant) {
+        if now - since >= SEND_DEADLINE && admitted - since > SHORT {
             self.short_until = Some(now + SHORT_FOR);
         }
     }
@@ -39,13 +39,17 @@ mod tests {
 
     #[test]
     fn only_a_request_that_was_let_in_too_late_shortens_it_and_only_for_a_while() {
-        let (start, mut patience) = (Instant::now(), Patience::default());
+        let (start, mut queue_timeout) = (Instant::now(), QueueTimeout::default());
         let at = |seconds| start + Duration::from_secs(seconds);
-        patience.learn(at(9), at(0), at(1));
-        patience.learn(at(9), at(1), at(8));
-        assert!(!patience.is_over(at(10), at(3)) && patience.is_over(at(10), at(1)));
-        patience.learn(at(10), at(1), at(8));
-        assert!(patience.is_over(at(11), at(6)) && !patience.is_over(at(11), at(8)));
-        assert!(!patience.is_over(at(21), at(14)));
+        queue_timeout.learn(at(9), at(0), at(1));
+        queue_timeout.learn(at(9), at(1), at(8));
+        assert!(
+            !queue_timeout.has_expired(at(10), at(3)) && queue_timeout.has_expired(at(10), at(1))
+        );
+        queue_timeout.learn(at(10), at(1), at(8));
+        assert!(
+            queue_timeout.has_expired(at(11), at(6)) && !queue_timeout.has_expired(at(11), at(8))
+        );
+        assert!(!queue_timeout.has_expired(at(21), at(14)));
     }
 }

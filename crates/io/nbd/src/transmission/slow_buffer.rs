@@ -14,20 +14,20 @@ use tokio::time::timeout;
 use crate::ConnectionError;
 
 /// How long a client may keep others waiting without moving a byte.
-const PATIENCE: Duration = Duration::from_secs(2);
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a connection may hoard however full the hoard is, so that ordinary requests never wait.
 const OWN_SHARE: u64 = 256 << 10;
 
-pub(crate) struct Hoard {
+pub(crate) struct SlowClientBuffer {
     limit: u64,
     bytes: Cell<u64>,
-    eased: Notify,
+    room_freed: Notify,
 }
 
-impl Hoard {
-    pub(crate) fn new(limit: u64) -> Rc<Hoard> {
-        Rc::new(Hoard { limit, bytes: Cell::new(0), eased: Notify::new() })
+impl SlowClientBuffer {
+    pub(crate) fn new(limit: u64) -> Rc<SlowClientBuffer> {
+        Rc::new(SlowClientBuffer { limit, bytes: Cell::new(0), room_freed: Notify::new() })
     }
 
     fn is_full(&self) -> bool {
@@ -36,27 +36,27 @@ impl Hoard {
 }
 
 /// One connection's part of the hoard.
-pub(super) struct Share {
-    hoard: Rc<Hoard>,
+pub(super) struct BufferShare {
+    slow_buffer: Rc<SlowClientBuffer>,
     bytes: Cell<u64>,
 }
 
-impl Share {
-    pub(super) fn new(hoard: Rc<Hoard>) -> Share {
-        Share { hoard, bytes: Cell::new(0) }
+impl BufferShare {
+    pub(super) fn new(slow_buffer: Rc<SlowClientBuffer>) -> BufferShare {
+        BufferShare { slow_buffer, bytes: Cell::new(0) }
     }
 
     pub(super) fn add(&self, bytes: u64) {
         self.bytes.update(|own| own + bytes);
-        self.hoard.bytes.update(|all| all + bytes);
+        self.slow_buffer.bytes.update(|all| all + bytes);
     }
 
     pub(super) fn remove(&self, bytes: u64) {
-        let was_full = self.hoard.is_full();
+        let was_full = self.slow_buffer.is_full();
         self.bytes.update(|own| own - bytes);
-        self.hoard.bytes.update(|all| all - bytes);
+        self.slow_buffer.bytes.update(|all| all - bytes);
         if was_full {
-            self.hoard.eased.notify_waiters();
+            self.slow_buffer.room_freed.notify_waiters();
         }
     }
 
@@ -65,26 +65,26 @@ impl Share {
     }
 
     pub(super) fn has_room(&self, bytes: u64) -> bool {
-        !self.hoard.is_full() || self.bytes.get() + bytes <= OWN_SHARE
+        !self.slow_buffer.is_full() || self.bytes.get() + bytes <= OWN_SHARE
     }
 
     pub(super) async fn room_for(&self, bytes: u64) {
         while !self.has_room(bytes) {
-            self.hoard.eased.notified().await;
+            self.slow_buffer.room_freed.notified().await;
         }
     }
 
     /// Waits for one step that is up to the client, unless it keeps others waiting too.
-    pub(super) async fn patiently<T>(
+    pub(super) async fn wait_for_client<T>(
         &self,
         step: impl Future<Output = T>,
     ) -> Result<T, ConnectionError> {
         let mut step = std::pin::pin!(step);
         loop {
-            match timeout(PATIENCE, &mut step).await {
+            match timeout(STALL_TIMEOUT, &mut step).await {
                 Ok(done) => return Ok(done),
                 Err(_) if self.has_room(0) => {}
-                Err(_) => return Err(ConnectionError::Hoarding),
+                Err(_) => return Err(ConnectionError::SlowClient),
             }
         }
     }

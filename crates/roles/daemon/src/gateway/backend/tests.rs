@@ -27,12 +27,12 @@ struct Client {
 
 impl Client {
     /// The shortest handshake: fixed newstyle, no zeros, `NBD_OPT_EXPORT_NAME`.
-    async fn connect(desk: &Rc<Desk>, id: u64) -> Client {
+    async fn connect(backend: &Rc<NbdBackend>, id: u64) -> Client {
         let (mut stream, server) = tokio::io::duplex(1 << 16);
-        let desk = desk.clone();
+        let backend = backend.clone();
         spawn_local(async move {
             let (reader, writer) = tokio::io::split(server);
-            nbd::serve_connection(reader, writer, &*desk, ConnectionId(id), Default::default())
+            nbd::serve_connection(reader, writer, &*backend, ConnectionId(id), Default::default())
                 .await
         });
         stream.read_exact(&mut [0; 18]).await.unwrap();
@@ -58,41 +58,41 @@ impl Client {
     }
 }
 
-async fn next_inputs(mut desk: &Desk) -> Vec<GatewayInput> {
+async fn next_inputs(mut backend: &NbdBackend) -> Vec<GatewayInput> {
     let mut gateway = Gateway::new(GatewayId(0), Site::A, 0, clock::now());
     poll_fn(|cx| {
         let mut inputs = Vec::new();
-        let Ok(()) = desk.poll_inputs(&mut gateway, cx, &mut inputs);
+        let Ok(()) = backend.poll_inputs(&mut gateway, cx, &mut inputs);
         if inputs.is_empty() { Poll::Pending } else { Poll::Ready(inputs) }
     })
     .await
 }
 
-async fn next_request(desk: &Desk) -> Tag {
-    match next_inputs(desk).await[..] {
+async fn next_request(backend: &NbdBackend) -> Tag {
+    match next_inputs(backend).await[..] {
         [GatewayInput::Request(tag, ..)] => tag,
         ref other => panic!("{other:?}"),
     }
 }
 
-fn answer(mut desk: &Desk, tag: Tag, result: Result<Outcome, Failure>) {
-    desk.output(GatewayOutput::Done(tag, result));
-    desk.end_turn();
+fn answer(mut backend: &NbdBackend, tag: Tag, result: Result<Outcome, Failure>) {
+    backend.output(GatewayOutput::Done(tag, result));
+    backend.end_turn();
 }
 
-async fn with_desk(test: impl AsyncFnOnce(Rc<Desk>, watch::Sender<Directory>, Client)) {
+async fn with_backend(test: impl AsyncFnOnce(Rc<NbdBackend>, watch::Sender<Directory>, Client)) {
     let scene = async {
         let (manager, directory) = watch::channel(directory_of(&[("v", 1, 4096)]));
-        let desk = Rc::new(Desk::new(
+        let backend = Rc::new(NbdBackend::new(
             Volumes::new(directory),
-            Admission { gateway: "gateway".into(), serve_unattached: true },
+            ExportAcl { gateway: "gateway".into(), serve_unattached: true },
             Monitor::default(),
-            Vigil::new(false),
+            BusyPoll::new(false),
         ));
-        spawn_local(desk.clone().follow_directory());
-        let client = Client::connect(&desk, 1).await;
-        assert!(matches!(next_inputs(&desk).await[..], [GatewayInput::Placements(..)]));
-        test(desk, manager, client).await;
+        spawn_local(backend.clone().follow_directory());
+        let client = Client::connect(&backend, 1).await;
+        assert!(matches!(next_inputs(&backend).await[..], [GatewayInput::Placements(..)]));
+        test(backend, manager, client).await;
     };
     let scene = tokio::time::timeout(Duration::from_secs(60), scene);
     LocalSet::new().run_until(scene).await.expect("nothing gets stuck");
@@ -105,7 +105,7 @@ async fn settle() {
 
 #[tokio::test(start_paused = true)]
 async fn failures_are_eio_and_the_connection_goes_on() {
-    with_desk(async |desk, _manager, mut client| {
+    with_backend(async |backend, _manager, mut client| {
         let lost = Outcome::Read(vec![Piece { offset: 0, content: Content::Lost(512) }]);
         for (command, result, errno) in [
             (WRITE, Err(Failure::Unavailable), EIO),
@@ -114,7 +114,7 @@ async fn failures_are_eio_and_the_connection_goes_on() {
             (WRITE, Ok(Outcome::Written), 0),
         ] {
             client.send(command).await;
-            answer(&desk, next_request(&desk).await, result);
+            answer(&backend, next_request(&backend).await, result);
             assert_eq!(client.errno().await, errno);
         }
     })
@@ -123,22 +123,22 @@ async fn failures_are_eio_and_the_connection_goes_on() {
 
 #[tokio::test(start_paused = true)]
 async fn a_rewrite_waits_for_the_write_of_the_dropped_connection() {
-    with_desk(async |desk, _manager, mut old| {
+    with_backend(async |backend, _manager, mut old| {
         old.send(WRITE).await;
-        let orphan = next_request(&desk).await;
+        let abandoned = next_request(&backend).await;
         drop(old);
         assert!(
-            matches!(next_inputs(&desk).await[..], [GatewayInput::Abandon(tag)] if tag == orphan)
+            matches!(next_inputs(&backend).await[..], [GatewayInput::Abandon(tag)] if tag == abandoned)
         );
 
-        let mut new = Client::connect(&desk, 2).await;
+        let mut new = Client::connect(&backend, 2).await;
         new.send(WRITE).await;
         tokio::select! {
-            inputs = next_inputs(&desk) => panic!("{inputs:?} overtook the orphan"),
+            inputs = next_inputs(&backend) => panic!("{inputs:?} overtook the orphan"),
             () = settle() => {}
         }
-        answer(&desk, orphan, Err(Failure::Unavailable));
-        answer(&desk, next_request(&desk).await, Ok(Outcome::Written));
+        answer(&backend, abandoned, Err(Failure::Unavailable));
+        answer(&backend, next_request(&backend).await, Ok(Outcome::Written));
         assert_eq!(new.errno().await, 0);
     })
     .await;
@@ -146,21 +146,21 @@ async fn a_rewrite_waits_for_the_write_of_the_dropped_connection() {
 
 #[tokio::test(start_paused = true)]
 async fn it_also_waits_if_the_close_never_arrived_but_only_the_first_time() {
-    with_desk(async |desk, _manager, mut old| {
+    with_backend(async |backend, _manager, mut old| {
         old.send(WRITE).await;
-        let earlier = next_request(&desk).await;
-        let mut new = Client::connect(&desk, 2).await;
+        let earlier = next_request(&backend).await;
+        let mut new = Client::connect(&backend, 2).await;
         new.send(WRITE).await;
         tokio::select! {
-            inputs = next_inputs(&desk) => panic!("{inputs:?} overtook the earlier write"),
+            inputs = next_inputs(&backend) => panic!("{inputs:?} overtook the earlier write"),
             () = settle() => {}
         }
-        answer(&desk, earlier, Ok(Outcome::Written));
-        next_request(&desk).await;
+        answer(&backend, earlier, Ok(Outcome::Written));
+        next_request(&backend).await;
 
         for client in [&mut old, &mut new] {
             client.send(WRITE).await;
-            next_request(&desk).await;
+            next_request(&backend).await;
         }
     })
     .await;
@@ -168,17 +168,17 @@ async fn it_also_waits_if_the_close_never_arrived_but_only_the_first_time() {
 
 #[tokio::test(start_paused = true)]
 async fn growth_shows_on_new_connections_and_deletion_on_old_ones() {
-    with_desk(async |desk, manager, mut old| {
+    with_backend(async |backend, manager, mut old| {
         manager.send_replace(directory_of(&[("v", 1, 8192)]));
-        assert_eq!((old.size, Client::connect(&desk, 2).await.size), (4096, 8192));
+        assert_eq!((old.size, Client::connect(&backend, 2).await.size), (4096, 8192));
 
         manager.send_replace(directory_of(&[("v", 2, 512)]));
         settle().await;
         old.send(WRITE).await;
         assert_eq!(old.errno().await, EIO);
-        let mut new = Client::connect(&desk, 3).await;
+        let mut new = Client::connect(&backend, 3).await;
         new.send(WRITE).await;
-        let inputs = next_inputs(&desk).await;
+        let inputs = next_inputs(&backend).await;
         assert!(
             matches!(inputs[..], [GatewayInput::Request(_, to, ..)] if to.volume == VolumeId(2))
         );

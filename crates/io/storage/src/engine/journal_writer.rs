@@ -3,14 +3,14 @@
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
 
+use twinsite_busy_poll::BusyPoll;
 use twinsite_protocol::node::{NodeInput, Record};
 use twinsite_protocol::types::ids::Lsn;
-use twinsite_vigil::Vigil;
 
-use super::gauge::Pressure;
+use super::backpressure::Pressure;
 use super::threads::Context;
 use crate::disk::DiskError;
-use crate::journal::{Journal, Mark};
+use crate::journal::{Journal, ReplayPoint};
 
 /// How long the journal waits at a time for a checkpoint that is too far behind.
 const HOLD_BACK: Duration = Duration::from_micros(500);
@@ -26,14 +26,14 @@ pub(super) enum JournalJob {
     Stop,
 }
 
-pub(super) struct Journaler {
+pub(super) struct JournalWriter {
     pub(super) journal: Journal,
     pub(super) jobs: Receiver<JournalJob>,
-    pub(super) marks: Sender<Mark>,
-    pub(super) vigil: Vigil,
+    pub(super) points: Sender<ReplayPoint>,
+    pub(super) busy_poll: BusyPoll,
 }
 
-impl Journaler {
+impl JournalWriter {
     pub(super) fn run(mut self, mut context: Context) -> Result<(), DiskError> {
         let mut reported = Lsn(0);
         while !context.is_stopped() {
@@ -45,7 +45,7 @@ impl Journaler {
                     }
                     JournalJob::WantCheckpoint => self.journal.want_checkpoint(),
                     JournalJob::BeginCheckpoint(lsn) => {
-                        self.marks.send(self.journal.begin_checkpoint(lsn)).ok();
+                        self.points.send(self.journal.begin_checkpoint(lsn)).ok();
                     }
                     JournalJob::FinishCheckpoint => {
                         self.journal.finish_checkpoint(&mut context.disk)?;
@@ -57,8 +57,8 @@ impl Journaler {
             if self.journal.take_checkpoint_due() {
                 context.deliver(NodeInput::CheckpointDue);
             }
-            context.gauge.set_room(self.journal.room());
-            if context.gauge.pressure() >= Pressure::FULL {
+            context.backpressure.set_room(self.journal.room());
+            if context.backpressure.pressure() >= Pressure::FULL {
                 std::thread::sleep(HOLD_BACK);
             } else if let Some(batch) = self.journal.next_batch() {
                 batch.write(&mut context.disk)?;
@@ -66,7 +66,7 @@ impl Journaler {
                 let durable = self.journal.synced(batch);
                 if std::mem::replace(&mut reported, durable) < durable {
                     context.deliver(NodeInput::Synced(durable));
-                    self.vigil.worked();
+                    self.busy_poll.worked();
                 }
             }
         }
@@ -78,7 +78,7 @@ impl Journaler {
         if self.journal.has_batch() {
             return self.jobs.try_recv().ok();
         }
-        while self.vigil.keep() {
+        while self.busy_poll.should_poll() {
             if let Ok(job) = self.jobs.try_recv() {
                 return Some(job);
             }

@@ -1,7 +1,7 @@
 //! Answers requests that have waited too long, without the backend ever seeing them.
 //!
 //! If the connection has been blind, those behind such a request may be just as old. So they are
-//! **swept** out with it. The errors are held back until that is over, or a client that sends a
+//! **to_fail** out with it. The errors are held back until that is over, or a client that sends a
 //! request for each answer would never run out.
 
 use std::pin::pin;
@@ -13,8 +13,8 @@ use tokio::time::{Instant, timeout_at};
 
 use super::inbox::Inbox;
 use super::outbox::Outbox;
-use super::request::{Action, Request, Ticket};
-use crate::handshake::Terms;
+use super::request::{Action, ReplyContext, Request};
+use crate::handshake::Negotiated;
 use crate::wire::command;
 use crate::{Answer, Backend, ConnectionError, Failure};
 
@@ -24,55 +24,55 @@ const QUIET: Duration = Duration::from_millis(500);
 
 /// How long errors are held back, and how many.
 const HOLD: Duration = Duration::from_secs(1);
-const SWEEP_MAX: usize = 32_768;
+const SHED_MAX: usize = 32_768;
 
 /// Of `first`'s payload, `unread` bytes are still to come.
-pub(super) async fn refuse(
+pub(super) async fn shed_backlog(
     inbox: &mut Inbox<'_, impl AsyncRead + Unpin>,
-    terms: Terms,
+    negotiated: Negotiated,
     first: Request,
     unread: usize,
     answer: impl Fn(Request),
 ) -> Result<(), ConnectionError> {
-    if !inbox.has_been_blind() {
+    if !inbox.read_ahead_ran_out() {
         inbox.discard(unread).await?;
         answer(first);
         return Ok(());
     }
     let end = Instant::now() + HOLD;
-    let (mut swept, mut next) = (Vec::new(), Some((first, unread)));
+    let (mut to_fail, mut next) = (Vec::new(), Some((first, unread)));
     while let Some((request, unread)) = next.take() {
         {
             let mut discarded = pin!(inbox.discard(unread));
             if let Ok(in_time) = timeout_at(end, &mut discarded).await {
                 in_time?;
             } else {
-                swept.drain(..).for_each(&answer);
+                to_fail.drain(..).for_each(&answer);
                 discarded.await?;
             }
         }
-        swept.push(request);
+        to_fail.push(request);
         let began = Instant::now();
         if began < end
-            && swept.len() < SWEEP_MAX
+            && to_fail.len() < SHED_MAX
             && let Ok(header) = timeout_at(end.min(began + QUIET), inbox.peek_header()).await
             && header?.command != command::DISCONNECT
         {
             let (header, arrived) = inbox.header().await?;
-            next = Some((Request::check(&header, arrived, terms), header.payload()));
+            next = Some((Request::check(&header, arrived, negotiated), header.payload()));
         }
     }
-    swept.into_iter().for_each(&answer);
+    to_fail.into_iter().for_each(&answer);
     Ok(())
 }
 
 /// A flush needs no turn, and a bad request keeps its own error.
 pub(super) fn fail(backend: &impl Backend, outbox: &Rc<Outbox>, request: Request) {
-    outbox.admit(Ticket { weight: 0, ..request.ticket }).send(match request.action {
+    outbox.admit(ReplyContext { data_bytes: 0, ..request.context }).send(match request.action {
         Ok(Action::Flush) => Ok(Answer::Written),
         Ok(_) => {
-            backend.refused(request.need());
-            Err(Failure::Io("the request waited too long for its turn"))
+            backend.refused(request.info());
+            Err(Failure::Io("the request waited too long for admission"))
         }
         Err(failure) => Err(failure),
     });

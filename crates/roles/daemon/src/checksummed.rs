@@ -15,13 +15,13 @@ pub(crate) enum Damage {
     Encoding(#[from] postcard::Error),
 }
 
-pub(crate) fn seal(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = postcard::to_stdvec(value).expect("whatever is stored can be encoded");
     bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
     bytes
 }
 
-pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damage> {
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damage> {
     match bytes.split_last_chunk() {
         Some((body, checksum)) if crc_fast::crc32_iscsi(body).to_le_bytes() == *checksum => {
             Ok(postcard::from_bytes(body)?)
@@ -34,7 +34,7 @@ pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damage> {
 pub(crate) fn load<T: DeserializeOwned + Default>(path: &Path) -> T {
     let loaded = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return T::default(),
-        read => read.and_then(|bytes| unseal(&bytes).map_err(io::Error::other)),
+        read => read.and_then(|bytes| decode(&bytes).map_err(io::Error::other)),
     };
     loaded
         .inspect_err(|error| tracing::warn!(%error, "ignored {}", path.display()))
@@ -45,7 +45,7 @@ pub(crate) fn load<T: DeserializeOwned + Default>(path: &Path) -> T {
 pub(crate) fn save(path: &Path, value: &impl Serialize) -> io::Result<()> {
     let draft = path.with_added_extension("draft");
     let mut file = File::create(&draft)?;
-    file.write_all(&seal(value))?;
+    file.write_all(&encode(value))?;
     file.sync_all()?;
     fs::rename(&draft, path)?;
     File::open(path.parent().unwrap_or(path))?.sync_all()

@@ -16,18 +16,18 @@ const SPAN: Duration = Duration::from_millis(400);
 
 thread_local! {
     /// When the work done so far will have been within the share.
-    static EVEN_AT: Cell<Instant> = Cell::new(Instant::now());
+    static PAID_OFF_AT: Cell<Instant> = Cell::new(Instant::now());
 }
 
 /// Does `work`, unless this thread has used up its share.
-pub(super) fn rationed<T>(work: impl FnOnce() -> T) -> Option<T> {
+pub(super) fn within_cpu_budget<T>(work: impl FnOnce() -> T) -> Option<T> {
     let now = Instant::now();
-    if EVEN_AT.get() > now + SPAN {
+    if PAID_OFF_AT.get() > now + SPAN {
         return None;
     }
     let before = cpu_time();
     let result = work();
-    EVEN_AT.set(EVEN_AT.get().max(now) + (cpu_time() - before) * SHARE);
+    PAID_OFF_AT.set(PAID_OFF_AT.get().max(now) + (cpu_time() - before) * SHARE);
     Some(result)
 }
 
@@ -45,7 +45,7 @@ mod tests {
         const STEP: Duration = Duration::from_millis(1);
         let (start, mut done) = (Instant::now(), Duration::ZERO);
         while done < SPAN / 2 {
-            rationed(|| {
+            within_cpu_budget(|| {
                 let until = cpu_time() + STEP;
                 while cpu_time() < until {}
                 done += STEP;

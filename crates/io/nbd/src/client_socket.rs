@@ -26,7 +26,7 @@ const RESET_TIME: Duration = Duration::from_millis(5);
 const HUNG_UP: PollFlags = PollFlags::RDHUP.union(PollFlags::HUP).union(PollFlags::ERR);
 
 /// The sending half of a client's socket.
-pub(crate) struct Line {
+pub(crate) struct ClientSocket {
     socket: WriteHalf,
     sends: Cell<u64>,
     /// Requests have been read ahead, and count as if they were still in the socket.
@@ -34,10 +34,10 @@ pub(crate) struct Line {
     failed: Cell<bool>,
 }
 
-impl Line {
-    pub(crate) fn new(socket: WriteHalf) -> Rc<Line> {
+impl ClientSocket {
+    pub(crate) fn new(socket: WriteHalf) -> Rc<ClientSocket> {
         let (sends, read_ahead, failed) = Default::default();
-        Rc::new(Line { socket, sends, read_ahead, failed })
+        Rc::new(ClientSocket { socket, sends, read_ahead, failed })
     }
 
     /// The kernel reports a timeout only once, and after that the socket looks as if its client
@@ -79,36 +79,36 @@ impl Line {
 }
 
 /// An older connection to the same export, as it was when a new one opened.
-pub(crate) struct Elder {
-    line: Weak<Line>,
+pub(crate) struct PriorConnection {
+    socket: Weak<ClientSocket>,
     sends: u64,
 }
 
-impl Elder {
-    pub(crate) fn new(line: &Rc<Line>) -> Elder {
-        Elder { line: Rc::downgrade(line), sends: line.sends.get() }
+impl PriorConnection {
+    pub(crate) fn new(socket: &Rc<ClientSocket>) -> PriorConnection {
+        PriorConnection { socket: Rc::downgrade(socket), sends: socket.sends.get() }
     }
 
     /// Waits until it has ended, or is known to have outlived the opening of the new connection.
-    pub(crate) async fn settled(&self) {
-        let mut provoked = false;
+    pub(crate) async fn ended_or_alive(&self) {
+        let mut has_sent = false;
         while let Some((state, sends)) = self.look() {
             // A close hides only behind unread requests, and is a reset if replies are unread.
-            let seems_alive = !state.contains(PollFlags::IN) || provoked;
+            let seems_alive = !state.contains(PollFlags::IN) || has_sent;
             if seems_alive && !state.intersects(HUNG_UP) || !state.contains(PollFlags::OUT) {
                 return;
             }
-            provoked = sends != self.sends;
+            has_sent = sends != self.sends;
             sleep(RESET_TIME).await;
         }
     }
 
     fn look(&self) -> Option<(PollFlags, u64)> {
-        self.line.upgrade().map(|line| (line.state(), line.sends.get()))
+        self.socket.upgrade().map(|socket| (socket.state(), socket.sends.get()))
     }
 }
 
-impl AsyncWrite for &Line {
+impl AsyncWrite for &ClientSocket {
     fn poll_write_vectored(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,

@@ -16,12 +16,12 @@ const POOL: u64 = 64 << 20;
 const OWN_SHARE: u64 = 256 << 10;
 
 #[derive(Default)]
-pub(super) struct Budget {
+pub(super) struct MemoryBudget {
     lent: u64,
     held: HashMap<(GroupId, Class), u64>,
 }
 
-impl Budget {
+impl MemoryBudget {
     /// The pool does not ask how large a request is, so that small ones cannot starve a large one.
     pub(super) fn has_room(&self, group: GroupId, bytes: u64) -> bool {
         let held = self.held.get(&(group, Class::of(bytes))).copied().unwrap_or(0);
@@ -55,25 +55,31 @@ mod tests {
 
     #[test]
     fn stalled_groups_are_bounded_and_leave_room_for_others() {
-        let mut budget = Budget::default();
+        let mut memory_budget = MemoryBudget::default();
         for stalled in (1..100).map(GroupId) {
-            while budget.has_room(stalled, 1 << 20) {
-                budget.take(stalled, 1 << 20);
+            while memory_budget.has_room(stalled, 1 << 20) {
+                memory_budget.take(stalled, 1 << 20);
             }
-            assert!(budget.lent <= POOL + (1 << 20));
-            assert!(budget.has_room(GroupId(0), if stalled.0 < 4 { 32 << 20 } else { OWN_SHARE }));
+            assert!(memory_budget.lent <= POOL + (1 << 20));
+            assert!(
+                memory_budget
+                    .has_room(GroupId(0), if stalled.0 < 4 { 32 << 20 } else { OWN_SHARE })
+            );
         }
-        assert_eq!(budget.held[&(GroupId(1), Class::Bulk)], POOL / 2 + (1 << 20));
+        assert_eq!(memory_budget.held[&(GroupId(1), Class::Bulk)], POOL / 2 + (1 << 20));
     }
 
     #[test]
     fn one_stalled_group_leaves_room_whatever_the_size_of_its_requests() {
         for bytes in (1..=64).map(|halves| halves << 19) {
-            let mut budget = Budget::default();
-            while budget.has_room(GroupId(1), bytes) {
-                budget.take(GroupId(1), bytes);
+            let mut memory_budget = MemoryBudget::default();
+            while memory_budget.has_room(GroupId(1), bytes) {
+                memory_budget.take(GroupId(1), bytes);
             }
-            assert!(budget.has_room(GroupId(2), 32 << 20) && budget.has_room(GroupId(1), 4096));
+            assert!(
+                memory_budget.has_room(GroupId(2), 32 << 20)
+                    && memory_budget.has_room(GroupId(1), 4096)
+            );
         }
     }
 }

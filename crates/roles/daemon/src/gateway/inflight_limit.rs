@@ -7,39 +7,39 @@
 use std::time::{Duration, Instant};
 
 /// A line may turn twenty-five times slower at once before a request runs out of time.
-const AIM: Duration = Duration::from_millis(300);
+const TARGET_DELAY: Duration = Duration::from_millis(300);
 
-/// For a line whose answers take longer than [`AIM`] however little it holds, as on a slow disk.
-const PATIENT_AIM: Duration = Duration::from_secs(2);
+/// For a line whose answers take longer than [`TARGET_DELAY`] however little it holds, as on a slow disk.
+const SLOW_TARGET_DELAY: Duration = Duration::from_secs(2);
 
 /// Before its first answer, and however slow it is.
-const LIMIT_AT_FIRST: u64 = 256 << 10;
+const INITIAL_LIMIT: u64 = 256 << 10;
 const LIMIT_MIN: u64 = 32 << 10;
 
 /// Bytes.
-pub(super) struct Ration {
+pub(super) struct InflightLimit {
     held: u64,
-    cleared: u64,
+    completed: u64,
     limit: u64,
-    aim: Duration,
+    target_delay: Duration,
 }
 
 /// When a request joined its line, and how much that had cleared by then.
 #[derive(Clone, Copy)]
-pub(super) struct Stamp {
+pub(super) struct AdmissionStamp {
     pub(super) at: Instant,
-    cleared: u64,
+    completed: u64,
     /// Whether the line was at its least, so that the request's wait was not of its own making.
-    lean: bool,
+    at_min_limit: bool,
 }
 
-impl Default for Ration {
-    fn default() -> Ration {
-        Ration { held: 0, cleared: 0, limit: LIMIT_AT_FIRST, aim: AIM }
+impl Default for InflightLimit {
+    fn default() -> InflightLimit {
+        InflightLimit { held: 0, completed: 0, limit: INITIAL_LIMIT, target_delay: TARGET_DELAY }
     }
 }
 
-impl Ration {
+impl InflightLimit {
     pub(super) fn has_room(&self) -> bool {
         self.held < self.limit
     }
@@ -48,24 +48,25 @@ impl Ration {
         bytes >= self.limit
     }
 
-    pub(super) fn take(&mut self, now: Instant, bytes: u64) -> Stamp {
+    pub(super) fn take(&mut self, now: Instant, bytes: u64) -> AdmissionStamp {
         self.held += bytes;
-        Stamp { at: now, cleared: self.cleared, lean: self.limit == LIMIT_MIN }
+        AdmissionStamp { at: now, completed: self.completed, at_min_limit: self.limit == LIMIT_MIN }
     }
 
     /// The pace is what the whole line cleared during this request's stay. So a request that passed
     /// others does not overstate it.
-    pub(super) fn release(&mut self, now: Instant, bytes: u64, joined: Stamp) {
-        let took = now - joined.at;
-        if took < AIM {
-            self.aim = AIM;
-        } else if joined.lean {
-            self.aim = PATIENT_AIM;
+    pub(super) fn release(&mut self, now: Instant, bytes: u64, admitted: AdmissionStamp) {
+        let took = now - admitted.at;
+        if took < TARGET_DELAY {
+            self.target_delay = TARGET_DELAY;
+        } else if admitted.at_min_limit {
+            self.target_delay = SLOW_TARGET_DELAY;
         }
         self.held -= bytes;
-        self.cleared += bytes;
-        let in_aim = (self.cleared - joined.cleared) as f64 * self.aim.div_duration_f64(took);
-        self.limit = (in_aim as u64).max(LIMIT_MIN);
+        self.completed += bytes;
+        let within_target =
+            (self.completed - admitted.completed) as f64 * self.target_delay.div_duration_f64(took);
+        self.limit = (within_target as u64).max(LIMIT_MIN);
     }
 }
 
@@ -79,20 +80,22 @@ mod tests {
 
     /// Lines that always have more share one queue for 30 s. It answers a request every `gap(now)`,
     /// and none before `trip` has passed. Returns its answers in the second half, and the longest stay.
-    fn flood(lines: usize, trip: Duration, gap: fn(Duration) -> Duration) -> (u64, Duration) {
-        let mut rations: Vec<Ration> = (0..lines).map(|_| Ration::default()).collect();
+    fn flood(flows: usize, trip: Duration, gap: fn(Duration) -> Duration) -> (u64, Duration) {
+        let mut rations: Vec<InflightLimit> =
+            (0..flows).map(|_| InflightLimit::default()).collect();
         let (start, mut queue) = (Instant::now(), VecDeque::new());
         let (mut now, mut answered, mut longest) = (start, 0, Duration::ZERO);
         while now - start < Duration::from_secs(30) {
             // A socket gives up a few at a time.
-            for (line, ration) in rations.iter_mut().enumerate() {
-                if ration.has_room() {
-                    queue.push_back((line, ration.take(now, REQUEST)));
+            for (flow_key, inflight_limit) in rations.iter_mut().enumerate() {
+                if inflight_limit.has_room() {
+                    queue.push_back((flow_key, inflight_limit.take(now, REQUEST)));
                 }
             }
             now += gap(now - start);
-            if let Some((line, stamp)) = queue.pop_front_if(|(_, stamp)| stamp.at + trip <= now) {
-                rations[line].release(now, REQUEST, stamp);
+            if let Some((flow_key, stamp)) = queue.pop_front_if(|(_, stamp)| stamp.at + trip <= now)
+            {
+                rations[flow_key].release(now, REQUEST, stamp);
                 answered += u64::from((now - start).as_secs() >= 15);
                 longest = longest.max(now - stamp.at);
             }
@@ -103,11 +106,11 @@ mod tests {
     #[test]
     fn no_request_runs_out_of_time_when_the_pace_halves() {
         let gap = |now: Duration| Duration::from_micros(if now.as_secs() < 10 { 250 } else { 500 });
-        for lines in [2, 10, 50] {
-            let (answered, longest) = flood(lines, Duration::from_millis(2), gap);
+        for flows in [2, 10, 50] {
+            let (answered, longest) = flood(flows, Duration::from_millis(2), gap);
             assert!(
-                answered > 29_900 && longest < 3 * PATIENT_AIM,
-                "{lines}: {answered}, {longest:?}"
+                answered > 29_900 && longest < 3 * SLOW_TARGET_DELAY,
+                "{flows}: {answered}, {longest:?}"
             );
         }
     }

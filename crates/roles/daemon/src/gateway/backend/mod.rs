@@ -1,8 +1,8 @@
 //! Where the NBD server's tasks and the machine's task meet. They share a thread.
 
+mod handle;
 mod queue;
 mod sessions;
-mod visit;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
@@ -12,8 +12,9 @@ use std::task::Context;
 
 use tokio::sync::watch;
 use twinsite_api::sync::{Directory, Listing};
-use twinsite_nbd::{self as nbd, Backend, ConnectionId, Export, Need, Reply};
-use twinsite_net::{Host, Network, clock};
+use twinsite_busy_poll::BusyPoll;
+use twinsite_nbd::{self as nbd, Backend, ConnectionId, Export, Reply, RequestInfo};
+use twinsite_net::{Environment, Network, clock};
 use twinsite_protocol::gateway::{
     Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
 };
@@ -22,37 +23,36 @@ use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
-use twinsite_vigil::Vigil;
 
+use self::handle::{ExportHandle, OpenVolume};
 use self::queue::InputQueue;
-use self::visit::{OpenVolume, Visit};
+use super::admission_queue::{AdmissionQueue, Permit};
 use super::directory::Volumes;
-use super::entrance::Admission;
+use super::listen::ExportAcl;
 use super::translate;
-use super::turnstile::{Permit, Turnstile};
 use crate::monitor::Monitor;
 
 /// With this many requests running, each waits so long in queues that polling would hardly hasten it.
-const THRONG: usize = 256;
+const BUSY_POLL_DEPTH_MAX: usize = 256;
 
-pub(super) struct Desk {
+pub(super) struct NbdBackend {
     volumes: Volumes,
-    admission: Admission,
+    acl: ExportAcl,
     open: RefCell<HashMap<VolumeId, Weak<OpenVolume>>>,
     /// What the machine has been told. It hears only of groups that hosts have used.
-    placements: RefCell<HashMap<GroupId, Seating>>,
-    turnstile: Turnstile,
+    placements: RefCell<HashMap<GroupId, KnownPlacements>>,
+    admission_queue: AdmissionQueue,
     running: RefCell<HashMap<Tag, Running>>,
     queue: Rc<InputQueue>,
     monitor: RefCell<Monitor>,
-    vigil: RefCell<Vigil>,
+    busy_poll: RefCell<BusyPoll>,
     /// When the first request since the last turn came. Those after it share the reading.
     arrived: Cell<Option<Instant>>,
-    waking: watch::Sender<bool>,
+    resuming: watch::Sender<bool>,
 }
 
 /// With the revision that the placements are from.
-type Seating = (u64, Vec<Placement>);
+type KnownPlacements = (u64, Vec<Placement>);
 
 /// A request that the machine has. Only the machine knows when a write can no longer land, so
 /// nothing but its answer ends one.
@@ -64,31 +64,31 @@ struct Running {
     data_bytes: u64,
 }
 
-impl Desk {
+impl NbdBackend {
     pub(super) fn new(
         volumes: Volumes,
-        admission: Admission,
+        acl: ExportAcl,
         monitor: Monitor,
-        vigil: Vigil,
-    ) -> Desk {
-        let (open, placements, turnstile, running, queue) = Default::default();
-        Desk {
+        busy_poll: BusyPoll,
+    ) -> NbdBackend {
+        let (open, placements, admission_queue, running, queue) = Default::default();
+        NbdBackend {
             volumes,
-            admission,
+            acl,
             open,
             placements,
-            turnstile,
+            admission_queue,
             running,
             queue,
             monitor: monitor.into(),
-            vigil: vigil.into(),
+            busy_poll: busy_poll.into(),
             arrived: Cell::new(None),
-            waking: watch::Sender::new(false),
+            resuming: watch::Sender::new(false),
         }
     }
 
     /// Applies each change of the directory to the volumes that have connections.
-    pub(super) async fn follow_directory(self: Rc<Desk>) {
+    pub(super) async fn follow_directory(self: Rc<NbdBackend>) {
         let mut volumes = self.volumes.clone();
         while volumes.changed().await {
             let directory = volumes.current();
@@ -103,12 +103,12 @@ impl Desk {
                 }
                 !volume.deleted.get()
             });
-            self.reseat_idle(idle, &directory);
+            self.update_idle_placements(idle, &directory);
         }
     }
 
     /// Else the machine would go on dialling the nodes that these groups have left.
-    fn reseat_idle(&self, mut idle: HashSet<GroupId>, directory: &Directory) {
+    fn update_idle_placements(&self, mut idle: HashSet<GroupId>, directory: &Directory) {
         let mut listings = directory.volumes.values();
         while !idle.is_empty()
             && let Some(listing) = listings.next()
@@ -125,9 +125,9 @@ impl Desk {
 
     fn follow_listing(&self, volume: &OpenVolume, listing: &Listing) {
         self.placement(listing);
-        for visit in volume.visits() {
-            visit.detached.set(!self.admission.allows(listing, visit.host.as_deref()));
-            visit.follow_access(listing);
+        for handle in volume.handles() {
+            handle.detached.set(!self.acl.allows(listing, handle.host.as_deref()));
+            handle.follow_access(listing);
         }
     }
 
@@ -155,40 +155,39 @@ impl Desk {
 
     /// A host that reconnects may have left a connection that still looks alive from here. So what
     /// a connection first writes must follow every write that its host has under way.
-    fn finish_earlier_writes(&self, visit: &Visit) {
-        let visits = visit.volume.visits();
-        if visits.iter().filter(|other| other.host == visit.host).count() > 1 {
+    fn finish_earlier_writes(&self, handle: &ExportHandle) {
+        let handles = handle.volume.handles();
+        if handles.iter().filter(|other| other.host == handle.host).count() > 1 {
             let mut running = self.running.borrow_mut();
             let permits = running.values_mut().map(|running| &mut running.permit);
             permits
-                .filter(|it| it.volume() == visit.volume.address.volume)
-                .for_each(Permit::disown);
+                .filter(|it| it.volume() == handle.volume.address.volume)
+                .for_each(Permit::mark_abandoned);
         }
     }
 }
 
-impl Backend for Desk {
-    type Volume = Rc<Visit>;
+impl Backend for NbdBackend {
+    type Volume = Rc<ExportHandle>;
     type Permit = Permit;
 
     fn list(&self, host: Option<&str>) -> Vec<String> {
         let directory = self.volumes.current();
-        let allowed = directory.volumes.iter().filter(|(_, it)| self.admission.allows(it, host));
+        let allowed = directory.volumes.iter().filter(|(_, it)| self.acl.allows(it, host));
         allowed.map(|(name, _)| name.to_string()).collect()
     }
 
-    async fn find(&self, name: &str, host: Option<&str>) -> Option<Export<Rc<Visit>>> {
-        let listing =
-            self.volumes.find(name, |listing| self.admission.allows(listing, host)).await?;
+    async fn find(&self, name: &str, host: Option<&str>) -> Option<Export<Rc<ExportHandle>>> {
+        let listing = self.volumes.find(name, |listing| self.acl.allows(listing, host)).await?;
         self.placement(&listing);
-        let attachment = self.admission.attachment(&listing, host);
+        let attachment = self.acl.attachment(&listing, host);
         let volume =
-            self.open_volume(name, listing.address).visit(host, attachment, listing.access);
+            self.open_volume(name, listing.address).handle(host, attachment, listing.access);
         Some(Export { size: listing.size, volume })
     }
 
-    async fn open(&self, visit: &Rc<Visit>) -> Result<(), &'static str> {
-        visit.open().await.map_err(|failure| match failure {
+    async fn open(&self, handle: &Rc<ExportHandle>) -> Result<(), &'static str> {
+        handle.open().await.map_err(|failure| match failure {
             Failure::Unavailable => {
                 "this exclusive volume takes no connection now: no current copy serves this site"
             }
@@ -196,43 +195,49 @@ impl Backend for Desk {
         })
     }
 
-    fn lost(&self, visit: &Rc<Visit>) {
-        visit.end(Ending::Lost);
+    fn lost(&self, handle: &Rc<ExportHandle>) {
+        handle.end(Ending::Lost);
     }
 
-    fn closed(&self, visit: &Rc<Visit>) {
-        visit.end(Ending::ByClient);
+    fn closed(&self, handle: &Rc<ExportHandle>) {
+        handle.end(Ending::ByClient);
     }
 
-    fn permit(&self, visit: &Rc<Visit>, need: Need) -> impl Future<Output = Permit> {
-        if need.writes && !visit.has_written.replace(true) {
-            self.finish_earlier_writes(visit);
+    fn permit(&self, handle: &Rc<ExportHandle>, info: RequestInfo) -> impl Future<Output = Permit> {
+        if info.writes && !handle.has_written.replace(true) {
+            self.finish_earlier_writes(handle);
         }
-        self.turnstile.pass(visit.volume.address, need, &visit.last_turn)
+        self.admission_queue.admit(handle.volume.address, info, &handle.last_admitted)
     }
 
-    fn is_overdue(&self, visit: &Rc<Visit>, need: Need) -> bool {
-        self.turnstile.is_overdue(visit.volume.address, need)
+    fn is_overdue(&self, handle: &Rc<ExportHandle>, info: RequestInfo) -> bool {
+        self.admission_queue.is_overdue(handle.volume.address, info)
     }
 
-    fn refused(&self, need: Need) {
-        let arrived = clock::now().before(need.since.elapsed());
-        self.monitor.borrow_mut().answered(need.writes, arrived, None);
+    fn refused(&self, info: RequestInfo) {
+        let arrived = clock::now().before(info.since.elapsed());
+        self.monitor.borrow_mut().answered(info.writes, arrived, None);
     }
 
-    fn submit(&self, visit: &Rc<Visit>, command: nbd::Command, reply: Reply, permit: Permit) {
-        let volume = &visit.volume;
+    fn submit(
+        &self,
+        handle: &Rc<ExportHandle>,
+        command: nbd::Command,
+        reply: Reply,
+        permit: Permit,
+    ) {
+        let volume = &handle.volume;
         if volume.deleted.get() {
             return reply.send(translate::answer(Err(Failure::OutOfRange)));
         }
-        if visit.detached.get() {
+        if handle.detached.get() {
             return reply.send(translate::answer(Err(Failure::Fenced(Fenced::Detached))));
         }
         let tag = self.queue.new_tag();
         let arrived = self.arrived.get().unwrap_or_else(clock::now);
         self.arrived.set(Some(arrived));
         let (writes, data_bytes) = translate::work(&command);
-        let (command, waited) = (translate::command(command, visit.token.get()), reply.waited());
+        let (command, waited) = (translate::command(command, handle.token.get()), reply.waited());
         let running =
             Running { reply, permit, arrived: arrived.before(waited), writes, data_bytes };
         self.running.borrow_mut().insert(tag, running);
@@ -242,18 +247,18 @@ impl Backend for Desk {
     fn abandon(&self, connection: ConnectionId) {
         for (&tag, running) in self.running.borrow_mut().iter_mut() {
             if running.reply.connection() == connection {
-                running.permit.disown();
+                running.permit.mark_abandoned();
                 self.queue.push(GatewayInput::Abandon(tag));
             }
         }
     }
 
-    fn waking(&self) -> Option<watch::Receiver<bool>> {
-        Some(self.waking.subscribe())
+    fn resuming(&self) -> Option<watch::Receiver<bool>> {
+        Some(self.resuming.subscribe())
     }
 }
 
-impl Host<Gateway> for &Desk {
+impl Environment<Gateway> for &NbdBackend {
     type Error = Infallible;
 
     fn poll_inputs(
@@ -268,11 +273,11 @@ impl Host<Gateway> for &Desk {
 
     fn begin_turn(&mut self, now: Instant, gateway: &Gateway, network: &mut Network<Message>) {
         if self.arrived.take().is_some() {
-            self.vigil.borrow_mut().worked();
+            self.busy_poll.borrow_mut().worked();
         }
-        let waking = gateway.is_resuming(now);
-        self.turnstile.set_waking(waking);
-        self.waking.send_if_modified(|was| std::mem::replace(was, waking) != waking);
+        let resuming = gateway.is_resuming(now);
+        self.admission_queue.set_resuming(resuming);
+        self.resuming.send_if_modified(|was| std::mem::replace(was, resuming) != resuming);
         self.monitor.borrow_mut().begin_turn(now, gateway, network);
     }
 
@@ -284,15 +289,16 @@ impl Host<Gateway> for &Desk {
         let bytes = answer.is_ok().then_some(running.data_bytes);
         self.monitor.borrow_mut().answered(running.writes, running.arrived, bytes);
         running.reply.send(answer);
-        self.vigil.borrow_mut().worked();
+        self.busy_poll.borrow_mut().worked();
     }
 
     fn end_turn(&mut self) {
-        self.turnstile.advance();
+        self.admission_queue.advance();
     }
 
-    fn stays_awake(&mut self) -> bool {
-        self.running.borrow().len() < THRONG && self.vigil.borrow_mut().keep()
+    fn should_busy_poll(&mut self) -> bool {
+        self.running.borrow().len() < BUSY_POLL_DEPTH_MAX
+            && self.busy_poll.borrow_mut().should_poll()
     }
 }
 

@@ -14,7 +14,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 use tokio::time::Instant;
 
-use crate::line::Line;
+use crate::client_socket::ClientSocket;
 
 const PIECE: usize = 128 << 10;
 
@@ -22,12 +22,12 @@ const PIECE: usize = 128 << 10;
 const OVERHEAD: usize = 128;
 
 /// What is left of the bytes that a server may read ahead.
-pub(crate) type Allowance = Rc<Cell<usize>>;
+pub(crate) type ReadAheadBudget = Rc<Cell<usize>>;
 
-pub(super) struct Lookahead<'a, R> {
+pub(super) struct ReadAhead<'a, R> {
     reader: R,
-    line: Option<&'a Line>,
-    allowance: Allowance,
+    socket: Option<&'a ClientSocket>,
+    read_ahead_budget: ReadAheadBudget,
     /// With the time at which each was read.
     pieces: VecDeque<(Instant, Bytes)>,
     borrowed: usize,
@@ -38,15 +38,19 @@ pub(super) struct Lookahead<'a, R> {
 
 /// Why reading ahead has stopped.
 #[derive(PartialEq, Eq)]
-pub(super) enum Halt {
-    Blind,
+pub(super) enum ReadAheadEnd {
+    Exhausted,
     Ended,
 }
 
-impl<'a, R: AsyncRead + Unpin> Lookahead<'a, R> {
-    pub(super) fn new(reader: R, line: Option<&'a Line>, allowance: Allowance) -> Self {
+impl<'a, R: AsyncRead + Unpin> ReadAhead<'a, R> {
+    pub(super) fn new(
+        reader: R,
+        socket: Option<&'a ClientSocket>,
+        read_ahead_budget: ReadAheadBudget,
+    ) -> Self {
         let (pieces, arrived) = (VecDeque::new(), Instant::now());
-        Lookahead { reader, line, allowance, pieces, borrowed: 0, end: None, arrived }
+        ReadAhead { reader, socket, read_ahead_budget, pieces, borrowed: 0, end: None, arrived }
     }
 
     /// When the bytes that were last taken were first seen.
@@ -59,21 +63,21 @@ impl<'a, R: AsyncRead + Unpin> Lookahead<'a, R> {
     }
 
     /// A connection borrows only while it has less than remains, which leaves some for the next.
-    pub(super) async fn read_ahead(&mut self) -> Halt {
+    pub(super) async fn read_ahead(&mut self) -> ReadAheadEnd {
         while self.end.is_none() {
-            if self.borrowed + PIECE + OVERHEAD > self.allowance.get() {
-                return Halt::Blind;
+            if self.borrowed + PIECE + OVERHEAD > self.read_ahead_budget.get() {
+                return ReadAheadEnd::Exhausted;
             }
             self.read_piece().await;
             tokio::task::yield_now().await;
         }
-        Halt::Ended
+        ReadAheadEnd::Ended
     }
 
     async fn read_piece(&mut self) {
         let piece = std::future::poll_fn(|cx| {
             // Nothing is kept while the client is silent, and others may borrow meanwhile.
-            if PIECE + OVERHEAD > self.allowance.get() {
+            if PIECE + OVERHEAD > self.read_ahead_budget.get() {
                 return Poll::Ready(None);
             }
             let mut piece = BytesMut::with_capacity(PIECE);
@@ -89,24 +93,24 @@ impl<'a, R: AsyncRead + Unpin> Lookahead<'a, R> {
     }
 
     fn keep(&mut self, piece: Bytes) {
-        self.owe(self.borrowed + piece.len() + OVERHEAD);
+        self.set_borrowed(self.borrowed + piece.len() + OVERHEAD);
         self.pieces.push_back((Instant::now(), piece));
     }
 }
 
-impl<R> Lookahead<'_, R> {
+impl<R> ReadAhead<'_, R> {
     fn note_error(&self, error: &io::Error) {
-        self.line.inspect(|line| line.note_error(error));
+        self.socket.inspect(|socket| socket.note_error(error));
     }
 
-    fn owe(&mut self, borrowed: usize) {
-        self.allowance.update(|left| left + self.borrowed - borrowed);
+    fn set_borrowed(&mut self, borrowed: usize) {
+        self.read_ahead_budget.update(|left| left + self.borrowed - borrowed);
         self.borrowed = borrowed;
-        self.line.inspect(|line| line.set_read_ahead(borrowed > 0));
+        self.socket.inspect(|socket| socket.set_read_ahead(borrowed > 0));
     }
 }
 
-impl<R: AsyncRead + Unpin> AsyncRead for Lookahead<'_, R> {
+impl<R: AsyncRead + Unpin> AsyncRead for ReadAhead<'_, R> {
     fn poll_read(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -132,13 +136,13 @@ impl<R: AsyncRead + Unpin> AsyncRead for Lookahead<'_, R> {
         if this.pieces.is_empty() {
             this.pieces.shrink_to_fit();
         }
-        this.owe(this.borrowed - repaid);
+        this.set_borrowed(this.borrowed - repaid);
         Poll::Ready(Ok(()))
     }
 }
 
-impl<R> Drop for Lookahead<'_, R> {
+impl<R> Drop for ReadAhead<'_, R> {
     fn drop(&mut self) {
-        self.owe(0);
+        self.set_borrowed(0);
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use twinsite_protocol::types::extent::BLOCK;
 
-use super::gauge::Gauge;
+use super::backpressure::CheckpointBackpressure;
 use crate::disk::{Disk, DiskError, FileDisk, FileId, FileKind, ReadDisk};
 
 /// Work is reckoned in the time that the disk takes to transfer a block. Starting somewhere new
@@ -21,27 +21,30 @@ const BURST_MAX: u64 = 1024;
 /// The pause after a burst while there is time, so that the work is spread between checkpoints.
 const REST: Duration = Duration::from_micros(500);
 
-pub(super) struct Trickle<'a> {
+pub(super) struct PacedWriter<'a> {
     disk: &'a mut FileDisk,
-    gauge: &'a Gauge,
+    backpressure: &'a CheckpointBackpressure,
     /// The burst so far: its work, and where it ends in each file.
     work: u64,
     ends: Vec<(FileId, u64)>,
 }
 
-impl<'a> Trickle<'a> {
-    pub(super) fn new(disk: &'a mut FileDisk, gauge: &'a Gauge) -> Trickle<'a> {
-        Trickle { disk, gauge, work: 0, ends: Vec::new() }
+impl<'a> PacedWriter<'a> {
+    pub(super) fn new(
+        disk: &'a mut FileDisk,
+        backpressure: &'a CheckpointBackpressure,
+    ) -> PacedWriter<'a> {
+        PacedWriter { disk, backpressure, work: 0, ends: Vec::new() }
     }
 
     /// Grows geometrically, so that a little pressure costs the journal little.
     fn burst(&self) -> u64 {
-        let growth = ((BURST_MAX / BURST_MIN) as f64).powf(self.gauge.pressure().hurry());
+        let growth = ((BURST_MAX / BURST_MIN) as f64).powf(self.backpressure.pressure().urgency());
         (BURST_MIN as f64 * growth) as u64
     }
 }
 
-impl ReadDisk for Trickle<'_> {
+impl ReadDisk for PacedWriter<'_> {
     fn read_at(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
         self.disk.read_at(file, offset, buffer)
     }
@@ -51,12 +54,12 @@ impl ReadDisk for Trickle<'_> {
     }
 }
 
-impl Disk for Trickle<'_> {
+impl Disk for PacedWriter<'_> {
     fn write_at(&mut self, file: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError> {
         self.disk.write_at(file, offset, data)?;
         let len = data.len() as u64;
         if file.kind() == FileKind::Data {
-            self.gauge.advance(len);
+            self.backpressure.advance(len);
         }
         let continued = self.ends.extract_if(.., |(it, _)| *it == file).next();
         self.work += len / BLOCK + if continued == Some((file, offset)) { 0 } else { SEEK };
@@ -64,7 +67,7 @@ impl Disk for Trickle<'_> {
         if self.work >= self.burst() {
             self.work = 0;
             self.ends.drain(..).try_for_each(|(file, _)| self.disk.write_behind(file))?;
-            if self.gauge.is_ahead() {
+            if self.backpressure.is_ahead() {
                 std::thread::sleep(REST);
             }
         }

@@ -18,17 +18,17 @@ pub(crate) fn set_aside(folder: &Folder) -> Result<PathBuf, DiskError> {
 
 /// The marker goes last, so after a crash recovery again finds no checkpoint and comes back here.
 fn move_files(dir: &Path) -> io::Result<PathBuf> {
-    let mut names = (1..=u32::MAX).map(|number| dir.join(format!("ruins-{number}")));
-    let ruins = names.find(|path| !path.exists()).ok_or(io::ErrorKind::AlreadyExists)?;
-    fs::create_dir(&ruins)?;
+    let mut names = (1..=u32::MAX).map(|number| dir.join(format!("quarantine-{number}")));
+    let quarantine = names.find(|path| !path.exists()).ok_or(io::ErrorKind::AlreadyExists)?;
+    fs::create_dir(&quarantine)?;
     let marker = dir.join(FileId::Marker.to_string());
     for entry in fs::read_dir(dir)?.collect::<io::Result<Vec<_>>>()? {
         if entry.file_type()?.is_file() && entry.path() != marker {
-            fs::rename(entry.path(), ruins.join(entry.file_name()))?;
+            fs::rename(entry.path(), quarantine.join(entry.file_name()))?;
         }
     }
-    File::open(&ruins)?.sync_all()?;
+    File::open(&quarantine)?.sync_all()?;
     File::open(dir)?.sync_all()?;
     fs::rename(marker, dir.join(FileId::MarkerDraft.to_string()))?;
-    Ok(ruins)
+    Ok(quarantine)
 }

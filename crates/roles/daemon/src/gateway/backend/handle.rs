@@ -15,7 +15,7 @@ use super::queue::InputQueue;
 use super::sessions::Session;
 
 /// With the lookup before it, this fits in the time that one step of a handshake may take.
-const OPEN_PATIENCE: Duration = Duration::from_secs(7);
+const OPEN_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// A volume that has connections, or sessions that have yet to be closed.
 pub(super) struct OpenVolume {
@@ -24,11 +24,11 @@ pub(super) struct OpenVolume {
     pub(super) deleted: Cell<bool>,
     pub(super) queue: Rc<InputQueue>,
     /// Held by the session whose change is being sent.
-    pub(super) session_turn: Mutex<()>,
-    visits: RefCell<Vec<Weak<Visit>>>,
+    pub(super) session_lock: Mutex<()>,
+    handles: RefCell<Vec<Weak<ExportHandle>>>,
 }
 
-pub(in crate::gateway) struct Visit {
+pub(in crate::gateway) struct ExportHandle {
     pub(super) volume: Rc<OpenVolume>,
     /// The name in the client's certificate.
     pub(super) host: Option<String>,
@@ -36,7 +36,7 @@ pub(in crate::gateway) struct Visit {
     pub(super) detached: Cell<bool>,
     pub(super) token: Cell<FencingToken>,
     pub(super) has_written: Cell<bool>,
-    pub(super) last_turn: Cell<Option<std::time::Instant>>,
+    pub(super) last_admitted: Cell<Option<std::time::Instant>>,
     /// The name of its session, if it comes to need one.
     number: SessionNumber,
     session: RefCell<Option<Session>>,
@@ -44,38 +44,38 @@ pub(in crate::gateway) struct Visit {
 
 impl OpenVolume {
     pub(super) fn new(name: &str, address: VolumeAddress, queue: Rc<InputQueue>) -> Self {
-        let (deleted, session_turn, visits) = Default::default();
-        OpenVolume { name: name.into(), address, deleted, queue, session_turn, visits }
+        let (deleted, session_lock, handles) = Default::default();
+        OpenVolume { name: name.into(), address, deleted, queue, session_lock, handles }
     }
 
-    pub(super) fn visits(&self) -> Vec<Rc<Visit>> {
-        self.visits.borrow().iter().filter_map(Weak::upgrade).collect()
+    pub(super) fn handles(&self) -> Vec<Rc<ExportHandle>> {
+        self.handles.borrow().iter().filter_map(Weak::upgrade).collect()
     }
 
-    pub(super) fn visit(
+    pub(super) fn handle(
         self: Rc<Self>,
         host: Option<&str>,
         attachment: Option<AttachmentEpoch>,
         access: AccessEpoch,
-    ) -> Rc<Visit> {
-        let visit = Rc::new(Visit {
+    ) -> Rc<ExportHandle> {
+        let handle = Rc::new(ExportHandle {
             volume: self.clone(),
             host: host.map(Into::into),
             detached: Cell::new(false),
             token: FencingToken { attachment, connection: Connection::Sessionless(access) }.into(),
             has_written: Cell::new(false),
-            last_turn: Cell::new(None),
+            last_admitted: Cell::new(None),
             number: SessionNumber(self.queue.new_tag().0),
             session: RefCell::new(None),
         });
-        let mut visits = self.visits.borrow_mut();
-        visits.retain(|visit| visit.strong_count() > 0);
-        visits.push(Rc::downgrade(&visit));
-        visit
+        let mut handles = self.handles.borrow_mut();
+        handles.retain(|handle| handle.strong_count() > 0);
+        handles.push(Rc::downgrade(&handle));
+        handle
     }
 }
 
-impl Visit {
+impl ExportHandle {
     fn sessionless_since(&self) -> Option<AccessEpoch> {
         let Connection::Sessionless(since) = self.token.get().connection else { return None };
         Some(since)
@@ -88,7 +88,7 @@ impl Visit {
         }
         self.token.update(|it| FencingToken { connection: Connection::Session(self.number), ..it });
         let opening = self.volume.clone().open_session(self.number, self.host.clone());
-        let opened = tokio::time::timeout(OPEN_PATIENCE, opening).await;
+        let opened = tokio::time::timeout(OPEN_TIMEOUT, opening).await;
         let (session, fenced) = opened.unwrap_or(Err(Failure::Unavailable))?;
         self.session.replace(Some(session));
         if let Some(reason) = fenced {

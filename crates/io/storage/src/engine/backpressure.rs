@@ -13,52 +13,53 @@ pub(super) struct Pressure(f64);
 
 impl Pressure {
     /// Below this the checkpoint has time to rest.
-    const EASY: Pressure = Pressure(0.45);
+    const LOW: Pressure = Pressure(0.45);
     /// From here the checkpoint hurries, at the cost of the journal's latency.
     const HIGH: Pressure = Pressure(0.75);
     /// From here the journal goes no faster than the checkpoint, so it never has to stop dead.
     pub(super) const FULL: Pressure = Pressure(1.0);
 
     /// From 0 at [`HIGH`](Pressure::HIGH) to 1 at [`FULL`](Pressure::FULL).
-    pub(super) fn hurry(self) -> f64 {
+    pub(super) fn urgency(self) -> f64 {
         ((self.0 - Self::HIGH.0) / (Self::FULL.0 - Self::HIGH.0)).clamp(0.0, 1.0)
     }
 }
 
 /// Bytes. Its readers may see a change half made, which only sways the pace for a moment.
 #[derive(Default)]
-pub(super) struct Gauge {
+pub(super) struct CheckpointBackpressure {
     room: AtomicU64,
     room_at_start: AtomicU64,
     /// The data that the checkpoint has to write, and has written.
-    weight: AtomicU64,
+    data_bytes: AtomicU64,
     written: AtomicU64,
 }
 
-impl Gauge {
+impl CheckpointBackpressure {
     pub(super) fn pressure(&self) -> Pressure {
-        let [room, at_start, weight, written] =
-            [&self.room, &self.room_at_start, &self.weight, &self.written]
+        let [room, at_start, data_bytes, written] =
+            [&self.room, &self.room_at_start, &self.data_bytes, &self.written]
                 .map(|bytes| bytes.load(Relaxed) as f64);
-        if written >= weight {
+        if written >= data_bytes {
             return Pressure(0.0);
         }
-        let allowed = HEAD_START + (1.0 - HEAD_START - RESERVE) * written / weight;
+        let allowed = HEAD_START + (1.0 - HEAD_START - RESERVE) * written / data_bytes;
         Pressure((at_start - room) / (allowed * at_start).max(1.0))
     }
 
     pub(super) fn is_ahead(&self) -> bool {
-        self.written.load(Relaxed) < self.weight.load(Relaxed) && self.pressure() < Pressure::EASY
+        self.written.load(Relaxed) < self.data_bytes.load(Relaxed)
+            && self.pressure() < Pressure::LOW
     }
 
     pub(super) fn set_room(&self, room: u64) {
         self.room.store(room, Relaxed);
     }
 
-    pub(super) fn start(&self, weight: u64) {
+    pub(super) fn start(&self, data_bytes: u64) {
         self.room_at_start.store(self.room.load(Relaxed), Relaxed);
         self.written.store(0, Relaxed);
-        self.weight.store(weight, Relaxed);
+        self.data_bytes.store(data_bytes, Relaxed);
     }
 
     pub(super) fn advance(&self, bytes: u64) {
@@ -66,7 +67,7 @@ impl Gauge {
     }
 
     pub(super) fn finish(&self) {
-        self.weight.store(0, Relaxed);
+        self.data_bytes.store(0, Relaxed);
     }
 }
 
@@ -76,17 +77,19 @@ mod tests {
 
     #[test]
     fn the_journal_gains_room_as_the_checkpoint_goes_on() {
-        let gauge = Gauge::default();
-        gauge.set_room(1000);
-        gauge.start(100);
-        gauge.set_room(680);
-        assert!(gauge.pressure().hurry() > 0.5 && gauge.pressure() < Pressure::FULL);
-        gauge.set_room(600);
-        assert!(gauge.pressure() >= Pressure::FULL);
-        gauge.advance(20);
-        assert!(gauge.pressure() < Pressure::FULL);
-        gauge.set_room(0);
-        gauge.finish();
-        assert!(gauge.pressure() < Pressure::HIGH);
+        let backpressure = CheckpointBackpressure::default();
+        backpressure.set_room(1000);
+        backpressure.start(100);
+        backpressure.set_room(680);
+        assert!(
+            backpressure.pressure().urgency() > 0.5 && backpressure.pressure() < Pressure::FULL
+        );
+        backpressure.set_room(600);
+        assert!(backpressure.pressure() >= Pressure::FULL);
+        backpressure.advance(20);
+        assert!(backpressure.pressure() < Pressure::FULL);
+        backpressure.set_room(0);
+        backpressure.finish();
+        assert!(backpressure.pressure() < Pressure::HIGH);
     }
 }

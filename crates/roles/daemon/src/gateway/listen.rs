@@ -17,15 +17,15 @@ use twinsite_settings::{GatewaySettings, NbdAddress, NbdTls};
 use crate::process;
 
 /// A volume goes to the hosts that it is attached to. If this gateway is one, it goes to all.
-pub(super) struct Admission {
+pub(super) struct ExportAcl {
     pub(super) gateway: String,
     pub(super) serve_unattached: bool,
 }
 
-impl Admission {
-    pub(super) fn new(settings: &GatewaySettings, credential: &Credential) -> Admission {
+impl ExportAcl {
+    pub(super) fn new(settings: &GatewaySettings, credential: &Credential) -> ExportAcl {
         let gateway = credential.identity().name().to_owned();
-        Admission { gateway, serve_unattached: settings.serve_unattached }
+        ExportAcl { gateway, serve_unattached: settings.serve_unattached }
     }
 
     /// `host` is the name in the client's certificate.

@@ -13,21 +13,21 @@ use tokio::time::{Instant, sleep};
 
 use super::inbox::Inbox;
 use super::outbox::Outbox;
-use super::request::{Action, Ticket};
-use crate::line::Line;
-use crate::{Backend, Command, ConnectionError, Need};
+use super::request::{Action, ReplyContext};
+use crate::client_socket::ClientSocket;
+use crate::{Backend, Command, ConnectionError, RequestInfo};
 
 /// How often the backend is asked whether a waiting request is overdue.
-const GLANCE: Duration = Duration::from_millis(100);
+const DEADLINE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A payload that takes longer to arrive does so because its client is slow.
-const PROMPT: Duration = Duration::from_millis(500);
+const PAYLOAD_GRACE: Duration = Duration::from_millis(500);
 
 /// A request that waits for its turn.
-pub(super) struct Turn<'a, B: Backend> {
+pub(super) struct PendingRequest<'a, B: Backend> {
     pub(super) backend: &'a B,
     pub(super) volume: &'a B::Volume,
-    pub(super) need: Need,
+    pub(super) info: RequestInfo,
     /// The bytes before the next header.
     pub(super) unread: usize,
 }
@@ -39,96 +39,104 @@ pub(super) enum Stop {
 }
 
 /// The client's stream, and whether what is left in it still counts.
-pub(super) struct Intake<'a, R> {
+pub(super) struct RequestReader<'a, R> {
     pub(super) inbox: Inbox<'a, R>,
     pub(super) outbox: &'a Rc<Outbox>,
-    line: Option<&'a Line>,
-    waking: Option<watch::Receiver<bool>>,
+    socket: Option<&'a ClientSocket>,
+    resuming: Option<watch::Receiver<bool>>,
     /// The client has hung up, but there is a goodbye among the requests that it left.
-    said_goodbye: bool,
+    said_disconnect: bool,
 }
 
-impl<'a, R: AsyncRead + Unpin> Intake<'a, R> {
+impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
     pub(super) fn new(
         inbox: Inbox<'a, R>,
         outbox: &'a Rc<Outbox>,
-        line: Option<&'a Line>,
-        waking: Option<watch::Receiver<bool>>,
+        socket: Option<&'a ClientSocket>,
+        resuming: Option<watch::Receiver<bool>>,
     ) -> Self {
-        Intake { inbox, outbox, line, waking, said_goodbye: false }
+        RequestReader { inbox, outbox, socket, resuming, said_disconnect: false }
     }
 
     pub(super) async fn submit<B: Backend>(
         &mut self,
-        mut turn: Turn<'_, B>,
+        mut request: PendingRequest<'_, B>,
         action: Action,
-        ticket: Ticket,
+        context: ReplyContext,
     ) -> Result<(), Stop> {
-        let permit = self.first_permit(turn).await?;
-        let (offset, len) = (ticket.header.offset, u64::from(ticket.header.len));
+        let permit = self.first_permit(request).await?;
+        let (offset, len) = (context.header.offset, u64::from(context.header.len));
         let (command, permit) = match action {
             Action::Read => (Command::Read { offset, len }, permit),
             Action::Write => {
-                let (data, permit) = self.payload(&mut turn, permit).await?;
+                let (data, permit) = self.payload(&mut request, permit).await?;
                 (Command::Write { offset, data }, permit)
             }
             Action::Zero => (Command::Zero { offset, len }, permit),
             Action::Map => (Command::Map { offset, len }, permit),
             Action::Flush => unreachable!("a flush is answered on the spot"),
         };
-        let reply = self.outbox.admit(Ticket { since: turn.need(self.outbox).since, ..ticket });
-        turn.backend.submit(turn.volume, command, reply, permit);
+        let reply =
+            self.outbox.admit(ReplyContext { since: request.info(self.outbox).since, ..context });
+        request.backend.submit(request.volume, command, reply, permit);
         Ok(())
     }
 
     /// The hoard may fill while a request waits for its permit, which it then must not sit on.
-    async fn first_permit<B: Backend>(&mut self, turn: Turn<'_, B>) -> Result<B::Permit, Stop> {
+    async fn first_permit<B: Backend>(
+        &mut self,
+        request: PendingRequest<'_, B>,
+    ) -> Result<B::Permit, Stop> {
         let share = &self.outbox.share;
         loop {
-            let permit = self.permit(turn).await?;
-            if share.has_room(turn.need.bytes) {
+            let permit = self.permit(request).await?;
+            if share.has_room(request.info.bytes) {
                 return Ok(permit);
             }
             drop(permit);
-            self.wait_for(turn, share.room_for(turn.need.bytes)).await?;
+            self.wait_for(request, share.room_for(request.info.bytes)).await?;
         }
     }
 
-    async fn permit<B: Backend>(&mut self, turn: Turn<'_, B>) -> Result<B::Permit, Stop> {
-        self.wait_for(turn, turn.backend.permit(turn.volume, turn.need(self.outbox))).await
+    async fn permit<B: Backend>(
+        &mut self,
+        request: PendingRequest<'_, B>,
+    ) -> Result<B::Permit, Stop> {
+        self.wait_for(request, request.backend.permit(request.volume, request.info(self.outbox)))
+            .await
     }
 
     /// A client that stalls in the middle of a payload gives its permit up, so that others can go on.
     async fn payload<B: Backend>(
         &mut self,
-        turn: &mut Turn<'_, B>,
+        request: &mut PendingRequest<'_, B>,
         permit: B::Permit,
     ) -> Result<(Bytes, B::Permit), Stop> {
-        let len = std::mem::take(&mut turn.unread);
+        let len = std::mem::take(&mut request.unread);
         let began = (!self.inbox.holds(len)).then(Instant::now);
         if self.inbox.arrives_steadily(len).await? {
             let data = self.inbox.payload(len).await?;
-            turn.need.since +=
-                began.map_or(Duration::ZERO, |at| at.elapsed().saturating_sub(PROMPT));
+            request.info.since +=
+                began.map_or(Duration::ZERO, |at| at.elapsed().saturating_sub(PAYLOAD_GRACE));
             // Like the wait for a new permit below, this notices a client that has gone meanwhile.
             return Ok((data, self.wait(0, ready(permit)).await?));
         }
         drop(permit);
         let share = &self.outbox.share;
-        share.add(turn.need.bytes);
+        share.add(request.info.bytes);
         while !self.inbox.holds(len) {
-            share.patiently(self.inbox.read_more()).await??;
+            share.wait_for_client(self.inbox.read_more()).await??;
         }
         let data = self.inbox.payload(len).await?;
-        turn.need.since = Instant::now();
-        let permit = self.permit(*turn).await;
-        share.remove(turn.need.bytes);
+        request.info.since = Instant::now();
+        let permit = self.permit(*request).await;
+        share.remove(request.info.bytes);
         Ok((data, permit?))
     }
 
     pub(super) async fn wait_for<T>(
         &mut self,
-        turn: Turn<'_, impl Backend>,
+        request: PendingRequest<'_, impl Backend>,
         event: impl Future<Output = T>,
     ) -> Result<T, Stop> {
         let outbox = self.outbox;
@@ -136,10 +144,10 @@ impl<'a, R: AsyncRead + Unpin> Intake<'a, R> {
             tokio::select! {
                 biased;
                 value = event => Ok(value),
-                () = turn.overdue(outbox) => Err(Stop::Overdue { unread: turn.unread }),
+                () = request.overdue(outbox) => Err(Stop::Overdue { unread: request.unread }),
             }
         };
-        self.wait(turn.unread, in_time).await?
+        self.wait(request.unread, in_time).await?
     }
 
     /// Fails as soon as the client has gone without a goodbye. The next header is `unread` bytes on.
@@ -149,38 +157,38 @@ impl<'a, R: AsyncRead + Unpin> Intake<'a, R> {
         event: impl Future<Output = T>,
     ) -> Result<T, ConnectionError> {
         let mut event = pin!(event);
-        if self.said_goodbye {
-            return self.after_goodbye(event).await;
+        if self.said_disconnect {
+            return self.after_disconnect(event).await;
         }
         let (mut held, outbox) = (false, self.outbox);
         // Nothing need be known of a client that does not take its replies.
-        let look_ahead = self.inbox.look_ahead(|| !outbox.is_clogged());
+        let read_ahead_while = self.inbox.read_ahead_while(|| !outbox.is_send_blocked());
         let happened = tokio::select! {
             biased;
-            () = hang_up(self.line, outbox) => None,
+            () = hang_up(self.socket, outbox) => None,
             value = &mut event => Some(value),
-            () = async { held = true; look_ahead.await } => None,
+            () = async { held = true; read_ahead_while.await } => None,
         };
         // Room is made by sending replies, and the runtime has yet to hear of a reset they provoked.
-        if happened.is_none() || held && self.line.is_some_and(Line::has_hung_up) {
-            self.inbox.find_goodbye(unread).await?;
-            self.said_goodbye = true;
+        if happened.is_none() || held && self.socket.is_some_and(ClientSocket::has_hung_up) {
+            self.inbox.find_disconnect(unread).await?;
+            self.said_disconnect = true;
         }
         match happened {
             Some(value) => Ok(value),
-            None => self.after_goodbye(event).await,
+            None => self.after_disconnect(event).await,
         }
     }
 
     /// Fails if the client has gone and the backend is [waking](Backend::waking).
-    pub(super) async fn after_goodbye<T>(
+    pub(super) async fn after_disconnect<T>(
         &self,
         event: impl Future<Output = T>,
     ) -> Result<T, ConnectionError> {
         let too_late = async {
-            let mut waking = self.waking.clone()?;
-            hang_up(self.line, self.outbox).await;
-            waking.wait_for(|waking| *waking).await.ok().map(drop)
+            let mut resuming = self.resuming.clone()?;
+            hang_up(self.socket, self.outbox).await;
+            resuming.wait_for(|resuming| *resuming).await.ok().map(drop)
         };
         tokio::select! {
             biased;
@@ -190,40 +198,40 @@ impl<'a, R: AsyncRead + Unpin> Intake<'a, R> {
     }
 }
 
-async fn hang_up(line: Option<&Line>, outbox: &Outbox) {
-    match line {
+async fn hang_up(socket: Option<&ClientSocket>, outbox: &Outbox) {
+    match socket {
         _ if outbox.is_broken() => {}
-        Some(line) => line.hang_up().await,
+        Some(socket) => socket.hang_up().await,
         None => pending().await,
     }
 }
 
-impl<B: Backend> Turn<'_, B> {
-    fn need(&self, outbox: &Outbox) -> Need {
-        Need { since: outbox.waiting_since(self.need.since), ..self.need }
+impl<B: Backend> PendingRequest<'_, B> {
+    fn info(&self, outbox: &Outbox) -> RequestInfo {
+        RequestInfo { since: outbox.waiting_since(self.info.since), ..self.info }
     }
 
     async fn overdue(&self, outbox: &Outbox) {
-        let is_overdue = || self.backend.is_overdue(self.volume, self.need(outbox));
+        let is_overdue = || self.backend.is_overdue(self.volume, self.info(outbox));
         loop {
             if is_overdue() {
-                outbox.room_for_refusal().await;
+                outbox.room_for_error_reply().await;
                 if is_overdue() {
                     return;
                 }
             }
-            sleep(GLANCE).await;
+            sleep(DEADLINE_POLL_INTERVAL).await;
         }
     }
 }
 
-impl<B: Backend> Clone for Turn<'_, B> {
+impl<B: Backend> Clone for PendingRequest<'_, B> {
     fn clone(&self) -> Self {
         *self
     }
 }
 
-impl<B: Backend> Copy for Turn<'_, B> {}
+impl<B: Backend> Copy for PendingRequest<'_, B> {}
 
 impl From<ConnectionError> for Stop {
     fn from(error: ConnectionError) -> Stop {

@@ -13,7 +13,7 @@ use tokio::task::spawn_local;
 use twinsite_protocol::gateway::{Command, Failure};
 use twinsite_protocol::types::fence::{AccessEpoch, Ending, SessionChange, SessionNumber};
 
-use super::visit::OpenVolume;
+use super::handle::OpenVolume;
 
 /// The pause before a change that found its shard unavailable is sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -40,10 +40,10 @@ impl OpenVolume {
     ) -> Result<Opened, Failure> {
         let (mut handshake, opened) = oneshot::channel();
         spawn_local(async move {
-            let turn = tokio::select! {
+            let guard = tokio::select! {
                 biased;
                 () = handshake.closed() => return,
-                turn = self.session_turn.lock() => turn,
+                guard = self.session_lock.lock() => guard,
             };
             let (sender, ended) = oneshot::channel();
             let result = match self.send(number, SessionChange::Open { host }).await {
@@ -53,7 +53,7 @@ impl OpenVolume {
             };
             let is_open = result.is_ok();
             if handshake.send(result).is_ok() && is_open {
-                self.close_after(ended, number, turn).await;
+                self.close_after(ended, number, guard).await;
             } else {
                 // An attempt that failed may have reached the log all the same.
                 self.send_until_answered(number, SessionChange::Close(Ending::Unused)).await;
@@ -71,9 +71,9 @@ impl OpenVolume {
     ) -> Session {
         let (sender, ended) = oneshot::channel();
         spawn_local(async move {
-            let turn = self.session_turn.lock().await;
+            let guard = self.session_lock.lock().await;
             self.send_until_answered(number, SessionChange::Register { host, since }).await;
-            self.close_after(ended, number, turn).await;
+            self.close_after(ended, number, guard).await;
         });
         Session(sender)
     }
@@ -82,11 +82,11 @@ impl OpenVolume {
         &self,
         ended: oneshot::Receiver<Ending>,
         number: SessionNumber,
-        turn: MutexGuard<'_, ()>,
+        guard: MutexGuard<'_, ()>,
     ) {
-        drop(turn);
+        drop(guard);
         let ending = ended.await.unwrap_or(Ending::Unused);
-        let _turn = self.session_turn.lock().await;
+        let _guard = self.session_lock.lock().await;
         self.send_until_answered(number, SessionChange::Close(ending)).await;
     }
 
