@@ -1,32 +1,35 @@
-//! When a thread on a write's path polls for its next work instead of sleeping.
+//! Decides when a thread on the write path busy-polls for work instead of sleeping.
 //!
-//! A write wakes six threads in turn, and each wake-up costs it about 60 µs. A thread that has stayed
-//! awake costs it nothing, but takes a core. So it stays awake only while that pays: work is coming
-//! steadily, and nobody else wants the core. See `journal/keeping-vigil.md`.
+//! A write wakes six threads one after another, and each wake-up adds about 60 µs. Polling avoids
+//! that delay but occupies a core. A thread therefore polls only while work arrives steadily and no
+//! other thread wants the core. See `journal/keeping-vigil.md`.
 
 use std::time::{Duration, Instant};
 
-/// How long after its last work a thread polls. It spans a round trip and a sync.
+/// How long a thread polls after its last work. This covers a round trip and a disk sync.
 const POLL_FOR: Duration = Duration::from_millis(3);
 
-/// How long work must have come with no gap of a [`POLL_FOR`]. A lone write is not worth a vigil.
+/// Polling starts once work has arrived for this long with no gap longer than [`POLL_FOR`].
 const STEADY_FOR: Duration = Duration::from_millis(10);
 
-/// A gap this long between two looks means that another thread has had the core. A poller must wait
-/// its turn to get it back, where a sleeper would be let in at once.
+/// A yield that takes this long means that another thread ran on the core. Polling then adds
+/// latency, because the scheduler runs a thread that wakes up sooner than one that has yielded.
 const PREEMPTED_AFTER: Duration = Duration::from_micros(500);
 
-/// It then sleeps as usual for this many times what it lost, up to a limit.
+/// After it was preempted, a thread stops polling for this many times the time that it lost, up to
+/// [`BACKOFF_MAX`].
 const BACKOFF_FACTOR: u32 = 200;
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
 
-/// Its owner calls [`worked`](Vigil::worked) after each piece of work that promises more, and
-/// [`should_poll`](Vigil::keep) whenever it finds nothing to do.
+/// One thread's busy-polling state.
+///
+/// The thread calls [`worked`](BusyPoll::worked) after each piece of work that is likely to be
+/// followed by more, and [`should_poll`](BusyPoll::should_poll) whenever it is idle.
 #[derive(Clone, Copy, Debug)]
 pub struct BusyPoll {
     allowed: bool,
     worked_at: Instant,
-    /// It does not poll before this.
+    /// The earliest time at which polling may start.
     not_before: Instant,
 }
 
@@ -42,7 +45,8 @@ impl BusyPoll {
         }
     }
 
-    /// Whether to look again at once. If so, any other thread that wants the core has had it first.
+    /// Returns whether the caller should check for work again instead of sleeping. Before returning
+    /// true, it yields the core to any other thread that wants it.
     pub fn should_poll(&mut self) -> bool {
         let should_poll = self.allowed && self.should_poll_at(Instant::now());
         if should_poll {

@@ -24,7 +24,7 @@ pub use self::writer::{Totals, Writer};
 /// What follows the name of a list.
 pub const LIST_SUFFIX: &str = ".extents";
 
-/// Where the files of one volume are.
+/// The folder and base name of one volume's files.
 #[derive(Clone, Debug)]
 pub struct Place {
     pub folder: PathBuf,
@@ -39,7 +39,7 @@ impl Place {
     /// Reads about `budget` bytes, from a position in the list on. The first position is 0.
     /// Returns the position to go on from, unless the list has ended.
     pub fn read(&self, from: u64, budget: u64) -> io::Result<(Vec<Piece>, Option<u64>)> {
-        /// What an extent is taken to cost beside its data.
+        /// The bytes that each extent is charged against `budget`, in addition to its data.
         const OVERHEAD: u64 = 64;
         let (mut pieces, mut spent) = (Vec::new(), 0);
         for line in list::read(File::open(self.list())?, from)? {

@@ -1,4 +1,4 @@
-//! The text that says which extents there are.
+//! The text file that lists the extents.
 
 use std::fmt;
 use std::fs::File;

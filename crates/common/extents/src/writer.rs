@@ -14,7 +14,8 @@ use crate::{Place, image, sync_folder};
 /// [`Place::read`] takes whole lines, so this is how far it may overshoot its budget.
 const LINE_DATA_MAX: u64 = 1 << 20;
 
-/// It holds no file open, because a node may have thousands.
+/// Appends extents to one volume's files. It holds no file open, because a node may have thousands
+/// of writers.
 pub struct Writer {
     place: Place,
     sectors: RoaringTreemap,
@@ -23,15 +24,16 @@ pub struct Writer {
     end: u64,
 }
 
+/// The amount that a [`Writer`] has stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Totals {
     pub bytes: u64,
-    /// The lines of the list.
+    /// The number of lines in the list.
     pub extents: u64,
 }
 
 impl Writer {
-    /// Carries on from whatever is there. The folder must exist.
+    /// Opens a volume's files, and keeps any extents that they hold already. The folder must exist.
     pub fn open(place: Place) -> io::Result<Writer> {
         let file = image::open(place.list())?;
         let mut writer =

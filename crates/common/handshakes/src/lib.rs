@@ -24,6 +24,7 @@ pub fn maximize_backlog(listener: impl AsFd) -> io::Result<()> {
     Ok(rustix::net::listen(listener, i32::MAX)?)
 }
 
+/// The error of a connection that was dropped to make room for a newer one.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the connection was closed in its handshake, to make room for a newer one")]
 pub struct Evicted;
@@ -50,7 +51,7 @@ struct Pool {
     len: usize,
 }
 
-/// One connection's place. Dropping it frees the place.
+/// One unauthenticated connection's entry in a listener's pools. Dropping it frees the entry.
 pub struct Slot {
     pools: Arc<Mutex<Pools>>,
     source: Source,

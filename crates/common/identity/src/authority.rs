@@ -1,4 +1,5 @@
-//! The one key that a cluster trusts. It belongs on none of the cluster's machines.
+//! The cluster's certificate authority. Its key should not be kept on any of the cluster's
+//! machines.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -14,6 +15,7 @@ use crate::{Credential, Error, Identity, secret};
 
 const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 
+/// A certificate authority, which issues credentials.
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     /// Its own certificate, and during a rotation that of the other authority too.
@@ -98,7 +100,7 @@ impl Authority {
         secret::write(&dir.join("ca-cert.pem"), &authority)
     }
 
-    /// One that is kept nowhere.
+    /// Creates an authority that exists only in memory.
     pub fn issue(&self, identity: &Identity, terms: &Terms) -> Result<Credential, Error> {
         Credential::parse(&self.sign(identity, terms)?.joined())
     }

@@ -1,4 +1,4 @@
-//! All that one party needs for TLS, from one file.
+//! The key and certificates that one process or client needs for TLS, loaded from one file.
 
 use std::path::Path;
 use std::sync::{Arc, RwLock};
@@ -14,17 +14,18 @@ use rustls::sign::CertifiedKey;
 
 use crate::{Error, Identity, Role, identity, renewal, secret, tls};
 
-/// How long before its end a credential draws a warning.
+/// A warning is logged this long before a credential expires.
 const NOTICE: Duration = Duration::from_secs(60 * 24 * 3600);
 
-/// Its identity is fixed. Its key, its certificate and whom it trusts can be replaced while in use.
+/// A TLS credential. Its identity is fixed, but its key, its certificate and the authorities that
+/// it trusts can be replaced while it is in use.
 #[derive(Clone)]
 pub struct Credential {
     identity: Identity,
     pub(crate) current: Arc<Current>,
 }
 
-/// The edition that the next handshake will use.
+/// The version that the next handshake will use.
 #[derive(Debug)]
 pub(crate) struct Current(RwLock<Arc<CredentialVersion>>);
 
@@ -57,7 +58,8 @@ impl Credential {
         Credential::from_file(path, &secret::read(path)?)
     }
 
-    /// Loads the credential of a process that knows what it is, and follows the file from then on.
+    /// Loads a credential that must be for the given role, and reloads it whenever the file
+    /// changes.
     pub fn load_as(path: &Path, expected: Role) -> Result<Credential, Error> {
         let text = secret::read(path)?;
         let credential = Credential::from_file(path, &text)?;
@@ -72,7 +74,7 @@ impl Credential {
         &self.identity
     }
 
-    /// When the certificate now in use ends.
+    /// When the current certificate expires.
     pub fn expires(&self) -> SystemTime {
         self.current.get().expires
     }

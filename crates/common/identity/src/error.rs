@@ -5,6 +5,7 @@ use std::time::SystemTime;
 
 use crate::{Identity, Role};
 
+/// Why a credential could not be issued, loaded or accepted.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("cannot use {}: {reason}", path.display())]

@@ -16,12 +16,14 @@ const SCHEME: &str = "twinsite:";
 /// X.509 allows no longer common name.
 const NAME_LEN_MAX: usize = 64;
 
+/// The name and role in a certificate.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
     name: String,
     role: Role,
 }
 
+/// The kind of process or client that holds a certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     Node(Site, NodeId),

@@ -1,6 +1,7 @@
-//! What rustls asks during a handshake is passed on to the current edition of the credential.
+//! Passes rustls's requests during a handshake to the current version of the credential.
 //!
-//! rustls calls any verifier but its own dangerous. These decide nothing: its own do all the checks.
+//! rustls labels every custom verifier as dangerous. These make no decisions, and delegate every
+//! check to rustls's own verifiers.
 
 use std::sync::Arc;
 

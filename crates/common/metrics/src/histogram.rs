@@ -1,4 +1,4 @@
-//! How long things took.
+//! A histogram of durations.
 
 use std::time::Duration;
 
@@ -33,7 +33,7 @@ impl Histogram {
         self.counts().fold(0, u64::saturating_add)
     }
 
-    /// What has been recorded since it was as `earlier`.
+    /// The durations that have been recorded since `earlier` was copied from this histogram.
     pub fn since(&self, earlier: &Histogram) -> Histogram {
         self.combine(earlier, u64::saturating_sub)
     }

@@ -22,20 +22,21 @@ use crate::Page;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// For a connection, which carries one request.
+/// The timeout for a connection, which carries one request.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// A process, as seen from the listener's thread.
+/// Supplies a process's health and metrics to the listener's thread.
 pub trait MetricsSource: Send + Sync + 'static {
     fn health(&self) -> Health;
     fn describe(&self, page: &mut Page);
 }
 
-/// Of this process alone. That others are out of reach is no reason to restart it.
+/// The health of this process alone. Unreachable peers do not count, because a restart would not
+/// help.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Health {
     Ready,
-    /// Alive, but of no use just now, for this reason.
+    /// The process is alive but cannot serve, for this reason.
     Unready(&'static str),
     Stuck,
 }

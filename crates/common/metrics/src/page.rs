@@ -9,7 +9,7 @@ use prometheus_client::registry::Registry;
 
 use crate::Histogram;
 
-/// Every name on it gets the prefix `twinsite_`.
+/// The metrics of one scrape. Every name gets the prefix `twinsite_`.
 #[derive(Debug, Default)]
 pub struct Page(Vec<Family>);
 

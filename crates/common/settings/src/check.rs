@@ -1,4 +1,4 @@
-//! What a file can get wrong though it parses.
+//! Validates settings after they have been parsed.
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
@@ -8,10 +8,12 @@ use crate::{
     WitnessSettings,
 };
 
+/// Settings that can be validated.
 pub trait Check {
     fn check(&self) -> Result<(), Problem>;
 }
 
+/// Why settings are invalid.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Problem {
     #[error("{field} = {value:?} is not an address: write HOST:PORT")]

@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Site, WitnessId};
 
+/// The configuration file of `twinsite node`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeSettings {
@@ -29,8 +30,8 @@ pub struct NodeSettings {
     pub journal_bytes: Option<u64>,
     /// Whether data for the other site is compressed when that pays. It is unless this is false.
     pub compress: Option<bool>,
-    /// Whether to poll between steady writes, which is quicker than sleeping and takes more CPU.
-    /// Unless this says, it is done where there are eight cores or more.
+    /// Whether to busy-poll between steady writes, which lowers latency and uses more CPU. The
+    /// default is true on machines with at least eight cores.
     pub poll: Option<bool>,
     pub disk_faults_file: Option<PathBuf>,
     pub cuts_file: Option<PathBuf>,
@@ -39,12 +40,13 @@ pub struct NodeSettings {
 }
 
 impl NodeSettings {
-    /// As its own entry says.
+    /// The node's site, from its own entry in `nodes`.
     pub fn site(&self) -> Option<Site> {
         self.nodes.iter().find(|node| node.id == self.id).map(|node| node.site)
     }
 }
 
+/// The configuration file of `twinsite gateway`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewaySettings {
@@ -71,15 +73,17 @@ pub struct GatewaySettings {
     pub nodes: Vec<NodeEntry>,
 }
 
+/// Whether NBD clients must use TLS.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum NbdTls {
     #[default]
     Offered,
-    /// Together with a host's certificate.
+    /// Clients must use TLS and show a host's certificate.
     Required,
 }
 
+/// Where a gateway listens for NBD clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NbdAddress<'a> {
     Tcp(&'a str),
@@ -95,6 +99,7 @@ impl GatewaySettings {
     }
 }
 
+/// The configuration file of `twinsite witness`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WitnessSettings {
@@ -106,6 +111,7 @@ pub struct WitnessSettings {
     pub metrics: Option<SocketAddr>,
 }
 
+/// The configuration file of `twinsite manager`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ManagerSettings {
@@ -122,6 +128,7 @@ pub struct ManagerSettings {
     pub nodes: Vec<NodeEntry>,
 }
 
+/// How a manager reaches the etcd cluster that holds the catalog.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EtcdSettings {
@@ -146,6 +153,7 @@ pub struct LocalApi {
     pub viewer_token_file: Option<PathBuf>,
 }
 
+/// One node of the cluster, as a configuration file lists it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeEntry {
@@ -159,6 +167,7 @@ pub struct NodeEntry {
     pub host: Option<String>,
 }
 
+/// One witness, as a node's configuration file lists it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WitnessEntry {
@@ -166,6 +175,7 @@ pub struct WitnessEntry {
     pub address: String,
 }
 
+/// Why a configuration file could not be loaded.
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
     #[error("cannot read {}: {reason}", path.display())]

@@ -1,4 +1,4 @@
-//! What the server asks of whatever holds the data.
+//! The interface between the NBD server and the storage that it serves.
 
 use bytes::Bytes;
 use tokio::sync::watch;
@@ -8,10 +8,10 @@ use crate::Reply;
 
 /// The store behind the server. It lives on the server's thread, so it need not be `Send`.
 pub trait Backend {
-    /// Whatever the backend needs to find an export's data again.
+    /// The backend's handle for one connection's export.
     type Volume;
 
-    /// Room for one request, which dropping it gives back.
+    /// The backend's capacity for one request. Dropping the permit releases that capacity.
     type Permit;
 
     /// The names of the exports that a client may use. `host` is the name in its certificate.
@@ -24,34 +24,37 @@ pub trait Backend {
         host: Option<&str>,
     ) -> impl Future<Output = Option<Export<Self::Volume>>>;
 
-    /// The client has chosen the export, and its handshake completes when this does. The error is
-    /// the reason that the client is given for a refusal.
+    /// Called when the client has chosen the export. The handshake completes when this future does.
+    /// An error refuses the client, with the given reason.
     fn open(&self, _: &Self::Volume) -> impl Future<Output = Result<(), &'static str>> {
         std::future::ready(Ok(()))
     }
 
-    /// The connection has ended, and not because its client said goodbye or closed it. So the
-    /// client may reconnect by itself, and send its unanswered writes again.
+    /// Called when the connection ends without the client having disconnected or closed it. The
+    /// client may reconnect automatically and send its unanswered writes again.
     fn lost(&self, _: &Self::Volume) {}
 
-    /// The client has ended the connection, after a request or a goodbye. One that leaves without
-    /// either may have given up on the handshake, and be about to try again.
+    /// Called when the client ends the connection, provided that it has sent a request or
+    /// `NBD_CMD_DISC`. A client that sent neither may have timed out in the handshake and be about
+    /// to try again.
     fn closed(&self, _: &Self::Volume) {}
 
-    /// Waits until there is room for a request. Those behind it wait too.
+    /// Waits until the backend has capacity for a request. The connection's later requests wait
+    /// behind it.
     fn permit(
         &self,
         volume: &Self::Volume,
         info: RequestInfo,
     ) -> impl Future<Output = Self::Permit>;
 
-    /// Whether a request that is still waiting for room should fail instead, so that it is answered
-    /// in time. It is asked again and again.
+    /// Whether a request that has not been submitted yet should fail now, so that the client gets
+    /// an answer in time. The server asks this periodically while the request waits.
     fn is_overdue(&self, _: &Self::Volume, _: RequestInfo) -> bool {
         false
     }
 
-    /// A request has failed unsubmitted, because it or one before it was overdue.
+    /// Called when a request fails without being submitted, because it or an earlier one was
+    /// overdue.
     fn refused(&self, _: RequestInfo) {}
 
     /// Starts a command, which is aligned, not empty and inside the export. The reply may be sent
@@ -62,16 +65,18 @@ pub trait Backend {
     /// will read. See [`Reply::connection`].
     fn abandon(&self, connection: ConnectionId);
 
-    /// True for a while after the process has been paused. A client that has hung up may then have
-    /// done so long ago, so its requests are abandoned even if it said goodbye.
+    /// A flag that is true for a while after the process resumes from a pause. A client that has
+    /// hung up may have done so long ago, so while the flag is set its requests are abandoned even
+    /// if it sent `NBD_CMD_DISC`.
     fn resuming(&self) -> Option<watch::Receiver<bool>> {
         None
     }
 }
 
+/// A volume that a client has looked up by name.
 #[derive(Clone, Debug)]
 pub struct Export<V> {
-    /// In bytes. A connection keeps the size that it was told at first.
+    /// The size in bytes. A connection keeps the size that it was given in the handshake.
     pub size: u64,
     pub volume: V,
 }
@@ -79,17 +84,18 @@ pub struct Export<V> {
 /// What is known of a request before its payload is read.
 #[derive(Clone, Copy, Debug)]
 pub struct RequestInfo {
-    /// The data that it reads or writes.
+    /// The number of data bytes that the request reads or writes.
     pub bytes: u64,
     pub writes: bool,
-    /// Since when it has waited, as in [`Reply::waited`].
+    /// When the request began to wait for the server. See [`Reply::waited`].
     pub since: Instant,
 }
 
-/// Names a connection among all that one server has had.
+/// Identifies a connection. A server never reuses an id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
+/// A validated request for the backend. Offsets and lengths are in bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Command {
     /// Answered by [`Answer::Read`].
@@ -102,6 +108,7 @@ pub enum Command {
     Map { offset: u64, len: u64 },
 }
 
+/// The successful result of a [`Command`].
 #[derive(Clone, Debug)]
 pub enum Answer {
     /// Covers the range exactly, in order.
@@ -113,13 +120,14 @@ pub enum Answer {
 }
 
 impl Answer {
-    /// The bytes of data that it keeps in memory.
+    /// The number of data bytes that the answer holds in memory.
     pub(crate) fn data_len(&self) -> u64 {
         let Answer::Read(chunks) = self else { return 0 };
         chunks.iter().filter(|chunk| matches!(chunk, Chunk::Data(_))).map(Chunk::len).sum()
     }
 }
 
+/// One part of the result of a read.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Chunk {
     Data(Bytes),
@@ -136,7 +144,7 @@ impl Chunk {
     }
 }
 
-/// A stretch that is either a hole, which reads as zeros, or may hold data.
+/// An extent of `len` bytes that either is a hole, which reads as zeros, or may hold data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Run {
     pub len: u64,

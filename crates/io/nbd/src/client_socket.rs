@@ -1,10 +1,12 @@
-//! What can be told about a client without reading from it.
+//! Detects whether a client is still alive, without reading from its socket.
 //!
-//! A client that dies leaves writes in its socket, and will write those blocks again once it has
-//! reconnected. The old writes must not follow the new. Usually the kernel reports the hang-up at
-//! once. But if the socket is full, the close is stuck behind the data, and only the reset that our
-//! next reply provokes gives it away. So a new connection does not write until each older one to
-//! its export has ended or shown that it is alive.
+//! A client that dies leaves unread writes in its socket, and writes those blocks again after it
+//! reconnects. The old writes must not be applied after the new ones.
+//!
+//! The kernel usually reports a hang-up at once. But if the socket's buffer is full, the FIN is
+//! queued behind the unread data, and the hang-up shows only when our next reply causes an RST. A
+//! new connection therefore does not write until every [`PriorConnection`] to the same export has
+//! ended or is known to be alive.
 
 use std::cell::Cell;
 use std::io::{self, IoSlice};
@@ -20,7 +22,7 @@ use tokio::time::sleep;
 use crate::ConnectionError;
 use crate::socket::WriteHalf;
 
-/// Ample for a reset to come back from this machine or this site.
+/// How long to wait for an RST, which is ample for a client on this machine or in this site.
 const RESET_TIME: Duration = Duration::from_millis(5);
 
 const HUNG_UP: PollFlags = PollFlags::RDHUP.union(PollFlags::HUP).union(PollFlags::ERR);
@@ -29,7 +31,7 @@ const HUNG_UP: PollFlags = PollFlags::RDHUP.union(PollFlags::HUP).union(PollFlag
 pub(crate) struct ClientSocket {
     socket: WriteHalf,
     sends: Cell<u64>,
-    /// Requests have been read ahead, and count as if they were still in the socket.
+    /// Whether requests have been read ahead. They are treated as still unread in the socket.
     read_ahead: Cell<bool>,
     failed: Cell<bool>,
 }
@@ -40,15 +42,16 @@ impl ClientSocket {
         Rc::new(ClientSocket { socket, sends, read_ahead, failed })
     }
 
-    /// The kernel reports a timeout only once, and after that the socket looks as if its client
-    /// had closed it. So every error is noted here, as it may not be passed on.
+    /// Remembers a socket error that the client did not cause. The kernel reports a timeout only
+    /// once, and afterwards the socket looks as if the client had closed it. Every read or write
+    /// error must therefore be passed here, even if it is then discarded.
     pub(crate) fn note_error(&self, error: &io::Error) {
         if !matches!(ConnectionError::from(io::Error::from(error.kind())), ConnectionError::Gone) {
             self.failed.set(true);
         }
     }
 
-    /// Whether the connection has broken in some way that was not its client's doing.
+    /// Whether the connection failed for a reason other than the client closing or resetting it.
     pub(crate) fn has_failed(&self) -> bool {
         self.failed.get()
     }
@@ -57,18 +60,20 @@ impl ClientSocket {
         self.read_ahead.set(any);
     }
 
-    /// Waits until the runtime has heard that the client will send no more. It costs no system call.
+    /// Waits until the runtime reports that the client has closed its side. This makes no system
+    /// call.
     pub(crate) async fn hang_up(&self) {
         // The socket is not registered for priority data, so only a close satisfies this interest.
         let _ = self.socket.ready(Interest::PRIORITY).await;
     }
 
-    /// Asks the kernel, which may know more than the runtime.
+    /// Asks the kernel whether the client has hung up. The runtime may not have noticed yet.
     pub(crate) fn has_hung_up(&self) -> bool {
         self.state().intersects(HUNG_UP)
     }
 
-    /// A failure counts as a socket about which nothing good is known.
+    /// Polls the socket. If `poll` fails, the result is readable and writable, which never counts
+    /// by itself as evidence that the client is alive.
     fn state(&self) -> PollFlags {
         let wanted = PollFlags::IN | PollFlags::OUT | PollFlags::RDHUP;
         let mut socket = [PollFd::new(&self.socket, wanted)];
@@ -78,7 +83,8 @@ impl ClientSocket {
     }
 }
 
-/// An older connection to the same export, as it was when a new one opened.
+/// An earlier connection to the same export, with its count of sends at the time that a new
+/// connection opened.
 pub(crate) struct PriorConnection {
     socket: Weak<ClientSocket>,
     sends: u64,
@@ -89,11 +95,14 @@ impl PriorConnection {
         PriorConnection { socket: Rc::downgrade(socket), sends: socket.sends.get() }
     }
 
-    /// Waits until it has ended, or is known to have outlived the opening of the new connection.
+    /// Waits until this connection has ended, or is known to have been alive after the new one
+    /// opened.
     pub(crate) async fn ended_or_alive(&self) {
         let mut has_sent = false;
         while let Some((state, sends)) = self.look() {
-            // A close hides only behind unread requests, and is a reset if replies are unread.
+            // A FIN queued behind unread requests is invisible to `poll`. Sending a reply makes a
+            // dead peer answer with RST, so check again after the next send. A socket that is not
+            // writable has unread replies, and closing it would already have caused an RST.
             let seems_alive = !state.contains(PollFlags::IN) || has_sent;
             if seems_alive && !state.intersects(HUNG_UP) || !state.contains(PollFlags::OUT) {
                 return;
@@ -142,7 +151,7 @@ impl AsyncWrite for &ClientSocket {
         Poll::Ready(Ok(()))
     }
 
-    /// Dropping the line does it.
+    /// Does nothing. The socket is shut down when it is dropped.
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         Poll::Ready(Ok(()))
     }

@@ -1,5 +1,6 @@
-//! What ends a connection early.
+//! The errors that end a connection.
 
+/// Why a connection ended other than by `NBD_CMD_DISC`.
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectionError {
     #[error("the client went away")]

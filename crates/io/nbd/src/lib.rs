@@ -1,11 +1,12 @@
-//! An NBD server that knows nothing of what it serves.
+//! An NBD server that is independent of the storage behind it.
 //!
-//! Implement [`Backend`] and run [`serve`] inside a [`tokio::task::LocalSet`]. A connection is one
-//! task on the backend's own thread. It checks each request, hands it over with a [`Reply`], and
-//! writes whatever replies have gathered with one system call.
+//! Implement [`Backend`] and run [`serve`] inside a [`tokio::task::LocalSet`]. Each connection is
+//! one task on the backend's thread. The `handshake` module negotiates an export. The
+//! `transmission` module then validates each request, passes it to the backend with a [`Reply`],
+//! and writes the accumulated replies with one system call.
 //!
-//! The backend must make every write durable and visible to all connections before it answers.
-//! That is why FUA and flush cost nothing here, and why clients may open several connections.
+//! The backend must make every write durable and visible to all connections before it answers. That
+//! is why FUA and flush cost nothing here, and why clients may open several connections.
 
 mod backend;
 mod client_socket;
@@ -27,11 +28,11 @@ pub use socket::Listener;
 pub use tls::Tls;
 pub use transmission::Reply;
 
-/// Offsets and lengths are multiples of this.
+/// The minimum block size in bytes. Offsets and lengths must be multiples of it.
 pub const BLOCK_MIN: u32 = 512;
 
-/// What clients are asked to align to.
+/// The block size in bytes that clients are asked to align to.
 pub const BLOCK_PREFERRED: u32 = 4096;
 
-/// The longest read or write. Requests that carry no data may be longer.
+/// The longest read or write, in bytes. Requests that carry no data may be longer.
 pub const PAYLOAD_MAX: u32 = 32 << 20;

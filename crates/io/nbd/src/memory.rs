@@ -11,7 +11,8 @@ use crate::{
 
 const SECTOR: u64 = BLOCK_MIN as u64;
 
-/// Clones share their volumes, so several servers can show the same data.
+/// A backend that keeps its volumes in memory. Clones share the volumes, so several servers can
+/// serve the same data.
 #[derive(Clone, Default)]
 pub struct Memory {
     exports: BTreeMap<String, Export<Volume>>,
@@ -47,12 +48,13 @@ impl Backend for Memory {
     }
 }
 
+/// The contents of one volume of a [`Memory`] backend.
 #[derive(Clone, Default)]
 pub struct Volume {
     sectors: Arc<Mutex<Sectors>>,
 }
 
-/// By offset.
+/// The sectors that have been written, by byte offset.
 type Sectors = BTreeMap<u64, Bytes>;
 
 impl Volume {

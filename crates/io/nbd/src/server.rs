@@ -1,4 +1,4 @@
-//! Accepts connections and takes each through its two phases.
+//! Accepts connections, and runs the handshake and then the transmission phase on each.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -16,26 +16,28 @@ use crate::socket::Accepted;
 use crate::transmission::{Client, ReadAheadBudget, SlowClientBuffer};
 use crate::{Backend, ConnectionError, ConnectionId, Listener, PAYLOAD_MAX, Tls, transmission};
 
-/// Accepting fails when descriptors run out, and trying again at once would only spin.
+/// The pause after `accept` fails, as it does when file descriptors run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// A client that reaches a limit waits until there is room, or its request is
-/// [overdue](Backend::is_overdue).
+/// The server's resource limits. A client that reaches one waits until there is room, or until its
+/// request is [overdue](Backend::is_overdue).
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// With those in their handshake, which are bounded far lower and so cannot fill it.
+    /// The most open connections. This includes those in their handshake, which have a much lower
+    /// limit of their own and so cannot use this one up.
     pub connections: usize,
-    /// Of one connection. A request counts until its reply has been written to the socket.
+    /// The most requests in flight on one connection. A request counts until its reply has been
+    /// written to the socket.
     pub requests: usize,
-    /// The data that those requests read or write. One request alone may exceed it.
+    /// The most data bytes in flight on one connection. A single request may exceed this.
     pub bytes: u64,
-    /// Of all connections: the replies that clients have not taken, and the payloads that they have
-    /// stopped sending. Beyond it, those that stall are cut off.
+    /// The most bytes held for slow clients, over all connections: replies that they have not read,
+    /// and payloads that they have stopped sending. Beyond this, stalled clients are disconnected.
     pub slow_client_bytes: u64,
-    /// Of all connections: what is read of those that are held back, to learn how long their
-    /// requests have waited.
+    /// The most bytes read ahead, over all connections, to learn how long queued requests have
+    /// waited.
     pub read_ahead_bytes: usize,
-    /// For each step of the handshake.
+    /// The time allowed for each step of the handshake.
     pub handshake_timeout: Duration,
 }
 
@@ -179,7 +181,7 @@ impl<B: Backend> Server<B> {
         transmission::run(reader, writer, &*self.backend, session, client, self.limits).await
     }
 
-    /// Returns the older connections to the export.
+    /// Records a new connection to `export`, and returns the earlier ones that are still open.
     fn register_connection(&self, export: &str, socket: &Rc<ClientSocket>) -> Vec<PriorConnection> {
         let mut exports = self.sockets.borrow_mut();
         let sockets = exports.entry(export.into()).or_default();
@@ -194,7 +196,7 @@ impl<B: Backend> Server<B> {
     }
 }
 
-/// Serves one client over any byte stream, until it says goodbye or the connection fails. Unlike
+/// Serves one client over any byte stream, until it disconnects or the connection fails. Unlike
 /// [`serve`], it offers no TLS, and learns of a hang-up only by reading or writing.
 pub async fn serve_connection<B: Backend>(
     mut reader: impl AsyncRead + Unpin,

@@ -1,4 +1,4 @@
-//! The two kinds of socket that hosts come by.
+//! TCP and Unix sockets behind one interface.
 
 use std::io::{self, IoSlice};
 use std::net::IpAddr;
@@ -13,6 +13,7 @@ use tokio::net::{TcpListener, TcpStream, UnixListener, tcp, unix};
 /// How long a connection may be silent before its host is probed, and the time between probes.
 const KEEPALIVE: Duration = Duration::from_secs(10);
 
+/// A socket on which the server accepts clients.
 pub enum Listener {
     Tcp(TcpListener),
     Unix(UnixListener),
@@ -21,7 +22,7 @@ pub enum Listener {
 pub(crate) struct Accepted {
     pub(crate) reader: Box<dyn AsyncRead + Unpin>,
     pub(crate) writer: WriteHalf,
-    /// For the log.
+    /// The client's address as text, for log messages.
     pub(crate) client: String,
     pub(crate) address: Option<IpAddr>,
 }

@@ -1,4 +1,4 @@
-//! What follows `NBD_OPT_STARTTLS`.
+//! The TLS handshake that follows `NBD_OPT_STARTTLS`.
 
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio_rustls::TlsAcceptor;
@@ -7,9 +7,10 @@ use twinsite_identity::{Anonymous, Credential, Identity, Role};
 
 use crate::ConnectionError;
 
-/// Left to itself, rustls would read 4 KiB with each system call.
+/// The size of the read buffer in bytes. Without it, rustls reads only 4 KiB per system call.
 const READ_AHEAD: usize = 64 << 10;
 
+/// The server's TLS configuration.
 #[derive(Clone)]
 pub struct Tls {
     acceptor: TlsAcceptor,
@@ -17,17 +18,17 @@ pub struct Tls {
 }
 
 impl Tls {
-    /// A client may use it or not, and may show a host's certificate or none.
+    /// TLS is optional, and so is a host certificate.
     pub fn offered(credential: &Credential) -> Tls {
         Tls { acceptor: credential.server(Anonymous::Admitted).into(), required: false }
     }
 
-    /// A client learns nothing until it has shown a host's certificate.
+    /// A client must start TLS with a host certificate before it can list or open exports.
     pub fn required(credential: &Credential) -> Tls {
         Tls { acceptor: credential.server(Anonymous::Refused).into(), required: true }
     }
 
-    /// Also returns the host's name, if it proved one.
+    /// Runs the TLS handshake. Returns the stream, and the host's name if it showed a certificate.
     pub(crate) async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         plain: S,

@@ -7,6 +7,7 @@ use twinsite_protocol::types::ids::Peer;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
+/// Where to dial a peer, and whether to compress the traffic to it.
 pub struct Destination {
     pub address: String,
     pub compress: bool,
@@ -28,7 +29,7 @@ impl AddressBook {
         AddressBook(Arc::new(look_up))
     }
 
-    /// Looks until it is there.
+    /// Looks up the peer's address, and retries until it has one.
     pub(crate) async fn find(self, peer: Peer) -> Destination {
         let mut found = self.look_up(peer).await;
         if found.is_none() {

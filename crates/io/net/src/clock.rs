@@ -1,12 +1,12 @@
-//! The clocks that machines are told about.
+//! The clocks whose readings are passed to the state machines.
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustix::time::{ClockId, clock_gettime};
 use twinsite_protocol::types::time::{Instant, WallTime};
 
-/// The time on a clock that counts while the computer is suspended, so that a lease cannot be
-/// slept through.
+/// The monotonic time. It keeps counting while the computer is suspended, so a lease also expires
+/// during a suspend.
 pub fn now() -> Instant {
     let time = clock_gettime(ClockId::Boottime);
     Instant(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000)

@@ -1,4 +1,4 @@
-//! The peers to which the lab wants nothing sent.
+//! Simulated network partitions: the lab lists in a file the peers to which nothing may be sent.
 
 use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
@@ -11,10 +11,11 @@ use tokio::sync::watch;
 use twinsite_protocol::types::ids::Peer;
 use twinsite_settings::Cuts;
 
-/// For when the kernel will not watch the file's folder. It allows each user only so many watchers.
+/// How often the file is read if inotify is unavailable, as when the user's limit on watchers is
+/// reached.
 const POLL_PAUSE: Duration = Duration::from_millis(20);
 
-/// How soon the thread notices that it is no longer needed.
+/// The longest wait for a change, after which the thread checks whether it is still needed.
 const WAIT_MAX: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 #[derive(Clone)]
@@ -53,7 +54,7 @@ impl Mutes {
     }
 }
 
-/// The folder, because the file is replaced rather than rewritten.
+/// Watches the file's folder, because the file is replaced rather than rewritten.
 fn watch_folder(file: &Path) -> io::Result<OwnedFd> {
     let watcher = inotify::init(CreateFlags::CLOEXEC)?;
     let changes = WatchFlags::CLOSE_WRITE | WatchFlags::MOVED_TO | WatchFlags::DELETE;

@@ -1,4 +1,8 @@
-//! Runs a machine.
+//! The event loop that runs a state machine.
+//!
+//! One pass of the loop is a **turn**. It collects a bounded batch of messages and local inputs,
+//! reads the clock once, and passes the events to the state machine. It then gives the local
+//! outputs to the [`Environment`], and writes the outgoing messages with one flush for each peer.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -12,9 +16,10 @@ use twinsite_protocol::{Effect, Event, Machine};
 
 use crate::{Arrival, Network, clock};
 
-/// The rest of the process, as a machine's driver sees it. No method may block.
+/// The state machine's local inputs and outputs, such as the disk or the NBD server. No method may
+/// block.
 pub trait Environment<M: Machine> {
-    /// What stops the process.
+    /// A fatal error, which ends the event loop.
     type Error;
 
     /// Appends a bounded batch of inputs. If there are none, `cx` is woken when there may be.
@@ -29,24 +34,25 @@ pub trait Environment<M: Machine> {
     /// Appends the inputs that come with every tick.
     fn tick(&mut self, _inputs: &mut Vec<M::Input>) {}
 
-    /// Begins a turn, with the time that the machine will be told.
+    /// Called at the start of a turn, with the time that the state machine will be given.
     fn begin_turn(&mut self, _now: Instant, _machine: &M, _network: &mut Network<Message>) {}
 
     fn output(&mut self, output: M::Output);
 
-    /// The turn's outputs have been given. What starts now runs beside the sending of its messages.
+    /// Called after the turn's outputs and before its messages are sent. Work started here overlaps
+    /// the sending.
     fn before_sending(&mut self) {}
 
-    /// Ends a turn. Its messages are on their way.
+    /// Called at the end of a turn, after its messages have been flushed.
     fn end_turn(&mut self) {}
 
-    /// Whether to look for events again at once, having found none, instead of sleeping.
+    /// Whether an idle event loop should poll for events again instead of sleeping.
     fn should_busy_poll(&mut self) -> bool {
         false
     }
 }
 
-/// Runs `machine` until its host fails. It is meant for a task of a single-threaded runtime.
+/// Runs `machine` until its environment fails. It is meant for a task of a single-threaded runtime.
 pub async fn drive<M: Machine, H: Environment<M>>(
     machine: M,
     network: Network<Message>,
@@ -56,13 +62,14 @@ pub async fn drive<M: Machine, H: Environment<M>>(
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (inputs, events, effects) = Default::default();
     let mut driver = Driver { machine, network, environment, ticks, inputs, events, effects };
-    // Turns are bounded already, and the runtime's own budget would only put off their writes.
+    // Each turn is bounded already, and tokio's cooperative budget would only delay its writes.
     unconstrained(async move {
         loop {
             if poll_fn(|cx| driver.poll_events(cx)).await? {
                 driver.take_turn();
             }
-            // The runtime asks the kernel what is ready, so that the next turn misses no heartbeat.
+            // Yielding lets the runtime poll the kernel, so that the next turn sees every heartbeat
+            // that has arrived.
             tokio::task::yield_now().await;
         }
     })
@@ -80,7 +87,7 @@ struct Driver<M: Machine, H> {
 }
 
 impl<M: Machine, H: Environment<M>> Driver<M, H> {
-    /// Whether there is anything for a turn to do.
+    /// Collects events, and returns whether there is work for a turn.
     fn poll_events(&mut self, cx: &mut Context<'_>) -> Poll<Result<bool, H::Error>> {
         self.network.receive(cx, |arrival| self.events.push(event_of(arrival)));
         self.environment.poll_inputs(&mut self.machine, cx, &mut self.inputs)?;

@@ -7,6 +7,7 @@ use twinsite_protocol::types::ids::{GroupId, Peer, Site};
 
 use crate::wire::{FrameError, HelloError};
 
+/// Why a connection failed or was refused.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -46,7 +47,8 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether a crash, a cut or a crowd explains it, as opposed to a bug or a wrong setting.
+    /// Whether a crash, a partition or overload explains the error, rather than a bug or a wrong
+    /// setting.
     pub fn is_routine(&self) -> bool {
         matches!(self, Error::Io(_) | Error::Closed | Error::TimedOut | Error::Evicted(_))
     }
@@ -55,7 +57,8 @@ impl Error {
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Error {
         match error.kind() {
-            // Frames are whole or unused, so nobody bothers to close TLS in good order.
+            // Peers send no TLS `close_notify`, because a truncated frame is never delivered
+            // anyway.
             ErrorKind::UnexpectedEof => Error::Closed,
             ErrorKind::InvalidData => Error::Tls(error),
             _ => Error::Io(error),

@@ -1,11 +1,14 @@
-//! Connections between peers, and the driver that runs a machine on them.
+//! Connections between peers, and the event loop that runs a state machine on them.
 //!
-//! One task owns the machine and every open socket, so a message goes from the kernel to the
-//! machine and its answer back to the kernel with no thread or channel in between. Only the
+//! One task owns the state machine and every open socket, so a message goes from the kernel to the
+//! state machine, and its answer back to the kernel, with no thread or channel in between. Only the
 //! opening of connections happens in other tasks.
 //!
+//! A connection consists of two TLS streams, called **lanes**. One carries heartbeats and the other
+//! data, so that heartbeats never queue behind data.
+//!
 //! - [`wire`] is the format: a hello, then frames.
-//! - `open` dials, accepts, learns by TLS who is there, and pairs two streams into a connection.
+//! - `open` dials, accepts, authenticates the peer, and pairs two lanes into a connection.
 //! - [`Network`] holds the open connections.
 //! - [`drive`] runs a [`Machine`](twinsite_protocol::Machine) on a network.
 

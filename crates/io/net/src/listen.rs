@@ -1,11 +1,12 @@
-//! Listens for a crowd.
+//! A TCP listener that can take many simultaneous connections.
 
 use std::io;
 
 use tokio::net::TcpListener;
 
-/// Every node calls a witness or a manager at the moment that it starts. With the usual backlog of
-/// 128 the kernel would ignore most of them, and they would try again only a second later.
+/// Binds `address` with the largest allowed backlog. All nodes connect to a witness or a manager as
+/// soon as it starts. With the usual backlog of 128 the kernel would drop most of those attempts,
+/// and they would be retried only a second later.
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
     let listener = TcpListener::bind(address).await?;
     twinsite_handshakes::maximize_backlog(&listener)?;

@@ -22,17 +22,18 @@ use crate::stream::Stream;
 use crate::wire::Payload;
 use crate::{Error, Revocations};
 
-/// What one [`Network::receive`] reads from a lane, shared among the peers that have something.
-/// It bounds how long data can keep a heartbeat waiting.
+/// The bytes that one [`Network::receive`] reads from a lane, divided among the peers that are
+/// ready. It bounds how long data can delay a heartbeat.
 const READ_BUDGET: usize = 256 << 10;
 
-/// The least share of that budget.
+/// The least that each ready peer may read, in bytes.
 const READ_SHARE_MIN: usize = 32 << 10;
 
 const OPENED_QUEUE_LEN: usize = 64;
 
+/// The settings for [`Network::start`].
 pub struct Options {
-    /// A node's, a gateway's or a witness's. It says who this process is.
+    /// The credential that identifies this node, gateway or witness.
     pub credential: Credential,
     /// `None` for a process that only dials.
     pub listener: Option<TcpListener>,
@@ -44,11 +45,13 @@ pub struct Options {
     pub revocations: Revocations,
 }
 
-/// Where a process compresses what it sends, for as long as that pays. It decompresses anywhere.
+/// The connections on which a process compresses what it sends, while that saves enough. It accepts
+/// compressed frames on any connection.
 #[derive(Clone, Debug)]
 pub enum Compression {
     Off,
-    /// On the connections that it dials to these peers, and on those whose dialler asks for it.
+    /// Compress on connections that this process dials to these peers, and on those whose dialler
+    /// asks for it.
     Towards(BTreeSet<Peer>),
 }
 
@@ -58,17 +61,20 @@ impl Compression {
     }
 }
 
+/// An event that [`Network::receive`] delivers.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Arrival<P> {
-    /// It replaces any earlier connection to that peer.
+    /// A connection has opened. It replaces any earlier connection to that peer.
     Connected(Peer),
     Disconnected(Peer),
     Message(Peer, P),
 }
 
-/// Its owner works in turns: [`receive`](Network::receive), any number of
-/// [`send`](Network::send)s, then [`flush`](Network::flush). Nothing is read ahead, so once a
-/// connection is closed or replaced, nothing more of it arrives.
+/// A process's connections to its peers.
+///
+/// Each turn of the event loop calls [`receive`](Network::receive), any number of
+/// [`send`](Network::send)s, and then [`flush`](Network::flush). Messages are decoded only on
+/// delivery, so none arrives from a connection after it has been closed or replaced.
 pub struct Network<P> {
     endpoint: Endpoint,
     addresses: BTreeMap<Peer, String>,
@@ -137,8 +143,8 @@ impl<P: Payload> Network<P> {
         })
     }
 
-    /// Has `look_up` asked for the peers that [`Options::addresses`] lacks, and for a witness that
-    /// does not answer. It may block.
+    /// Uses `look_up` for peers that [`Options::addresses`] lacks, and for a witness that does not
+    /// answer. `look_up` may block.
     pub fn with_address_book(
         self,
         look_up: impl Fn(Peer) -> Option<Destination> + Send + Sync + 'static,
@@ -165,10 +171,10 @@ impl<P: Payload> Network<P> {
         self.diallers.insert(peer, dialler);
     }
 
-    /// Leaves alone a connection that is open.
+    /// Stops reconnecting to `peer`. An open connection stays open.
     pub fn stop_dialling(&mut self, peer: Peer) {
         self.diallers.remove(&peer).inspect(|dialler| dialler.abort());
-        // Those that were stopped earlier have ended by now.
+        // Collect the tasks of diallers that were stopped earlier.
         while self.openers.try_join_next().is_some() {}
     }
 
@@ -203,7 +209,8 @@ impl<P: Payload> Network<P> {
         stream.queue(message);
     }
 
-    /// Writes what is queued. What a cut holds back goes with the first call after the heal.
+    /// Writes the queued messages. Those for a muted peer are written by the first call after the
+    /// cut heals.
     pub fn flush(&mut self) {
         self.unflushed.sort_unstable();
         self.unflushed.dedup();
@@ -223,8 +230,8 @@ impl<P: Payload> Network<P> {
         }
     }
 
-    /// Visits each peer that is connected or dialled, with the site that it has proved and the
-    /// bytes sent to it since the last survey.
+    /// Calls `visit` for each peer that is connected or being dialled, with the site in its
+    /// certificate and the bytes sent to it since the last survey.
     pub fn survey(&mut self, mut visit: impl FnMut(Peer, Option<Site>, u64)) {
         for (&peer, Connection { site, heartbeat, data, .. }) in &mut self.connections {
             visit(peer, *site, take(&mut heartbeat.sent_bytes) + take(&mut data.sent_bytes));
@@ -277,11 +284,12 @@ impl<P: Payload> Network<P> {
         self.woken = woken;
     }
 
-    /// Whether there was a connection.
+    /// Removes the connection to `peer`, and returns whether there was one.
     fn remove(&mut self, peer: Peer) -> bool {
         let Some(mut connection) = self.connections.remove(&peer) else { return false };
         if self.endpoint.mutes.has(peer) {
-            // A silent cut does not let the peer hear of the close either.
+            // A real partition would hide the close from the peer, so keep the sockets open until
+            // it heals.
             let mutes = self.endpoint.mutes.clone();
             tokio::spawn(async move {
                 mutes.lifted(peer).await;

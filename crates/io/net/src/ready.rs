@@ -1,4 +1,4 @@
-//! Which streams want attention, so that a turn costs nothing for the idle ones.
+//! Tracks which streams are ready, so that idle ones cost nothing in a turn of the event loop.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Wake, Waker};

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use tokio::sync::watch;
 use twinsite_protocol::types::ids::Peer;
 
-/// Clones share one set, which any thread may change. A [`Network`](crate::Network) neither accepts
-/// nor dials a peer in the set, and closes any connection to it in its next turn.
+/// A set of revoked peers, which clones share and any thread may change. A
+/// [`Network`](crate::Network) neither accepts nor dials a peer in the set, and closes any
+/// connection to it in its next turn.
 #[derive(Clone, Debug, Default)]
 pub struct Revocations(watch::Sender<BTreeSet<Peer>>);
 

@@ -13,27 +13,29 @@ use crate::Error;
 use crate::open::Socket;
 use crate::wire::{Inbox, Outbox, Payload};
 
-/// Far more than any window of the protocol, so only a peer that has stopped reading reaches it.
+/// The most unsent bytes before the connection fails. This is far more than any window of the
+/// protocol, so only a peer that has stopped reading reaches it.
 const BACKLOG_MAX: usize = 256 << 20;
 
-/// How many times its budget a read may swell to by decompression. The rest waits for the next.
+/// One `receive` delivers at most about this many times its budget after decompression. The rest
+/// waits for the next call.
 const EXPANSION_MAX: usize = 4;
 
-/// The room that a stream first keeps for a read. Most never carry more than heartbeats and notes.
+/// The size of a stream's first read, in bytes. Most streams carry only small control messages.
 const INITIAL_READ_SIZE: usize = 1 << 10;
 
-/// No call blocks, and each does a bounded amount of work. The waker is woken whenever another
-/// call could do more.
+/// One lane's socket and buffers. No method blocks, and each does a bounded amount of work. The
+/// waker is woken whenever another call could do more.
 pub(crate) struct Stream {
     socket: Socket,
     waker: Waker,
     inbox: Inbox,
-    /// The most that one read asks for. It doubles whenever a read gets that much.
+    /// The most bytes that one read asks for. It doubles whenever a read returns that many.
     read_size: usize,
     outbox: Outbox,
     /// Reported by the next [`Stream::receive`].
     send_failure: Option<Error>,
-    /// Since it was last taken.
+    /// The bytes sent since the last [survey](crate::Network::survey).
     pub(crate) sent_bytes: u64,
 }
 
@@ -87,7 +89,8 @@ impl Stream {
         Ok(())
     }
 
-    /// Nothing is delivered from a false claim on.
+    /// Delivers one frame's messages. If one fails [`check_claims`], it and the later ones are
+    /// dropped, and the error is returned.
     fn deliver_frame<P: Payload>(
         &mut self,
         site: Option<Site>,
@@ -126,7 +129,7 @@ impl Stream {
         self.has_queued() || self.socket.get_ref().1.wants_write()
     }
 
-    /// Gives the kernel about what one system call can.
+    /// Writes about one system call's worth of queued bytes.
     pub(crate) fn flush(&mut self) {
         if !self.has_unsent() {
             return;
@@ -142,8 +145,8 @@ impl Stream {
         }
     }
 
-    /// Turns frames into records until TLS holds a batch. A record is of no use until all of it has
-    /// arrived, so none spans two frames.
+    /// Encrypts frames until the TLS buffer is full. A TLS record cannot be decrypted until all of
+    /// it has arrived, so no record spans two frames.
     fn encrypt_frames(&mut self) -> io::Result<()> {
         let mut records = match &mut self.socket {
             Socket::Client(client) => client.get_mut().1.writer(),
@@ -169,7 +172,8 @@ impl Stream {
     }
 }
 
-/// `site` is the one in the sender's certificate.
+/// Checks the site and the group that a message claims. `site` is the one in the sender's
+/// certificate.
 fn check_claims(message: &impl Payload, site: Option<Site>) -> Result<(), Error> {
     if let Some(claimed) = message.claimed_site().filter(|claimed| Some(*claimed) != site) {
         return Err(Error::FalseSite(claimed));

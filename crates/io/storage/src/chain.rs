@@ -1,8 +1,10 @@
-//! Where a large store keeps its map, so that a checkpoint writes only what has changed.
+//! Saves a large store's map incrementally, so that a checkpoint writes only what has changed.
 //!
-//! A **chain** is the whole map, followed by each later checkpoint's changes to it, in two files
-//! that are alike. A checkpoint says how long they are and what their checksum is, so whatever a
-//! crash leaves beyond that does not matter. A chain that has grown too long is begun afresh.
+//! The map is the part of a [`Snapshot`] that grows with the data: its index leaves and allocation
+//! bitmaps. A **chain** is a full copy of the map followed by each later checkpoint's changes,
+//! stored in two identical files. A checkpoint records their length and checksum, so anything that
+//! a crash leaves beyond that length is ignored. A chain that has grown too long is replaced by a
+//! new full copy in the other pair of files.
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::BLOCK;
@@ -11,21 +13,23 @@ use crate::checksum;
 use crate::disk::{Disk, DiskError, FileId, STEP, read_in_steps, write_in_steps};
 use crate::store::Snapshot;
 
-/// A chain may grow by half, and by this much besides.
+/// A chain may grow by half of its initial length plus this many bytes.
 const SLACK: u64 = 4 * BLOCK;
 
+/// A checkpoint's reference to a chain: which pair of files, their length in bytes and their
+/// checksum.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Chain {
     slot: bool,
     pub(crate) len: u64,
     sum: u64,
-    /// It takes no more once it is this long.
+    /// The length in bytes at which the next save starts a new chain.
     limit: u64,
 }
 
 impl Chain {
-    /// Makes the map of `new` durable, but for its files' names. `last` holds that of `old`, and
-    /// still does afterwards.
+    /// Writes and syncs the map of `new`. The caller must sync the folder, in case files were
+    /// created. `last` is the chain that holds the map of `old`, and remains valid.
     pub(crate) fn save(
         disk: &mut impl Disk,
         last: Option<Chain>,
@@ -42,7 +46,8 @@ impl Chain {
         Ok(Chain { limit: chain.len + chain.len / 2 + SLACK, ..chain })
     }
 
-    /// Its steps, unless both copies are damaged. If one is, the next save begins afresh.
+    /// Returns the chain's encoded steps, or `None` if both copies are damaged. If one is damaged,
+    /// the next save starts a new chain.
     pub(crate) fn load(&mut self, disk: &mut impl Disk) -> Result<Option<Vec<u8>>, DiskError> {
         let [first, second] = files(self.slot);
         // Only one copy is in memory at a time.
@@ -71,7 +76,8 @@ impl Chain {
         slots.flat_map(files).try_for_each(|file| disk.remove(file))
     }
 
-    /// The steps of a whole map are as large as the map, so they are written as they are made.
+    /// Appends the steps from `old` to `new`. They can be as large as the whole map, so they are
+    /// written while they are generated.
     fn append(
         self,
         disk: &mut impl Disk,
@@ -87,7 +93,7 @@ impl Chain {
                 steps.drain(..STEP);
             }
         });
-        // So that the next write shares no physical sector with this one.
+        // Pad to a whole block, so that the next append shares no physical sector with this one.
         steps.resize(steps.len().next_multiple_of(BLOCK as usize), 0);
         chain?.write(disk, &steps)
     }

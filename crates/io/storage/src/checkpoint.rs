@@ -1,10 +1,11 @@
-//! The point from which recovery replays.
+//! Checkpoints: a snapshot of the store, the node's durable state, and the point in the journal
+//! from which recovery replays.
 //!
-//! A checkpoint is kept twice, and each copy is replaced atomically, one after the other. Nothing
-//! that the previous checkpoint needs is reused until both are in place. So whichever copy
-//! survives, everything that it needs does too.
+//! A checkpoint is stored in two files, which are replaced atomically, one after the other. No
+//! block or journal space that the previous checkpoint needs is reused until both have been
+//! replaced. Whichever copy survives a crash, everything that it refers to is therefore intact.
 //!
-//! Either copy may have been rolled back, so recovery takes the one that the journal's
+//! A faulty disk may roll either copy back, so recovery takes the one that the journal's
 //! [superblock](Superblock) names.
 
 use bytes::Bytes;
@@ -20,17 +21,18 @@ use crate::marker::FORMAT;
 use crate::recovery::OpenError;
 use crate::store::{FrozenStore, NewSnapshot, Snapshot, Store};
 
-/// Taken in three steps, between which the journal and the store carry on. One at a time.
+/// A checkpoint in progress. It is taken in three steps, `begin`, `save` and `finish`, between
+/// which the journal and the store keep working. Only one may be in progress at a time.
 pub struct Checkpoint {
     point: ReplayPoint,
     frozen: FrozenStore,
     state: Bytes,
-    /// These are written once, however often it is saved.
+    /// The results of the parts of `save` that have succeeded, which a retry does not repeat.
     new_snapshot: Option<NewSnapshot>,
     chain: Option<Chain>,
 }
 
-/// What its files hold.
+/// The contents of a checkpoint file.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Saved<S = Snapshot> {
     pub(crate) point: ReplayPoint,
@@ -41,7 +43,8 @@ pub(crate) struct Saved<S = Snapshot> {
 }
 
 impl Checkpoint {
-    /// Captures the store. To be called at the place of `StoreOp::Checkpoint` among the changes.
+    /// Captures the store. Call this when `StoreOp::Checkpoint` is reached in the stream of store
+    /// operations.
     pub fn begin(journal: &mut Journal, store: &mut Store, lsn: Lsn, state: Bytes) -> Checkpoint {
         Checkpoint::new(journal.begin_checkpoint(lsn), store.begin_checkpoint(), state)
     }
@@ -50,8 +53,8 @@ impl Checkpoint {
         Checkpoint { point, frozen, state, new_snapshot: None, chain: None }
     }
 
-    /// The slow part, which must wait while the store [has stale
-    /// readings](Store::has_stale_reads). It may be repeated if the disk is full.
+    /// Writes the checkpoint to disk. It must not be called while the store [has stale
+    /// reads](Store::has_stale_reads). It may be retried if the disk is full.
     pub fn save(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
         let new_snapshot = match self.new_snapshot.take() {
             Some(written) => written,
@@ -122,13 +125,15 @@ impl Saved {
         Ok(saved)
     }
 
-    /// Prefers a copy that the superblock names or precedes, and then the later. A sequence number
-    /// alone is not enough, because a copy from before the folder was restored or formatted may have
-    /// a higher one.
-    /// A copy that another node wrote is as useless as a rotten one, since it holds that node's placements.
+    /// Picks the better of the two copies, and overwrites the other with it.
     ///
-    /// The other copy is replaced before it can be invalidated, even if it is bad: it may only have
-    /// been unreadable for a while.
+    /// A copy that the superblock names or precedes is preferred, and then the later one. The
+    /// sequence number alone is not enough, because a copy from before the folder was restored or
+    /// formatted may have a higher one. A copy that another node wrote counts as corrupt, since it
+    /// holds that node's placements.
+    ///
+    /// The other copy is overwritten even if it looks bad. It may have been unreadable only
+    /// temporarily, and must not reappear after its blocks have been reused.
     fn choose(
         disk: &mut impl Disk,
         superblock: &Superblock,

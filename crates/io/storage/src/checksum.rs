@@ -1,16 +1,18 @@
 //! The checksums of the disk format. All are XXH3, and the tests pin their values.
 //!
-//! A checksum has to tell a block from the one that was in its place before, and hosts choose both.
-//! A CRC cannot do that: it is linear, so all blocks that end in their own CRC have the same one.
+//! A checksum must distinguish a block from the one that was at the same address before, and hosts
+//! choose the contents of both. A CRC cannot do that: it is linear, so all blocks that end in their
+//! own CRC have the same CRC.
 
 use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::types::extent::BLOCK;
 use twox_hash::XxHash3_64;
 
-/// The width of a block's checksum, which is all the room that an entry of the index has for it.
+/// The width of a block's checksum in bits, which is all that fits in an index entry.
 pub(crate) const BLOCK_SUM_BITS: u32 = 56;
 
-/// Guards journal batches, the superblock and checkpoints. Each `seed` gives a different function.
+/// The checksum of journal batches, the superblock and checkpoints. Each `seed` gives a different
+/// function.
 pub(crate) fn of_bytes(seed: u64, bytes: &[u8]) -> u64 {
     XxHash3_64::oneshot_with_seed(seed, bytes)
 }
@@ -21,7 +23,7 @@ pub(crate) fn extended(sum: u64, more: &[u8]) -> u64 {
     more.chunks(BLOCK as usize).fold(sum, of_bytes)
 }
 
-/// Guards a block of data, or a page of the index.
+/// The checksum of a data block or an index page.
 pub(crate) fn of_block(block: &[u8; BLOCK as usize]) -> u64 {
     if mutants::active(Mutant::LinearChecksum) {
         return crc_fast::crc32_iscsi(block).into();

@@ -7,7 +7,7 @@ use crate::disk::{DiskError, FileDisk};
 use crate::marker::{self, Owner};
 use crate::recovery::OpenError;
 
-/// Held until it is dropped or the process ends, however that happens.
+/// An exclusive lock on a folder, held until it is dropped or the process ends.
 #[derive(Debug)]
 pub struct Folder {
     path: PathBuf,
@@ -15,6 +15,7 @@ pub struct Folder {
     _lock: File,
 }
 
+/// A folder could not be locked, checked or recovered.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use the folder {}: {reason}", path.display())]
 pub struct ClaimError {

@@ -5,13 +5,15 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::{BLOCK, Piece, SECTOR};
 
-/// The journal's sizes may change at any start. The store's are fixed when a folder is formatted.
+/// The sizes of the journal and the store. The journal's may change at any start, while the store's
+/// are fixed when a folder is formatted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Geometry {
     /// The size of the ring. Any size works with records of any length, but a small one is slow.
     /// It also bounds the writes that the store holds in memory.
     pub journal_bytes: u64,
-    /// Batches start at multiples of this, so that none shares a physical sector with another.
+    /// Batches start at multiples of this many bytes, so that none shares a physical sector with
+    /// another.
     pub journal_align: u64,
     /// A batch takes no further record once it is this long.
     pub batch_bytes: u64,
@@ -26,10 +28,12 @@ pub struct Shape {
     pub segments_per_file: u32,
     /// The entries in a page of the index. At most 256.
     pub leaf_entries: usize,
-    /// No page reaches across a multiple of this, which bounds what is lost with it.
+    /// The size of a zone in blocks. An index page never spans two zones, which bounds the range
+    /// that is lost if the page is damaged.
     pub zone_blocks: u64,
-    /// How many entries one checkpoint folds, and how many doomed leaves it frees.
+    /// How many index entries one checkpoint merges into lower layers, beyond those that it adds.
     pub fold_entries: u64,
+    /// How many dropped leaves one checkpoint frees.
     pub free_leaves: usize,
 }
 
@@ -69,8 +73,9 @@ impl Geometry {
         Geometry { journal_bytes: (bytes / self.journal_align).max(4) * self.journal_align, ..self }
     }
 
-    /// The room that a write takes in the journal beyond its bytes. Saving it rewrites a page of the
-    /// index however little it carries, and reads and rewrites a block that it covers only in part.
+    /// The journal space, in bytes, that a write is charged in addition to its length. It accounts
+    /// for checkpoint and replay work that the length does not show. A write with no payload still
+    /// rewrites an index page, and each partly covered block must be read and rewritten.
     pub(crate) fn replay_cost(&self, write: &Piece) -> u64 {
         let (extent, unit) = (write.extent(), BLOCK.min(self.journal_bytes / 128));
         let whole = (extent.end() / BLOCK).saturating_sub(extent.offset.div_ceil(BLOCK));

@@ -1,14 +1,18 @@
-//! Everything that a node keeps on disk.
+//! A node's storage: a write-ahead journal in front of a copy-on-write block store.
 //!
-//! The **core** has no threads, clocks or hidden randomness, and is handed a [`Disk`] at every
-//! call, so the simulator drives it step by step on a [`SimDisk`]:
+//! A write takes these steps:
 //!
-//! - the [`Journal`] makes records durable, in batches, in a ring;
-//! - the [`Store`] holds the volumes, and gathers their changes in memory;
-//! - a [`Checkpoint`] writes those out and saves the durable state, which frees the journal behind it;
-//! - [`recover`] loads the last checkpoint and replays the journal over it.
+//! 1. The [`Journal`] appends it to a ring file, in a batch with others. Once that batch is synced,
+//!    the write is durable.
+//! 2. The [`Store`] applies it in memory, where reads find it.
+//! 3. A later [`Checkpoint`] writes the accumulated changes to the data and index files, and saves
+//!    the node's durable state. That frees the journal's space.
 //!
-//! The [`Engine`] drives the same core on threads and real files.
+//! After a crash, [`recover`] loads the last checkpoint and replays the journal over it.
+//!
+//! Those parts are the **core**. It has no threads, clocks or hidden randomness, and is given a
+//! [`Disk`] at every call, so the simulator can drive it step by step on a [`SimDisk`]. The
+//! [`Engine`] drives the same core on threads and real files.
 
 mod chain;
 mod checkpoint;

@@ -1,7 +1,8 @@
-//! What a node does when both copies of its checkpoint have rotted.
+//! Moves a node's files aside when both copies of its checkpoint are corrupt.
 //!
-//! Nothing in the folder can be read without one, and the protocol knows how to rebuild an empty
-//! disk. So the node starts empty. The old files are only moved, as they may be the last of their kind.
+//! Nothing in the folder can be read without a checkpoint, and the protocol can rebuild an empty
+//! disk, so the node starts empty. The old files are kept, because they may hold the only remaining
+//! copy of some data.
 
 use std::fs::{self, File};
 use std::io;

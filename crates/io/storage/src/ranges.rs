@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-/// The end of each run, by its start. Runs never touch.
+/// A set of numbers, stored as a map from the start of each range to its end. Ranges never overlap
+/// or adjoin.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ranges(BTreeMap<u64, u64>);
 
@@ -14,7 +15,7 @@ impl Ranges {
         self.0.is_empty()
     }
 
-    /// The first run that reaches beyond `number`, whether or not it holds it.
+    /// The first range that ends after `number`. It may also start after `number`.
     pub(crate) fn run_from(&self, number: u64) -> Option<Range<u64>> {
         let holding = self.0.range(..=number).next_back().filter(|(_, end)| **end > number);
         holding.or_else(|| self.0.range(number..).next()).map(|(start, end)| *start..*end)
@@ -43,7 +44,7 @@ impl Ranges {
         self.0.insert(start, end);
     }
 
-    /// Returns the parts of `range` that were in the set.
+    /// Removes `range`, and returns the parts of it that were in the set.
     pub(crate) fn remove(&mut self, Range { start, end }: Range<u64>) -> Vec<Range<u64>> {
         let mut removed = Vec::new();
         while let Some((&from, &to)) = self.0.range(..end).next_back().filter(|run| *run.1 > start)

@@ -1,14 +1,17 @@
-//! Starting from whatever a folder holds.
+//! Crash recovery, which runs at every start.
 //!
-//! Recovery ends with a checkpoint that opens a new run of the journal, and until then leaves the
-//! journal's batches untouched. That one atomic step makes all that was replayed durable, records any
-//! damage, and voids every leftover of earlier runs. A crash before it just repeats the same recovery.
+//! Recovery loads the last checkpoint, replays the journal, and saves a checkpoint that starts a
+//! new incarnation of the journal. Until then it leaves the journal's batches untouched. That one
+//! atomic step makes everything that was replayed durable, records any damage, and invalidates the
+//! batches of earlier incarnations. A crash before it just repeats the same recovery.
 //!
-//! Whichever one file has been rolled back, lost or truncated, recovery finds every durable record
-//! or reports damage. It also reports a file of the store that is missing or too short, although it
-//! does not read the store's blocks. The exception is a journal that has lost only its last batches, all written
-//! since the last checkpoint began. The folder is then as it really was at an earlier moment, so
-//! only the witness or another copy can tell.
+//! If any one file has been rolled back, lost or truncated, recovery either finds every durable
+//! record or reports damage. It also reports a store file that is missing or too short, although it
+//! does not read the store's blocks.
+//!
+//! The exception is a journal that has lost only its last batches, all written since the last
+//! checkpoint began. The folder is then exactly as it was at an earlier moment, so only the witness
+//! or another replica can detect the loss.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -25,22 +28,23 @@ use crate::journal::{Journal, Replay, ReplayPoint, Superblock};
 use crate::marker::{self, Owner};
 use crate::store::{Snapshot, Store};
 
-/// All of it is durable.
+/// The result of recovery. Everything in it is durable.
 pub struct Recovered<L = DurableState> {
     pub durable_state: L,
     /// The last record in the durable state.
     pub last: Lsn,
-    /// Whether durable records or a file of the store are gone, or may be. If so, the last record says so.
+    /// Whether durable records or a store file may have been lost. If so, the last record is
+    /// [`Fold::damaged`].
     pub damaged: bool,
     pub journal: Journal,
     pub store: Store,
 }
 
-/// State that is a fold over the journal's records.
+/// State that is rebuilt by applying the journal's records in order.
 pub trait Fold: Default + Serialize + DeserializeOwned {
     type Record: DeserializeOwned;
 
-    /// The record that stands in for those that were lost.
+    /// The record that recovery appends in place of any that were lost.
     fn damaged() -> Self::Record;
 
     fn apply(&mut self, record: &Self::Record, changes: &mut Vec<Change>);
@@ -58,6 +62,7 @@ impl Fold for DurableState {
     }
 }
 
+/// Why a folder cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error("another process is using it")]
@@ -80,8 +85,9 @@ pub enum OpenError {
     Disk(#[from] DiskError),
 }
 
-/// Formats an empty folder, or replays a used one. `seed` must be drawn at random for each call, so
-/// that neither a host's data nor a batch of another run can pass for a batch of the new run.
+/// Formats an empty folder, or recovers a used one. `seed` must be drawn at random for each call,
+/// so that neither a host's data nor an old batch can be mistaken for a batch of the new
+/// incarnation.
 pub fn recover(
     disk: &mut impl Disk,
     geometry: Geometry,
@@ -107,7 +113,7 @@ pub fn recover_as<L: Fold>(
         let mut store = Store::restore(Snapshot::empty(geometry.store), None);
         open_incarnation(disk, ReplayPoint::first(geometry, node, seed), &mut store, &L::default())
     })?;
-    // A process that was only killed leaves things that can be read but are not yet durable.
+    // A process that was killed may have left writes that are readable but not yet durable.
     disk.sync_folder()?;
     disk.sync(FileId::Ring)?;
     disk.sync(FileId::Spill)?;

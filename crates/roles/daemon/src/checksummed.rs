@@ -1,4 +1,4 @@
-//! A value on disk: its postcard encoding, then that encoding's CRC-32C.
+//! Stores a value as its postcard encoding, followed by that encoding's CRC-32C.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -41,7 +41,7 @@ pub(crate) fn load<T: DeserializeOwned + Default>(path: &Path) -> T {
         .unwrap_or_default()
 }
 
-/// A crash leaves the old file or the new.
+/// Replaces the file atomically and durably.
 pub(crate) fn save(path: &Path, value: &impl Serialize) -> io::Result<()> {
     let draft = path.with_added_extension("draft");
     let mut file = File::create(&draft)?;

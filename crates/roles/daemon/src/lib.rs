@@ -1,8 +1,11 @@
 //! The node, gateway and witness processes.
 //!
-//! Each joins one of the protocol's machines to the world. The machine and all sockets that carry
-//! I/O share the main thread. Whatever may block, which is the disk and the manager, has threads
-//! of its own.
+//! Each process connects one of the protocol's state machines to sockets, clocks and disks. The
+//! state machine and all sockets that carry I/O share the main thread. Disk access and calls to the
+//! manager may block, so they run on other threads.
+//!
+//! A write enters at [`gateway`], whose state machine sends it to a node. [`node`] describes its
+//! way from there to the disk.
 
 mod checksummed;
 pub mod gateway;
@@ -15,7 +18,7 @@ pub mod witness;
 
 use std::path::PathBuf;
 
-/// The command line of any of the three.
+/// The command-line arguments of a node, gateway or witness.
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The configuration file.

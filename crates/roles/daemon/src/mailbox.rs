@@ -1,10 +1,12 @@
-//! How other threads, such as the one that talks to the manager, reach a machine.
+//! A channel by which other threads, such as the manager's client, send inputs to a state machine
+//! and read its status.
 
 use std::task::{Context, Poll};
 
 use tokio::sync::{mpsc, oneshot};
 
-/// Also the most orders in one turn, so that a large import cannot hold up I/O.
+/// The channel's capacity. It is also the most commands taken in one turn of the event loop, so
+/// that a large import cannot delay I/O.
 const CAPACITY: usize = 64;
 
 enum Command<Input, Status> {
@@ -17,7 +19,7 @@ pub(crate) fn mailbox<Input, Status>() -> (MailboxSender<Input, Status>, Mailbox
     (MailboxSender(sender), Mailbox { commands, status_wanted: None })
 }
 
-/// The other threads' end. Its methods block.
+/// The sending end of a [`Mailbox`]. Its methods block.
 pub(crate) struct MailboxSender<Input, Status>(mpsc::Sender<Command<Input, Status>>);
 
 impl<Input, Status> Clone for MailboxSender<Input, Status> {
@@ -32,7 +34,7 @@ impl<Input, Status> MailboxSender<Input, Status> {
         let _ = self.0.blocking_send(Command::Order(input));
     }
 
-    /// The machine's status after it has taken all earlier orders.
+    /// Returns the state machine's status after it has handled all earlier orders.
     pub(crate) fn status(&self) -> Option<Status> {
         let (reply, status) = oneshot::channel();
         self.0.blocking_send(Command::StatusWanted(reply)).ok()?;
@@ -40,10 +42,11 @@ impl<Input, Status> MailboxSender<Input, Status> {
     }
 }
 
-/// The machine's end.
+/// The receiving end, which the event loop polls.
 pub(crate) struct Mailbox<Input, Status> {
     commands: mpsc::Receiver<Command<Input, Status>>,
-    /// Answered by the next poll, when the orders before it have been through the machine.
+    /// A status request. The next poll answers it, by when the state machine has handled the orders
+    /// before it.
     status_wanted: Option<oneshot::Sender<Status>>,
 }
 

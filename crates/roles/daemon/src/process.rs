@@ -1,4 +1,4 @@
-//! What every role needs as a process.
+//! The runtime, signal handling and helpers that the node, gateway and witness share.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -16,15 +16,15 @@ use twinsite_settings::NodeEntry;
 
 /// Runs a role on this thread until it fails or is told to stop.
 ///
-/// Stopping saves nothing. All that was promised is durable already, so every start is a recovery
-/// and that path is never the rare one.
+/// Stopping saves nothing, because everything that was acknowledged is durable already. Every start
+/// therefore runs crash recovery, which keeps that path well tested.
 pub(crate) fn run(
     role: impl Future<Output = anyhow::Result<Infallible>> + 'static,
 ) -> anyhow::Result<()> {
     run_with_handover(role, async {})
 }
 
-/// Like [`run`], but the role goes on until `handover` has ended too.
+/// Like [`run`], but after a stop signal the role keeps running until `handover` completes.
 pub(crate) fn run_with_handover(
     role: impl Future<Output = anyhow::Result<Infallible>> + 'static,
     handover: impl Future<Output = ()>,
@@ -37,7 +37,7 @@ pub(crate) fn run_with_handover(
     let outcome = runtime.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
-        // Waking a task costs nothing, whereas waking this future costs a system call.
+        // The role runs as a task, because waking the `block_on` future would cost a system call.
         let role = tokio::task::spawn_local(role);
         tokio::select! {
             ended = role => match ended?? {},
@@ -53,7 +53,7 @@ pub(crate) fn run_with_handover(
     outcome
 }
 
-/// A process that has lost a thread or a task must not carry on and look alive.
+/// Makes any panic abort the process, which must not look alive after losing a thread or a task.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
@@ -69,7 +69,8 @@ pub(crate) async fn listen(address: &str) -> anyhow::Result<TcpListener> {
     Ok(listener)
 }
 
-/// Reads the settings file afresh, so that a node can be added or a witness moved with no restart.
+/// Returns an address lookup that rereads the settings file, so that a node can be added or a
+/// witness moved without a restart.
 pub(crate) fn address_book<Settings: twinsite_settings::Check + DeserializeOwned>(
     file: PathBuf,
     read: fn(Settings) -> (Compression, BTreeMap<Peer, String>),
@@ -87,13 +88,13 @@ pub(crate) fn node_addresses(nodes: &[NodeEntry]) -> BTreeMap<Peer, String> {
     nodes.iter().map(|node| (Peer::Node(node.id), node.address.clone())).collect()
 }
 
-/// Only the link between the sites is worth the work.
+/// Compresses only traffic to the other site, where bandwidth is worth the CPU time.
 pub(crate) fn compression(setting: Option<bool>, here: Site, nodes: &[NodeEntry]) -> Compression {
     let far = nodes.iter().filter(|node| node.site != here).map(|node| Peer::Node(node.id));
     if setting.unwrap_or(true) { Compression::Towards(far.collect()) } else { Compression::Off }
 }
 
-/// Unless told, only a machine with cores to spare polls.
+/// Enables busy polling as `setting` says, or by default on machines with at least eight cores.
 pub(crate) fn busy_poll(setting: Option<bool>) -> BusyPoll {
     let has_spare_cores =
         || std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 8);

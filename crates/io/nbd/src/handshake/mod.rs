@@ -12,17 +12,18 @@ use self::negotiation::Negotiation;
 use crate::wire::{handshake_flag, magic};
 use crate::{Backend, ConnectionError};
 
-/// Far more than any honest option needs: a name is at most 4 KiB.
+/// The longest option that is accepted, in bytes. Valid options are far shorter, because a name is
+/// at most 4 KiB.
 const OPTION_MAX: u32 = 64 << 10;
 
-/// What the client chose.
+/// The export that the client chose, and the features that it negotiated.
 pub(crate) struct Session<V> {
     pub(crate) name: String,
     pub(crate) volume: V,
     pub(crate) negotiated: Negotiated,
 }
 
-/// What requests are checked against.
+/// The export's size in bytes and the negotiated features, against which requests are validated.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Negotiated {
     pub(crate) size: u64,
@@ -30,7 +31,7 @@ pub(crate) struct Negotiated {
     pub(crate) block_status: bool,
 }
 
-/// Where a connection stands with TLS.
+/// Whether TLS is available, required or already started on a connection.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Security<'a> {
     Unavailable,
@@ -45,15 +46,16 @@ impl<'a> Security<'a> {
     }
 }
 
+/// How a round of option negotiation ended.
 pub(crate) enum Ending<V> {
-    /// The client leaves in good order.
+    /// The client sent `NBD_OPT_ABORT`.
     Leave,
     /// Negotiation begins afresh inside TLS, and nothing agreed so far counts.
     StartTls,
     Transmit(Session<V>),
 }
 
-/// A connection that has been greeted.
+/// A connection on which the initial greeting and flags have been exchanged.
 pub(crate) struct Handshake {
     padded: bool,
     timeout: Duration,
@@ -69,7 +71,8 @@ impl Handshake {
         Ok(Handshake { padded: flags & handshake_flag::NO_ZEROES == 0, timeout })
     }
 
-    /// Reads no byte beyond the last option, so none sent in the clear can pass for part of TLS.
+    /// Handles options until one ends the negotiation. It reads no byte beyond that option, so that
+    /// plaintext cannot be injected into the TLS stream that may follow.
     pub(crate) async fn negotiate<B: Backend>(
         &self,
         reader: &mut (impl AsyncRead + Unpin),

@@ -24,7 +24,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
         Negotiation { backend, padded, security, structured: false, block_status_of: None }
     }
 
-    /// Returns what to send, and whether that is the end.
+    /// Handles one option. Returns the bytes to send and, if the option ends the negotiation, how.
     pub(super) async fn handle(
         &mut self,
         code: u32,
@@ -92,7 +92,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
         None
     }
 
-    /// The old way in, which has no means to report an error but to hang up.
+    /// Handles `NBD_OPT_EXPORT_NAME`, which can report an error only by closing the connection.
     async fn open_by_name(
         &self,
         name: &str,
@@ -117,7 +117,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
         out.ack();
     }
 
-    /// Tells the client if the export cannot be used.
+    /// Finds and opens an export, or adds an error reply to `out`.
     async fn open(&self, name: &str, out: &mut Replies) -> Option<Export<B::Volume>> {
         let export = self.find(name, out).await?;
         let opened = self.backend.open(&export.volume).await;
@@ -160,7 +160,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
         out.ack();
     }
 
-    /// Tells the client if there is no such export.
+    /// Finds an export, or adds an error reply to `out`.
     async fn find(&self, name: &str, out: &mut Replies) -> Option<Export<B::Volume>> {
         let export = self.backend.find(name, self.security.host()).await;
         if export.is_none() {

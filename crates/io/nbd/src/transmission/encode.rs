@@ -7,8 +7,12 @@ use super::request::ReplyContext;
 use crate::wire::{allocation, chunk, command, command_flag, errno, magic};
 use crate::{Answer, Chunk, Failure, Run};
 
-/// Panics if the backend's answer does not fit the request, since sending it would put the
-/// client out of step, and have it take one block's data for another's.
+/// Appends the reply to one request.
+///
+/// # Panics
+///
+/// If the backend's answer does not match the request. Sending it would desynchronize the stream,
+/// and the client could take one block's data for another's.
 pub(super) fn reply(out: &mut Frames, context: &ReplyContext, result: Result<Answer, Failure>) {
     match (context.header.command, result) {
         (_, Err(failure)) => error(out.header(), context, failure),

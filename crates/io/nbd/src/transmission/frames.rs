@@ -1,4 +1,5 @@
-//! Bytes on their way to a socket: headers packed together, payloads by reference.
+//! Encoded replies that wait to be written. Headers are packed together, and payloads are held by
+//! reference.
 
 use std::collections::VecDeque;
 use std::io::IoSlice;
@@ -9,7 +10,7 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use super::slow_buffer::BufferShare;
 use crate::ConnectionError;
 
-/// How many pieces go into one system call.
+/// The most buffers in one vectored write.
 const SLICES: usize = 128;
 
 static ZEROS: [u8; 64 << 10] = [0; 64 << 10];
@@ -17,7 +18,7 @@ static ZEROS: [u8; 64 << 10] = [0; 64 << 10];
 #[derive(Default)]
 pub(super) struct Frames {
     pieces: VecDeque<Bytes>,
-    /// Headers, which come after all of `pieces`.
+    /// Header bytes that follow everything in `pieces`.
     tail: BytesMut,
 }
 

@@ -13,10 +13,11 @@ use super::read_ahead::{ReadAhead, ReadAheadEnd};
 use crate::ConnectionError;
 use crate::wire::{RequestHeader, command};
 
-/// Payloads share an allocation of this size, which lives as long as any of them.
+/// Payloads share an allocation of this many bytes, which lives as long as any of them.
 const SLAB: usize = 128 << 10;
 
-/// A connection's allocations double from this, so that thousands of quiet ones cost little.
+/// The size of a connection's first allocation. Later ones double up to [`SLAB`], so idle
+/// connections use little memory.
 const FIRST_SLAB: usize = 8 << 10;
 
 /// Shorter payloads are copied out, so that none keeps more than four times its size alive.
@@ -25,20 +26,23 @@ const SHARED_MIN: usize = SLAB / 4;
 /// A client that sends nothing of a payload for this long has stalled.
 const STALL: Duration = Duration::from_secs(1);
 
-/// After this many bytes the other connections of the thread get their turn.
+/// After reading this many bytes, a connection yields to the thread's other tasks.
 const YIELD_AFTER_BYTES: usize = 256 << 10;
 
-/// More than the kernel holds for a socket.
+/// The most bytes read from a closed socket in search of `NBD_CMD_DISC`. This is more than the
+/// kernel buffers for a socket.
 const UNREAD_BYTES_MAX: u64 = 64 << 20;
 
-/// A backlog that is over sooner is not worth the copy that reading ahead costs.
+/// Read-ahead starts only once a backlog has lasted this long, because it costs a copy.
 const READ_AHEAD_DELAY: Duration = Duration::from_millis(100);
 
+/// A connection's receive buffer.
 pub(super) struct Inbox<'a, R> {
     reader: ReadAhead<'a, R>,
-    /// When the client last sent a request that was being waited for.
+    /// When a header last arrived while the server was waiting for one, so that there was no
+    /// backlog.
     caught_up: Instant,
-    /// Whether it has been blind since then.
+    /// Whether the read-ahead budget has run out since `caught_up`.
     exhausted: bool,
     buffer: BytesMut,
     next_slab: usize,
@@ -58,8 +62,8 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
         }
     }
 
-    /// With the time at which it was first seen. Nothing is read until it is needed, so a header
-    /// in the buffer came with the latest read.
+    /// Returns the next header and the time at which it was first read from the socket. The buffer
+    /// is refilled only when needed, so a header in it came with the latest read.
     pub(super) async fn header(&mut self) -> Result<(RequestHeader, Instant), ConnectionError> {
         let header = self.peek_header().await?;
         self.buffer.advance(RequestHeader::SIZE);
@@ -86,7 +90,8 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
         RequestHeader::decode(self.buffer.first_chunk().expect("it has been filled"))
     }
 
-    /// What to do while a request is held back.
+    /// Reads ahead whenever `wanted` returns true. The caller runs this while a request waits, and
+    /// drops it afterwards.
     pub(super) async fn read_ahead_while(&mut self, wanted: impl Fn() -> bool) -> ! {
         if self.caught_up.elapsed() < READ_AHEAD_DELAY {
             sleep_until(self.caught_up + READ_AHEAD_DELAY).await;
@@ -102,7 +107,8 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
         }
     }
 
-    /// Whether the requests to come may be older than they seem.
+    /// Whether the read-ahead budget ran out during this backlog, in which case later requests may
+    /// be older than their timestamps say.
     pub(super) fn read_ahead_ran_out(&self) -> bool {
         self.exhausted
     }
@@ -145,8 +151,8 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
         Ok(())
     }
 
-    /// Reads all that a client has left behind, and looks for a goodbye in it, without consuming
-    /// anything. The first header is `at` bytes on.
+    /// Reads everything that a closed client left in its socket, and succeeds if that includes
+    /// `NBD_CMD_DISC`. No request is consumed. The first header starts `at` bytes into the buffer.
     pub(super) async fn find_disconnect(&mut self, mut at: usize) -> Result<(), ConnectionError> {
         let most = UNREAD_BYTES_MAX + self.reader.borrowed() as u64;
         let mut unread = (&mut self.reader).take(most);
@@ -163,7 +169,7 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
 
     async fn fill(&mut self, len: usize) -> io::Result<()> {
         if self.buffer.capacity() < len {
-            // Not `reserve`, which would keep the allocation of a large payload for ever.
+            // `reserve` is avoided because it would keep a large payload's allocation for ever.
             let mut fresh = BytesMut::with_capacity(len.max(self.next_slab));
             self.next_slab = (2 * self.next_slab).min(SLAB);
             fresh.extend_from_slice(&self.buffer);

@@ -1,4 +1,16 @@
-//! The second phase: requests in, replies out, both at once on one task.
+//! The transmission phase: one task reads requests and writes replies concurrently.
+//!
+//! A request takes these steps:
+//!
+//! 1. `inbox` buffers the socket's bytes, and `request` validates the header.
+//! 2. `receiver` waits for room under the connection's limits. Before the first write, it also
+//!    waits until earlier connections to the export have ended or are known to be alive.
+//! 3. `request_reader` waits for the backend's permit, reads the payload and submits the command.
+//! 4. The backend answers through a [`Reply`], and `outbox` encodes and writes the answer.
+//!
+//! The remaining modules handle overload. `read_ahead` timestamps the requests that queue behind a
+//! waiting one, `shed` fails those that are overdue, and `slow_buffer` bounds the memory that slow
+//! clients hold.
 
 mod encode;
 mod frames;
@@ -35,7 +47,7 @@ pub(crate) async fn run<B: Backend>(
         (Outbox::new(client.id, limits, client.slow_buffer.clone()), client.socket);
     let mut receiver = Receiver::new(reader, backend, session, client, &outbox);
     let ended = tokio::select! {
-        // Replies first: somebody is waiting for them, and they make room for requests.
+        // Replies go first, because a client is waiting for them and they free room for requests.
         biased;
         cut_off = outbox.deliver(writer) => Err(cut_off),
         ended = receiver.run() => ended,

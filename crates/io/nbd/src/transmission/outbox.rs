@@ -1,4 +1,4 @@
-//! Where a connection's replies gather, and the count of what it has in flight.
+//! Queues and writes a connection's replies, and counts its requests in flight.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -15,17 +15,19 @@ use super::request::ReplyContext;
 use super::slow_buffer::{BufferShare, SlowClientBuffer};
 use crate::{Answer, ConnectionError, ConnectionId, Failure, Limits};
 
-/// A client that leaves this much of its replies untaken is not read from.
+/// No further request is admitted while answered requests of more than this many bytes wait to be
+/// written.
 const UNSENT_BYTES_MAX: u64 = 4 << 20;
 
-/// A client that is this slow to take some replies is itself the reason why its requests wait.
+/// If writing a batch of replies takes this long, the client is slow, and the time until then does
+/// not count towards its requests' deadlines.
 const SLOW_CLIENT_AFTER: Duration = Duration::from_secs(1);
 
-/// The duty to answer one request. Dropping it answers with `EIO`, so the reply to a write must be
-/// kept for as long as that write might still land.
+/// The handle through which the backend answers one request. Dropping it answers with `EIO`, so the
+/// reply to a write must be kept for as long as that write might still be applied.
 pub struct Reply {
     outbox: Rc<Outbox>,
-    /// Taken when the reply is sent.
+    /// `None` once the reply has been sent.
     context: Option<ReplyContext>,
 }
 
@@ -34,7 +36,8 @@ impl Reply {
         self.outbox.connection
     }
 
-    /// How long the request has waited for the server, in its socket too, as far as is known.
+    /// How long the request has waited for the server, including the known part of its time in the
+    /// socket.
     pub fn waited(&self) -> Duration {
         self.context.map_or(Duration::ZERO, |context| context.since.elapsed())
     }
@@ -67,6 +70,7 @@ impl fmt::Debug for Reply {
     }
 }
 
+/// One connection's queue of replies.
 pub(super) struct Outbox {
     pub(super) connection: ConnectionId,
     pub(super) share: BufferShare,
@@ -81,19 +85,19 @@ struct State {
     frames: Frames,
     /// The requests that `frames` answers.
     posted: Load,
-    /// The data in `frames`.
+    /// The number of data bytes in `frames`.
     buffered: u64,
-    /// Every request whose reply has not reached the socket. So a client that does not read its
-    /// replies is not read from either.
+    /// Every request whose reply has not been written to the socket. Counting these applies
+    /// backpressure to a client that does not read its replies.
     in_flight: Load,
-    /// The bytes of those in `in_flight` that have been answered.
+    /// The data bytes of the requests in `in_flight` that have been answered.
     unsent_bytes: u64,
     unanswered: usize,
-    /// Replies are waiting for room in the socket.
+    /// Whether a batch of replies is being written, and so may be waiting for room in the socket.
     send_blocked: bool,
-    /// When the client last finished dawdling.
+    /// When the last write that took longer than [`SLOW_CLIENT_AFTER`] ended.
     slow_until: Option<Instant>,
-    /// Replies cannot be sent any more.
+    /// Whether a write has failed, so that no more replies can be sent.
     broken: bool,
     closed: bool,
 }
@@ -140,13 +144,13 @@ impl Outbox {
         self.state.borrow().send_blocked
     }
 
-    /// A refusal needs no room but for its reply.
+    /// Waits until an error reply can be queued. The limits on requests in flight do not apply.
     pub(super) async fn room_for_error_reply(&self) {
         self.until(|state| !state.send_blocked && state.posted.requests < self.limits.requests)
             .await;
     }
 
-    /// Since when a request has waited through no fault of its client.
+    /// The start of a request's wait, leaving out the time for which the client itself was slow.
     pub(super) fn waiting_since(&self, arrived: Instant) -> Instant {
         self.state.borrow().slow_until.map_or(arrived, |slow_until| slow_until.max(arrived))
     }
@@ -185,9 +189,9 @@ impl Outbox {
         }
     }
 
-    /// Writes replies as they are posted, and drops them once the socket has failed. That does
-    /// not end the connection, since a client may say goodbye and leave without its replies.
-    /// Returns only to cut the client off.
+    /// Writes replies as they are posted. If the socket fails, later replies are discarded but the
+    /// connection continues, because a client may send `NBD_CMD_DISC` and close without reading
+    /// them. Returns only when a slow client has to be disconnected.
     pub(super) async fn deliver(&self, mut out: impl AsyncWrite + Unpin) -> ConnectionError {
         let mut frames = Frames::default();
         loop {
@@ -221,7 +225,7 @@ impl Outbox {
         self.state.borrow().broken
     }
 
-    /// Returns how many replies the backend still holds.
+    /// Discards the queued replies, and returns how many requests the backend has not answered.
     pub(super) fn close(&self) -> usize {
         self.share.clear();
         self.state.replace(State { closed: true, ..State::default() }).unanswered

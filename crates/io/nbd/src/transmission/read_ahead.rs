@@ -1,7 +1,9 @@
-//! Reads on while a connection is held back, only to learn since when its requests have waited.
+//! Reads ahead on a blocked connection, to record when its queued requests arrived.
 //!
-//! All connections share one allowance. One that has used up its part is **blind**: what its client
-//! sends from then on seems younger than it is. See `journal/answers-in-time.md`.
+//! A request's deadline runs from its arrival, but a socket does not say how long bytes have been
+//! in it. So the bytes are read early and timestamped. All connections share one memory budget.
+//! Once a connection has exhausted its part, later requests are timestamped late and seem younger
+//! than they are. See `journal/answers-in-time.md`.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -18,20 +20,21 @@ use crate::client_socket::ClientSocket;
 
 const PIECE: usize = 128 << 10;
 
-/// What a piece costs beyond its bytes.
+/// The bytes charged to the budget for each piece, in addition to its data.
 const OVERHEAD: usize = 128;
 
-/// What is left of the bytes that a server may read ahead.
+/// The number of bytes that the server may still read ahead, shared by all connections.
 pub(crate) type ReadAheadBudget = Rc<Cell<usize>>;
 
+/// A reader that returns the bytes that were read ahead before it reads from the socket again.
 pub(super) struct ReadAhead<'a, R> {
     reader: R,
     socket: Option<&'a ClientSocket>,
     read_ahead_budget: ReadAheadBudget,
-    /// With the time at which each was read.
+    /// The bytes that were read ahead, each piece with the time at which it was read.
     pieces: VecDeque<(Instant, Bytes)>,
     borrowed: usize,
-    /// The stream has ended, which is told once the pieces have been taken.
+    /// The end of the stream or its error, which is reported after the last piece.
     end: Option<io::Result<()>>,
     arrived: Instant,
 }
@@ -53,7 +56,7 @@ impl<'a, R: AsyncRead + Unpin> ReadAhead<'a, R> {
         ReadAhead { reader, socket, read_ahead_budget, pieces, borrowed: 0, end: None, arrived }
     }
 
-    /// When the bytes that were last taken were first seen.
+    /// When the bytes most recently returned were read from the socket.
     pub(super) fn arrived(&self) -> Instant {
         self.arrived
     }
@@ -62,7 +65,8 @@ impl<'a, R: AsyncRead + Unpin> ReadAhead<'a, R> {
         self.borrowed
     }
 
-    /// A connection borrows only while it has less than remains, which leaves some for the next.
+    /// Reads until the stream ends or the budget runs out. A connection may take more only while it
+    /// holds less than remains in the budget, which leaves some for other connections.
     pub(super) async fn read_ahead(&mut self) -> ReadAheadEnd {
         while self.end.is_none() {
             if self.borrowed + PIECE + OVERHEAD > self.read_ahead_budget.get() {
@@ -76,7 +80,8 @@ impl<'a, R: AsyncRead + Unpin> ReadAhead<'a, R> {
 
     async fn read_piece(&mut self) {
         let piece = std::future::poll_fn(|cx| {
-            // Nothing is kept while the client is silent, and others may borrow meanwhile.
+            // No buffer is held while the client is silent, so the budget is checked again at each
+            // poll.
             if PIECE + OVERHEAD > self.read_ahead_budget.get() {
                 return Poll::Ready(None);
             }

@@ -1,4 +1,4 @@
-//! Takes a client's requests to the backend, for as long as the client is there.
+//! The loop that reads a connection's requests and passes them to the backend, one at a time.
 
 use std::rc::Rc;
 
@@ -16,12 +16,12 @@ use crate::handshake::Session;
 use crate::wire::command;
 use crate::{Answer, Backend, ConnectionError, ConnectionId};
 
-/// Who is at the other end.
+/// A connection's identity and socket, and the budgets that it shares with other connections.
 pub(crate) struct Client<'a> {
     pub(crate) id: ConnectionId,
     /// None if the stream is not a socket.
     pub(crate) socket: Option<&'a ClientSocket>,
-    /// Those that the first write must wait for.
+    /// The earlier connections to the export, which the first write must wait for.
     pub(crate) prior_connections: Vec<PriorConnection>,
     pub(crate) slow_buffer: Rc<SlowClientBuffer>,
     pub(crate) read_ahead_budget: ReadAheadBudget,
@@ -52,12 +52,12 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
         &self.session.volume
     }
 
-    /// Whether the client has sent a request or a goodbye.
+    /// Whether the client has sent any request, including `NBD_CMD_DISC`.
     pub(super) fn has_received(&self) -> bool {
         self.has_received
     }
 
-    /// Ends well once the client has said goodbye and every request before that is finished.
+    /// Returns `Ok` once the client has sent `NBD_CMD_DISC` and every earlier request has finished.
     pub(super) async fn run(&mut self) -> Result<(), ConnectionError> {
         let (outbox, negotiated) = (self.requests.outbox, self.session.negotiated);
         loop {

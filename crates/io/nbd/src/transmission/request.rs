@@ -1,4 +1,4 @@
-//! Turns a client's header into something that can be trusted, or into an error.
+//! Validates a request's header against the export and the negotiated features.
 
 use tokio::time::Instant;
 
@@ -32,9 +32,9 @@ impl Action {
 pub(super) struct ReplyContext {
     pub(super) header: RequestHeader,
     pub(super) structured: bool,
-    /// The bytes of data that it keeps in memory.
+    /// The number of data bytes that the request holds in memory.
     pub(super) data_bytes: u64,
-    /// Since when it has waited for the server.
+    /// When the request began to wait for the server.
     pub(super) since: Instant,
 }
 

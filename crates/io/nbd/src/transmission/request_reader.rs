@@ -1,4 +1,9 @@
-//! Holds a request back until its turn comes, or its client has gone, or it is overdue.
+//! Waits for a request's permit, reads its payload and submits it to the backend.
+//!
+//! Every wait also watches for a hang-up. A client that closed its socket without `NBD_CMD_DISC`
+//! may already have reconnected and rewritten the same blocks, so its remaining requests are
+//! dropped. A client that did send `NBD_CMD_DISC` expects its earlier requests to be carried out.
+//! The waits for capacity also end when the backend says that the request is overdue.
 
 use std::future::{pending, ready};
 use std::io;
@@ -20,15 +25,16 @@ use crate::{Backend, Command, ConnectionError, RequestInfo};
 /// How often the backend is asked whether a waiting request is overdue.
 const DEADLINE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A payload that takes longer to arrive does so because its client is slow.
+/// Time spent receiving a payload beyond this is the client's delay, and does not count towards the
+/// request's deadline.
 const PAYLOAD_GRACE: Duration = Duration::from_millis(500);
 
-/// A request that waits for its turn.
+/// A request whose header has been read, but which has not been submitted yet.
 pub(super) struct PendingRequest<'a, B: Backend> {
     pub(super) backend: &'a B,
     pub(super) volume: &'a B::Volume,
     pub(super) info: RequestInfo,
-    /// The bytes before the next header.
+    /// The number of payload bytes before the next header.
     pub(super) unread: usize,
 }
 
@@ -38,13 +44,13 @@ pub(super) enum Stop {
     Closed(ConnectionError),
 }
 
-/// The client's stream, and whether what is left in it still counts.
+/// Reads a connection's requests, and tracks whether they are still valid after a hang-up.
 pub(super) struct RequestReader<'a, R> {
     pub(super) inbox: Inbox<'a, R>,
     pub(super) outbox: &'a Rc<Outbox>,
     socket: Option<&'a ClientSocket>,
     resuming: Option<watch::Receiver<bool>>,
-    /// The client has hung up, but there is a goodbye among the requests that it left.
+    /// Whether the client has hung up and left `NBD_CMD_DISC` among its unread requests.
     said_disconnect: bool,
 }
 
@@ -82,7 +88,8 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
         Ok(())
     }
 
-    /// The hoard may fill while a request waits for its permit, which it then must not sit on.
+    /// Gets a permit at a moment when the slow-client buffer also has room. That buffer may fill
+    /// during the wait, and the request must not hold a permit while it waits for the buffer.
     async fn first_permit<B: Backend>(
         &mut self,
         request: PendingRequest<'_, B>,
@@ -106,7 +113,8 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
             .await
     }
 
-    /// A client that stalls in the middle of a payload gives its permit up, so that others can go on.
+    /// Reads a write's payload. If the client stalls, the permit is released so that other
+    /// connections can proceed, and a new one is taken once the payload is complete.
     async fn payload<B: Backend>(
         &mut self,
         request: &mut PendingRequest<'_, B>,
@@ -118,7 +126,8 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
             let data = self.inbox.payload(len).await?;
             request.info.since +=
                 began.map_or(Duration::ZERO, |at| at.elapsed().saturating_sub(PAYLOAD_GRACE));
-            // Like the wait for a new permit below, this notices a client that has gone meanwhile.
+            // This call detects a client that hung up meanwhile, as the wait for a new permit does
+            // below.
             return Ok((data, self.wait(0, ready(permit)).await?));
         }
         drop(permit);
@@ -150,7 +159,8 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
         self.wait(request.unread, in_time).await?
     }
 
-    /// Fails as soon as the client has gone without a goodbye. The next header is `unread` bytes on.
+    /// Awaits `event`, but fails as soon as the client hangs up without `NBD_CMD_DISC`. The next
+    /// header starts `unread` bytes into the stream.
     async fn wait<T>(
         &mut self,
         unread: usize,
@@ -161,7 +171,8 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
             return self.after_disconnect(event).await;
         }
         let (mut held, outbox) = (false, self.outbox);
-        // Nothing need be known of a client that does not take its replies.
+        // A client that does not read its replies causes its own delay, so its requests need no
+        // timestamps.
         let read_ahead_while = self.inbox.read_ahead_while(|| !outbox.is_send_blocked());
         let happened = tokio::select! {
             biased;
@@ -169,7 +180,8 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
             value = &mut event => Some(value),
             () = async { held = true; read_ahead_while.await } => None,
         };
-        // Room is made by sending replies, and the runtime has yet to hear of a reset they provoked.
+        // Sending replies is what ends a wait, and it may also have caused an RST that the runtime
+        // has not reported yet. So after a wait, ask the kernel directly.
         if happened.is_none() || held && self.socket.is_some_and(ClientSocket::has_hung_up) {
             self.inbox.find_disconnect(unread).await?;
             self.said_disconnect = true;
@@ -180,7 +192,8 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
         }
     }
 
-    /// Fails if the client has gone and the backend is [waking](Backend::waking).
+    /// Awaits `event` after `NBD_CMD_DISC`. Fails if the client has hung up while the backend is
+    /// [resuming](Backend::resuming) from a pause, because the requests may then be stale.
     pub(super) async fn after_disconnect<T>(
         &self,
         event: impl Future<Output = T>,

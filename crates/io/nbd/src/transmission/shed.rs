@@ -1,8 +1,9 @@
-//! Answers requests that have waited too long, without the backend ever seeing them.
+//! Load shedding: fails overdue requests without submitting them to the backend.
 //!
-//! If the connection has been blind, those behind such a request may be just as old. So they are
-//! **to_fail** out with it. The errors are held back until that is over, or a client that sends a
-//! request for each answer would never run out.
+//! If the read-ahead budget ran out, the requests behind an overdue one have no reliable timestamps
+//! and may be just as old, so the whole backlog is failed with it. The errors are held back until
+//! the backlog has been read. Otherwise a client that sends a new request for each reply would keep
+//! the backlog from ever ending.
 
 use std::pin::pin;
 use std::rc::Rc;
@@ -22,11 +23,12 @@ use crate::{Answer, Backend, ConnectionError, Failure};
 /// that it is copying its next payload, or waiting for a CPU.
 const QUIET: Duration = Duration::from_millis(500);
 
-/// How long errors are held back, and how many.
+/// The longest time for which errors are held back. [`SHED_MAX`] limits their number.
 const HOLD: Duration = Duration::from_secs(1);
 const SHED_MAX: usize = 32_768;
 
-/// Of `first`'s payload, `unread` bytes are still to come.
+/// Fails `first` and, if the read-ahead budget ran out, the backlog behind it. `unread` bytes of
+/// the payload of `first` are still in the stream.
 pub(super) async fn shed_backlog(
     inbox: &mut Inbox<'_, impl AsyncRead + Unpin>,
     negotiated: Negotiated,
@@ -66,7 +68,8 @@ pub(super) async fn shed_backlog(
     Ok(())
 }
 
-/// A flush needs no turn, and a bad request keeps its own error.
+/// Answers a shed request with `EIO`. A flush still succeeds, because it needs no work, and an
+/// invalid request gets its own error.
 pub(super) fn fail(backend: &impl Backend, outbox: &Rc<Outbox>, request: Request) {
     outbox.admit(ReplyContext { data_bytes: 0, ..request.context }).send(match request.action {
         Ok(Action::Flush) => Ok(Answer::Written),

@@ -1,8 +1,9 @@
-//! The memory that waits on clients: replies that they have not taken, and payloads that they have
-//! stopped sending. The backend no longer counts it, so it is bounded here, for all of them together.
+//! Bounds the memory that slow clients hold: replies that they have not read, and payloads that
+//! they have stopped sending. The backend does not count this memory, so it is limited here, over
+//! all connections.
 //!
-//! While the hoard is full, large requests wait and a client that stalls is cut off. Otherwise a
-//! client may stall for as long as it likes. See `journal/gateway-budget.md`.
+//! While the buffer is full, large requests wait and a client that stalls is disconnected.
+//! Otherwise a client may stall indefinitely. See `journal/gateway-budget.md`.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -13,12 +14,15 @@ use tokio::time::timeout;
 
 use crate::ConnectionError;
 
-/// How long a client may keep others waiting without moving a byte.
+/// While the buffer is full, a client that exceeds [`OWN_SHARE`] and transfers nothing for this
+/// long is disconnected.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// What a connection may hoard however full the hoard is, so that ordinary requests never wait.
+/// The bytes that a connection may hold even when the buffer is full, so that small requests never
+/// wait.
 const OWN_SHARE: u64 = 256 << 10;
 
+/// The count of bytes held for all clients. The bytes themselves stay with their connections.
 pub(crate) struct SlowClientBuffer {
     limit: u64,
     bytes: Cell<u64>,
@@ -35,7 +39,7 @@ impl SlowClientBuffer {
     }
 }
 
-/// One connection's part of the hoard.
+/// One connection's part of the [`SlowClientBuffer`].
 pub(super) struct BufferShare {
     slow_buffer: Rc<SlowClientBuffer>,
     bytes: Cell<u64>,
@@ -74,7 +78,8 @@ impl BufferShare {
         }
     }
 
-    /// Waits for one step that is up to the client, unless it keeps others waiting too.
+    /// Awaits a read or write that depends on the client. Fails if the client stalls while it holds
+    /// memory that other connections need.
     pub(super) async fn wait_for_client<T>(
         &self,
         step: impl Future<Output = T>,

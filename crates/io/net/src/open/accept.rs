@@ -1,4 +1,4 @@
-//! The end of a connection that is asked for it.
+//! The accepting side of the connection handshake.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -18,10 +18,10 @@ use super::{
 use crate::Error;
 use crate::wire::{ConnectionId, Hello};
 
-/// Longer than the dialler's patience, so that the dialler is the one to give up.
+/// Longer than the dialler's timeout, so that the dialler gives up first.
 const ACCEPT_TIMEOUT: Duration = HANDSHAKE_TIMEOUT.saturating_add(Duration::from_secs(1));
 
-/// Of the confirmed lanes that wait for their connection's other lane.
+/// The most confirmed lanes that may wait for their connection's other lane.
 const UNPAIRED_LANES_MAX: usize = 2048;
 
 /// How long to stop accepting when the process is out of file descriptors.
@@ -58,7 +58,7 @@ pub(crate) async fn accept_forever(endpoint: Endpoint, listener: TcpListener) {
     }
 }
 
-/// One confirmed lane.
+/// A lane whose handshake is complete, but which is not yet part of a connection.
 struct ConfirmedLane {
     proven: AuthenticatedPeer,
     hello: Hello,
@@ -130,7 +130,7 @@ impl Pairing {
         Some(Opened { proven, heartbeat, data, compress, in_use: None })
     }
 
-    /// Waits until some lanes have been single for too long, and drops them.
+    /// Waits until the oldest unpaired lane times out, and drops it.
     async fn expire(&mut self) {
         let Some(oldest) = self.unpaired.values().map(|confirmed| confirmed.answered).min() else {
             return std::future::pending().await;

@@ -1,4 +1,4 @@
-//! The end of a connection that asks for it.
+//! The dialling side of the connection handshake.
 
 use std::io;
 use std::time::Duration;
@@ -20,13 +20,15 @@ use crate::wire::{ConnectionId, Hello};
 /// The least time from the start of one attempt to the start of the next.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-/// For the peer's kernel to answer. A cut link says nothing, so this is how soon a heal is noticed.
+/// The timeout for a TCP connect. A cut link returns no error, so this bounds how soon a healed
+/// link is noticed.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Most outages are brief, so for this long a dialler that has lost its connection is **eager**.
+/// Most outages are brief, so for this long after losing a connection a dialler is **eager**: it
+/// repeats its TCP connect every [`RETRY_PAUSE`].
 const EAGER_FOR: Duration = Duration::from_secs(3);
 
-/// The least time between two looks at whether a silent witness has a new address.
+/// The least time between two lookups of a witness's address.
 const LOOK_UP_PAUSE: Duration = Duration::from_secs(1);
 
 /// Opens a connection to `peer` whenever there is none, one attempt at a time.
@@ -62,7 +64,8 @@ pub(crate) async fn dial_forever(
             Err(error) => tracing::warn!(?peer, address, %error, "cannot dial"),
         }
         sleep_until(retry_at).await;
-        // A node that restarted to learn the address could not serve until all the others had too.
+        // Follow a witness that has moved. A node that had to restart to learn the new address
+        // could not serve until all the other nodes had restarted too.
         if matches!(peer, Peer::Witness(_)) && looked_up.elapsed() >= LOOK_UP_PAUSE {
             address = book.look_up(peer).await.map_or(address, |found| found.address);
             looked_up = Instant::now();
@@ -106,8 +109,9 @@ async fn greet(
     Ok((socket, proven))
 }
 
-/// The kernel would not repeat a lost first packet for a second, so an eager dialler asks afresh.
-/// The first try stays open meanwhile, in case the path is only slow.
+/// Opens a TCP connection. The kernel retransmits a lost SYN only after a second, so an eager
+/// dialler starts further attempts sooner. The first attempt stays open, in case the path is merely
+/// slow.
 async fn connect(address: &str, eager: bool) -> io::Result<TcpStream> {
     let afresh = async {
         sleep(RETRY_PAUSE).await;

@@ -1,10 +1,9 @@
 //! Opens connections.
 //!
-//! Each of two streams begins with mutual TLS. Then the dialler sends a hello, which must agree
-//! with its certificate,
-//! and the acceptor answers with its own. When
-//! it has both answers, the dialler confirms on both. An attempt that the dialler gave up is
-//! never confirmed, so however late its hellos arrive, it replaces nothing.
+//! Each of the two lanes begins with mutual TLS. The dialler then sends a hello, which must agree
+//! with its certificate, and the acceptor answers with its own. Once it has both answers, the
+//! dialler sends a confirmation on both lanes. An attempt that the dialler gave up is never
+//! confirmed, so however late its hellos arrive, it cannot replace a newer connection.
 
 mod accept;
 mod dial;
@@ -23,8 +22,8 @@ use crate::cuts::Mutes;
 use crate::wire::Hello;
 use crate::{Error, Revocations};
 
-/// For a whole attempt. It is long because a machine that is short of CPU would otherwise spend
-/// what it has on handshakes that are given up half done, and so never finish one.
+/// The timeout for a whole attempt. It is long because a process that is short of CPU would
+/// otherwise abandon every handshake halfway, and never complete one.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 
 const CONFIRMATION: u8 = b'!';
@@ -44,7 +43,7 @@ pub(crate) struct Opened {
     pub(crate) proven: AuthenticatedPeer,
     pub(crate) heartbeat: Socket,
     pub(crate) data: Socket,
-    /// As in the dialler's hello.
+    /// Whether the dialler's hello asked for compression.
     pub(crate) compress: bool,
     /// Dropped with the connection, which tells its dialler to dial again.
     pub(crate) in_use: Option<oneshot::Sender<()>>,

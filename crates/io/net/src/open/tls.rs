@@ -1,4 +1,4 @@
-//! Turns a stream into a [`Socket`], and says who is at its other end.
+//! Runs the TLS handshake on a TCP stream, and identifies the peer.
 
 use std::io;
 use std::sync::LazyLock;
@@ -13,20 +13,21 @@ use twinsite_protocol::types::ids::{Peer, Site};
 
 use crate::Error;
 
-/// What a lane runs on. Its records are sealed and opened by whoever polls it.
+/// A lane's TLS stream. Encryption and decryption run on the thread that polls it.
 pub(crate) type Socket = TlsStream<BufReader<TcpStream>>;
 
-/// Left to itself, rustls would read 4 KiB with each system call.
+/// The size of the read buffer in bytes. Without it, rustls reads only 4 KiB per system call.
 const READ_AHEAD: usize = 64 << 10;
 
-/// A witness gets no data, and has two sockets for every node.
+/// A witness uses a smaller buffer, because it receives no data and has two sockets for every node.
 const WITNESS_READ_AHEAD: usize = 8 << 10;
 
-/// How much is sealed ahead of the socket, and so how much one system call may write.
+/// The most encrypted bytes that wait for the socket, and so the most that one system call writes.
 const WRITE_BATCH: usize = 256 << 10;
 
-/// Signatures take long, and any stranger can ask for them, so they are kept off the thread that
-/// carries writes and heartbeats. The sockets stay registered with that thread's runtime.
+/// The runtime for TLS handshakes. Signatures are slow and unauthenticated clients can trigger
+/// them, so they are kept off the thread that carries writes and heartbeats. The sockets stay
+/// registered with that thread's runtime.
 static HANDSHAKER: LazyLock<Runtime> = LazyLock::new(|| {
     let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("handshakes").build();
     runtime.expect("a process that is starting can spawn a thread")

@@ -7,21 +7,24 @@ use lz4_flex::block::{compress_into, decompress_into, get_maximum_output_size};
 use super::FrameError;
 use super::cpu_budget::within_cpu_budget;
 
-/// Shorter bodies hold no data, and somebody is waiting for them. Longer ones are rare, and would
-/// hold up heartbeats at both ends.
+/// The body lengths, in bytes, that are compressed. Shorter bodies hold no block data and are
+/// sensitive to latency. Longer ones are rare, and would delay heartbeats at both ends.
 const PLAIN_LENS: std::ops::RangeInclusive<usize> = 512..=1 << 20;
 
-/// Compressing pays if it saves one byte in this many.
+/// Compression is worthwhile if it saves at least one byte in this many.
 const BREAK_EVEN: usize = 8;
 
-/// While it does not pay, one byte in this many is tried all the same.
+/// While compression is not worthwhile, one byte in this many is still tried, to detect a change.
 const SAMPLING: usize = 64;
 
-/// The most that is tried in vain after the data has stopped compressing.
+/// The most bytes that are tried after the data has become incompressible.
 const CREDIT_MAX: isize = 4 << 20;
 
-/// It keeps an account, in bytes that it may try: each try is debited, and savings are credited.
-/// So it judges a stream by its average, and a few hopeless frames among good ones change nothing.
+/// Decides which frames of a stream to compress.
+///
+/// It keeps a credit of bytes that it may try. Each attempt reduces the credit, and each saving
+/// increases it. The decision therefore follows the stream's average, and a few incompressible
+/// frames do not change it.
 #[derive(Default)]
 pub(super) struct Compressor {
     credit: isize,
@@ -50,7 +53,8 @@ impl Compressor {
 
         let worth = plain.len().saturating_sub(len) * BREAK_EVEN;
         self.credit = CREDIT_MAX.min(self.credit + worth as isize - plain.len() as isize);
-        // Once the work is done, a smaller saving still covers the other end's.
+        // The cost of compressing is already paid, so half the saving justifies the cost of
+        // decompressing.
         (worth >= plain.len() / 2).then_some(&room[..len])
     }
 }
@@ -71,7 +75,8 @@ pub(super) fn decompress<'a>(
     }
 }
 
-/// It never shrinks, so that it is not filled with zeros again for every frame.
+/// Returns `len` bytes of `scratch`, which never shrinks, so that it is not zeroed again for every
+/// frame.
 fn room(scratch: &mut Vec<u8>, len: usize) -> &mut [u8] {
     scratch.resize(scratch.len().max(len), 0);
     &mut scratch[..len]

@@ -1,21 +1,21 @@
-//! How much of a thread's time may go to compression.
+//! Limits the share of a thread's CPU time that goes to compression.
 //!
-//! The thread also runs the machine, and LZ4 is slower than the link. Without a limit, a busy node
-//! would save bytes by sending fewer writes.
+//! The thread also runs the state machine, and LZ4 is slower than the link. Without a limit,
+//! compression would reduce a busy node's write throughput.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
-/// One part in this many.
+/// Compression may use one part in this many of the thread's time.
 const SHARE: u32 = 4;
 
-/// The span over which that is averaged.
+/// The period over which the share is averaged.
 const SPAN: Duration = Duration::from_millis(400);
 
 thread_local! {
-    /// When the work done so far will have been within the share.
+    /// The time by which the compression done so far will be within the share.
     static PAID_OFF_AT: Cell<Instant> = Cell::new(Instant::now());
 }
 
@@ -31,7 +31,8 @@ pub(super) fn within_cpu_budget<T>(work: impl FnOnce() -> T) -> Option<T> {
     Some(result)
 }
 
-/// Not the time of day, or a thread that was merely descheduled would be charged for it.
+/// The thread's CPU time. Elapsed time would also count the time for which the thread was
+/// descheduled.
 fn cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a thread's time is not negative")
 }

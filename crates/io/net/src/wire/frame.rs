@@ -19,7 +19,8 @@ const HEADER_LEN: usize = 12;
 
 const COMPRESSED: u32 = 1 << 31;
 
-/// A frame this long takes no more messages. Its first cannot be used until its last has arrived.
+/// A frame of this many bytes takes no more messages, because none can be delivered until the whole
+/// frame has arrived.
 const FRAME_FULL: usize = 32 << 10;
 
 const BODY_LEN_MAX: usize = FRAME_FULL + Message::LEN_MAX;
@@ -27,6 +28,7 @@ const BODY_LEN_MAX: usize = FRAME_FULL + Message::LEN_MAX;
 /// A buffer that has grown beyond this is freed once it is empty.
 const BUFFER_KEPT_MAX: usize = 4 << 20;
 
+/// Why a received frame is invalid.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FrameError {
     #[error("a frame's header is damaged")]
@@ -48,7 +50,8 @@ pub enum FrameError {
 pub struct Outbox {
     /// Frames end to end, from the first byte that has not been taken. The last may still be open.
     bytes: BytesMut,
-    /// What is left of each sealed frame, and the length of the open one.
+    /// The unsent length of each closed frame. `open` is the length of the frame that still takes
+    /// messages.
     closed: VecDeque<usize>,
     open: usize,
     outgrown: bool,
@@ -126,7 +129,8 @@ impl Outbox {
     }
 }
 
-/// Most of a note's fields take one byte, and an `io::Write` would make several calls for each.
+/// Serializes into a buffer. Most fields take one byte, for which an `io::Write` would make several
+/// calls.
 struct Appender<'a>(&'a mut BytesMut);
 
 impl Flavor for Appender<'_> {
@@ -152,8 +156,8 @@ impl Flavor for Appender<'_> {
     }
 }
 
-/// Turns bytes into messages. It grows with the bytes that arrive, never with what they claim,
-/// except by up to 1 MiB to decompress a frame.
+/// Decodes received bytes into messages. Its memory grows with the bytes that arrive and not with
+/// the lengths that they claim, except for up to 1 MiB to decompress a frame.
 pub struct Inbox {
     lane: Lane,
     buffer: BytesMut,

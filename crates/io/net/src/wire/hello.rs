@@ -14,6 +14,7 @@ const VERSION: u16 = 12;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ConnectionId(pub u64);
 
+/// The message that identifies a lane and its two ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hello {
     pub from: Peer,
@@ -24,6 +25,7 @@ pub struct Hello {
     pub compress: bool,
 }
 
+/// Why a received hello is invalid.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum HelloError {
     #[error("the peer does not speak twinsite's protocol")]

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use twinsite_protocol::types::ids::{GroupId, GroupKey, Site};
 use twinsite_protocol::wire::message::{GroupMessage, Lane, Message};
 
-/// What frames are made of.
+/// A message that can be sent in a frame.
 pub trait Payload: Serialize + DeserializeOwned {
     fn lane(&self) -> Lane;
 
@@ -26,14 +26,15 @@ pub trait Payload: Serialize + DeserializeOwned {
         None
     }
 
-    /// The group that the sender says it has been given a placement in, and the key that must prove it.
+    /// The group in which the sender claims to have a placement, and the key that must prove it.
     fn claimed_group(&self) -> Option<(GroupId, GroupKey)> {
         None
     }
 }
 
 impl Payload for Message {
-    /// Resync times its chunks and probes, and would take the rest of a frame for a queue on the link.
+    /// Resync measures the delay of its chunks and probes. Waiting for the rest of a frame would
+    /// look like queueing on the link.
     fn ends_frame(&self) -> bool {
         matches!(self, Message::Group(_, GroupMessage::Resync(..) | GroupMessage::Probe))
     }

@@ -1,4 +1,4 @@
-//! A real folder.
+//! The [`Disk`] implementation for real files.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -16,17 +16,18 @@ use twinsite_protocol::types::extent::BLOCK;
 use super::health::Access;
 use super::{Disk, DiskError, FileId, FileKind, Health, ReadDisk};
 
-/// What direct I/O needs of buffers, offsets and lengths.
+/// The alignment in bytes that direct I/O requires of buffers, offsets and lengths.
 pub(crate) const DIRECT_ALIGN: usize = 4096;
 
-/// The most that one call writes to the journal, so that a slow disk is not taken for a hung one.
+/// The most bytes of the journal in one system call, so that a slow disk is not taken for a hung
+/// one.
 const JOURNAL_STEP: usize = 4 << 20;
 
-/// Clones share their open files, so each thread may have its own.
+/// A folder on a real file system. Clones share their open files, so each thread may have its own.
 ///
 /// The journal's files are opened for direct, synchronous writes, which makes a batch one system
 /// call. Their offsets and lengths must be multiples of 4 KiB. A write that finds the disk full
-/// waits for space, so [`DiskError::Full`] never comes from here.
+/// waits for space, so this type never returns [`DiskError::Full`].
 #[derive(Clone)]
 pub struct FileDisk {
     dir: Arc<PathBuf>,
@@ -68,7 +69,8 @@ impl FileDisk {
             _ => open(OFlags::empty())?,
         };
         if matches!(id.kind(), FileKind::Data | FileKind::Index) {
-            // What follows a block belongs to someone else, so reading ahead is waste.
+            // Adjacent blocks in these files are often unrelated, so kernel read-ahead would be
+            // wasted.
             rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
         }
         Ok(self.open_files().entry(id).or_insert(Arc::new(file.into())).clone())
@@ -106,20 +108,21 @@ impl FileDisk {
             .map_err(|error| failed("write", &self.path(id), error))
     }
 
-    /// Waits for the writes that the last call started, and starts those made since. This only sets
-    /// their pace: nothing is durable before a sync. Like a sync, it must not be repeated if it fails.
+    /// Waits for the writeback that the last call started, and starts it for the writes made since.
+    /// This only paces the writes, and nothing is durable before a sync. Like a sync, it must not
+    /// be retried if it fails.
     pub(crate) fn write_behind(&self, id: FileId) -> Result<(), DiskError> {
         self.if_present(id, Access::Sync, write_behind)
             .map(drop)
             .map_err(|error| failed("sync", &self.path(id), error))
     }
 
-    /// Reads that fail rather than wait for the disk.
+    /// A view of the disk whose reads succeed only from the page cache, and never block.
     pub(crate) fn cached(&self) -> impl ReadDisk {
         Cached(self)
     }
 
-    /// Lends out `len` bytes that are aligned for direct I/O.
+    /// Runs `work` with a bounce buffer of `len` bytes that is aligned for direct I/O.
     fn with_bounce<T>(&mut self, len: usize, work: impl FnOnce(&Self, &mut [u8]) -> T) -> T {
         let mut bounce = std::mem::take(&mut self.bounce);
         bounce.resize(bounce.len().max(len + DIRECT_ALIGN), 0);
@@ -144,7 +147,7 @@ impl ReadDisk for FileDisk {
         Ok(())
     }
 
-    /// If it fails, so will the read, which knows what to do about that.
+    /// Errors are ignored here, because the read that follows will report them.
     fn prefetch(&mut self, id: FileId, offset: u64) {
         let len = NonZero::new(BLOCK);
         let advise = |file: &File| Ok(rustix::fs::fadvise(file, offset, len, Advice::WillNeed)?);
@@ -183,7 +186,8 @@ impl Disk for FileDisk {
         .map_err(|error| failed("punch a hole in", &self.path(id), error))
     }
 
-    /// Writes real zeros. After `fallocate`, each first write would still change metadata.
+    /// Writes real zeros, because after `fallocate` the first write to each block would still
+    /// change metadata.
     fn reserve(&mut self, id: FileId, len: u64) -> Result<(), DiskError> {
         let start = self.size(id)?.unwrap_or(0) / DIRECT_ALIGN as u64 * DIRECT_ALIGN as u64;
         let zeros = vec![0; JOURNAL_STEP];
@@ -235,7 +239,8 @@ impl Disk for FileDisk {
             .map_err(|error| failed("sync", &self.dir, error))
     }
 
-    /// Overlooks what a fresh file system or a supervisor puts in a folder that nobody has used.
+    /// Ignores `lost+found` and log files, which a new file system or a supervisor may put in an
+    /// unused folder.
     fn any_name(&mut self) -> Result<Option<String>, DiskError> {
         let list = || {
             for entry in std::fs::read_dir(&*self.dir)? {

@@ -8,7 +8,8 @@ use rustix::io::Errno;
 use twinsite_protocol::types::time::DISK_TIMEOUT;
 use twinsite_settings::DiskFaults;
 
-/// Every operation on a [`super::FileDisk`] runs through [`Health::watch`].
+/// Tracks whether a disk is stalled. Every operation on a [`super::FileDisk`] runs through
+/// [`Health::watch`].
 pub(crate) struct Health {
     state: Mutex<State>,
     /// Told whenever the disk becomes stalled or stops being so.
@@ -27,7 +28,8 @@ struct State {
     faults: DiskFaults,
 }
 
-/// What an operation does, as far as faults care.
+/// The kind of an operation, which decides which injected faults affect it and whether it may be
+/// retried.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Access {
     Other,
@@ -62,8 +64,8 @@ impl Health {
         self.update(|state| state.closed = true);
     }
 
-    /// Runs `operation`, again and again for as long as it finds the disk full. A sync is never
-    /// repeated, because a failed one may have dropped the data.
+    /// Runs `operation`, and retries it for as long as the disk is full. A sync is never retried,
+    /// because a failed one may have dropped the data.
     pub(super) fn watch<T>(
         &self,
         access: Access,
@@ -120,7 +122,8 @@ impl Health {
         }
     }
 
-    /// Reports under the lock, so that reports arrive in the order of the changes.
+    /// Changes the state, and reports if the disk has become stalled or recovered. It reports under
+    /// the lock, so that reports arrive in order.
     fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock().expect("no holder of the lock panics");
         let result = change(&mut state);

@@ -1,4 +1,4 @@
-//! One folder of files, real or simulated.
+//! The interface to a node's folder, with a real and a simulated implementation.
 
 mod file;
 mod health;
@@ -11,7 +11,8 @@ pub use file::FileDisk;
 pub(crate) use health::Health;
 pub use sim::{FileFault, SimDisk};
 
-/// Every file is endless and reads as zeros where it was never written, even if it is missing.
+/// Read access to a folder's files. A range that was never written reads as zeros, even beyond the
+/// end of a file or in a missing file.
 pub trait ReadDisk {
     fn read_at(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError>;
 
@@ -19,51 +20,57 @@ pub trait ReadDisk {
     fn prefetch(&mut self, _file: FileId, _offset: u64) {}
 }
 
-/// A change to a file is durable after [`sync`](Disk::sync). A file's name, whether it came from
-/// a first write or from a rename, is durable after [`sync_folder`](Disk::sync_folder).
+/// Read and write access to a folder's files.
+///
+/// A change to a file is durable after [`sync`](Disk::sync). A file's name, whether it came from a
+/// first write or from a rename, is durable after [`sync_folder`](Disk::sync_folder).
 pub trait Disk: ReadDisk {
-    /// Creates the file if it is missing.
+    /// Writes `data`, and creates the file if it is missing.
     fn write_at(&mut self, file: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError>;
 
-    /// Gives back the space of a range that will not be read until it has been written again.
+    /// Frees the disk space of a range that will not be read until it has been written again.
     fn punch(&mut self, file: FileId, offset: u64, len: u64) -> Result<(), DiskError>;
 
-    /// Extends a file to `len` with zeros that do take space, so that writes there need none.
+    /// Extends a file to `len` bytes with allocated zeros, so that later writes there need no new
+    /// space.
     fn reserve(&mut self, file: FileId, len: u64) -> Result<(), DiskError>;
 
     fn sync(&mut self, file: FileId) -> Result<(), DiskError>;
 
-    /// Where the last write ends, or `None` for a missing file.
+    /// The file's length in bytes, or `None` if it is missing.
     fn size(&mut self, file: FileId) -> Result<Option<u64>, DiskError>;
 
     /// Replaces `to` atomically.
     fn rename(&mut self, from: FileId, to: FileId) -> Result<(), DiskError>;
 
-    /// Succeeds for a missing file too.
+    /// Removes a file. Succeeds if it is already missing.
     fn remove(&mut self, file: FileId) -> Result<(), DiskError>;
 
     fn sync_folder(&mut self) -> Result<(), DiskError>;
 
-    /// The name of something in the folder, ours or not, unless it is empty.
+    /// The name of any entry in the folder, or `None` if the folder is empty.
     fn any_name(&mut self) -> Result<Option<String>, DiskError>;
 }
 
+/// Identifies a file in a node's folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FileId {
     /// Says whose folder this is, and in which format.
     Marker,
     /// The marker while the folder is being formatted.
     MarkerDraft,
+    /// The journal's superblock and ring.
     Ring,
-    /// Takes the journal's batches that the ring cannot.
+    /// Holds the journal's batches that do not fit in the ring.
     Spill,
+    /// One of the files that hold the volumes' blocks.
     Data(u32),
-    /// Says where blocks are, and holds their checksums.
+    /// One of the files of index pages, which hold the blocks' addresses and checksums.
     Index(u32),
     /// Copy 0 or copy 1.
     Checkpoint(u8),
     CheckpointDraft,
-    /// Copy 0 or copy 1 of a large store's map. A new one takes the slot that the last did not.
+    /// Copy 0 or copy 1 of a large store's map. Successive chains alternate between the two slots.
     Map {
         slot: bool,
         copy: u8,
@@ -111,21 +118,22 @@ impl fmt::Display for FileId {
     }
 }
 
+/// Why a disk operation failed.
 #[derive(Debug, thiserror::Error)]
 pub enum DiskError {
-    /// The call that met this may be repeated, with the same arguments and nothing in between.
+    /// The failed call may be retried, with the same arguments and no other call in between.
     #[error("the disk is full")]
     Full,
-    /// The medium has lost part of the range. The core deals with this itself.
+    /// The medium has lost part of the range. The core handles this error itself.
     #[error("part of {0} is unreadable")]
     Unreadable(FileId),
-    /// Nothing more can be trusted until recovery has run.
+    /// A fatal error. The disk must not be used again until recovery has run.
     #[error("cannot {action} {name}: {reason}")]
     Failed { action: &'static str, name: String, reason: std::io::Error },
 }
 
-/// Reads what can be read, `unit` bytes at a time if need be, and zeros the rest. `on_loss` gets
-/// the index of each unit that is gone.
+/// Fills `buffer`. If part of the range is unreadable, it reads `unit` bytes at a time, zeros each
+/// unreadable unit and passes that unit's index to `on_loss`.
 pub(crate) fn salvage(
     disk: &mut impl ReadDisk,
     file: FileId,
@@ -150,10 +158,10 @@ pub(crate) fn salvage(
     Ok(())
 }
 
-/// The most that is written between two syncs, so that a big map does not hog the disk.
+/// The most bytes written between two syncs, so that a large map does not monopolize the disk.
 pub(crate) const STEP: usize = 4 << 20;
 
-/// Writes and syncs.
+/// Writes `data` in parts of [`STEP`] bytes, and syncs after each.
 pub(crate) fn write_in_steps(
     disk: &mut impl Disk,
     file: FileId,
@@ -167,7 +175,7 @@ pub(crate) fn write_in_steps(
     Ok(())
 }
 
-/// The first `len` bytes of a file, or none if some are unreadable.
+/// The first `len` bytes of a file, or an empty vector if any of them is unreadable.
 pub(crate) fn read_in_steps(
     disk: &mut impl ReadDisk,
     file: FileId,

@@ -1,22 +1,30 @@
-//! The race between a checkpoint and the journal, which fills its ring meanwhile.
+//! Paces a checkpoint and the journal against each other.
+//!
+//! The journal keeps filling its ring while a checkpoint is saved, and gets space back only when
+//! the checkpoint ends. To avoid a full stop, the journal is allowed a share of the free space that
+//! grows with the checkpoint's progress. [`Pressure`] is the fraction of that share in use. Low
+//! pressure slows the checkpoint, high pressure speeds it up, and full pressure makes the journal
+//! wait.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// The share of the ring's room that the journal may take before the checkpoint has written
-/// anything, and what is kept for the time from its last block to its end.
+/// The fraction of the free space that the journal may use before the checkpoint has written
+/// anything.
 const HEAD_START: f64 = 0.35;
+/// The fraction that is kept for the time between the checkpoint's last data block and its end.
 const RESERVE: f64 = 0.15;
 
-/// The journal's use of what it has been allowed so far.
+/// The space that the journal has used during this checkpoint, as a fraction of what it is allowed
+/// so far.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 pub(super) struct Pressure(f64);
 
 impl Pressure {
-    /// Below this the checkpoint has time to rest.
+    /// Below this, the checkpoint pauses between bursts.
     const LOW: Pressure = Pressure(0.45);
-    /// From here the checkpoint hurries, at the cost of the journal's latency.
+    /// Above this, the checkpoint writes larger bursts, which raises the journal's latency.
     const HIGH: Pressure = Pressure(0.75);
-    /// From here the journal goes no faster than the checkpoint, so it never has to stop dead.
+    /// At this level the journal waits for the checkpoint to make progress.
     pub(super) const FULL: Pressure = Pressure(1.0);
 
     /// From 0 at [`HIGH`](Pressure::HIGH) to 1 at [`FULL`](Pressure::FULL).
@@ -25,12 +33,13 @@ impl Pressure {
     }
 }
 
-/// Bytes. Its readers may see a change half made, which only sways the pace for a moment.
+/// The journal's free space and the checkpoint's progress, in bytes. A reader may see a partial
+/// update, which affects only the pace, and only briefly.
 #[derive(Default)]
 pub(super) struct CheckpointBackpressure {
     room: AtomicU64,
     room_at_start: AtomicU64,
-    /// The data that the checkpoint has to write, and has written.
+    /// The data bytes that the checkpoint must write in total, of which `written` are done.
     data_bytes: AtomicU64,
     written: AtomicU64,
 }

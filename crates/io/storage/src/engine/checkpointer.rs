@@ -1,4 +1,4 @@
-//! The thread that saves checkpoints and, between them, gives free space back.
+//! The thread that saves checkpoints and, between them, returns free space to the file system.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
@@ -17,18 +17,20 @@ use crate::disk::DiskError;
 use crate::journal::ReplayPoint;
 use crate::store::{FrozenStore, Store};
 
-/// How often it looks for something to do.
+/// How often the thread checks whether a checkpoint or a hole punch is due.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Changes are saved once none has come for this long, or else when the first is this old.
+/// A checkpoint is requested once there has been no change for this long, or if there are changes
+/// and the last checkpoint is [`UNSAVED_AGE_MAX`] old.
 const QUIET: Duration = Duration::from_secs(2);
 const UNSAVED_AGE_MAX: Duration = Duration::from_secs(60);
 
-/// A save that the journal does not need waits this many times as long as the last one took.
+/// A checkpoint that is not needed for journal space waits this many times as long as the last one
+/// took.
 const REST_BETWEEN_SAVES: u32 = 4;
 
-/// Punching a hole costs a discard for every extent in it, so beside writes it rests this many
-/// times as long as it has worked.
+/// Punching a hole costs a discard for every extent in it. While writes are arriving, the thread
+/// therefore pauses this many times as long as each punch took.
 const REST_BESIDE_WRITES: u32 = 9;
 
 pub(super) struct Checkpointer {
@@ -97,7 +99,7 @@ impl Checkpointer {
         let mut checkpoint = Checkpoint::new(point, frozen, state.encode());
         checkpoint.save(&mut PacedWriter::new(&mut context.disk, &context.backpressure))?;
         context.backpressure.finish();
-        // The store hears first, because the journal may ask for the next one at once.
+        // Update the store first, because the journal may request the next checkpoint at once.
         checkpoint.finish_store(&mut lock(&self.store));
         self.journal.send(JournalJob::FinishCheckpoint).ok();
         Ok(())

@@ -1,4 +1,5 @@
-//! The thread that writes the journal. A batch is whatever arrived during the one before it.
+//! The thread that writes the journal, with group commit: the records that arrive while one batch
+//! is being written form the next.
 
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use super::threads::Context;
 use crate::disk::DiskError;
 use crate::journal::{Journal, ReplayPoint};
 
-/// How long the journal waits at a time for a checkpoint that is too far behind.
+/// How long the thread sleeps before it checks again, when the checkpoint is too far behind.
 const HOLD_BACK: Duration = Duration::from_micros(500);
 
 /// After this long without a record, the journal is sealed.
@@ -73,7 +74,8 @@ impl JournalWriter {
         Ok(())
     }
 
-    /// Blocks only if there is no batch to write.
+    /// Returns the next job. It waits for one only if there is no batch to write, and seals the
+    /// journal if none arrives within [`IDLE`].
     fn wait(&mut self) -> Option<JournalJob> {
         if self.journal.has_batch() {
             return self.jobs.try_recv().ok();

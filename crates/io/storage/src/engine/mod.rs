@@ -46,32 +46,35 @@ use crate::quarantine;
 use crate::recovery::{OpenError, Recovered, recover};
 use crate::store::{FrozenStore, Store};
 
-/// How long lazy records wait for one that is not.
+/// How long a lazy record, which needs no prompt sync, may wait for an urgent record to share a
+/// batch with.
 const LAZY_FLUSH_DELAY: Duration = Duration::from_millis(10);
 
+/// The settings for [`Engine::open`].
 #[derive(Clone, Debug)]
 pub struct EngineOptions {
     pub dir: PathBuf,
     pub node: NodeId,
     /// The size of the ring, if not that of [`Geometry::PRODUCTION`].
     pub journal_bytes: Option<u64>,
-    /// For the journal's thread.
+    /// Whether the journal's thread busy-polls.
     pub busy_poll: BusyPoll,
     /// For tests: a file that may hold [`twinsite_settings::DiskFaults`].
     pub disk_faults_file: Option<PathBuf>,
 }
 
-/// Dropping it is like a power loss: what is not yet durable is lost, and the folder is free.
+/// A node's open storage. Dropping it loses whatever is not yet durable, as a crash would, and
+/// unlocks the folder.
 pub struct Engine {
     journal: Sender<JournalJob>,
-    /// Lazy ones, which are not worth waking the journal for.
+    /// Lazy records that have not been passed to the journal's thread yet.
     records: Vec<(Lsn, Record)>,
     lazy_since: Option<Instant>,
-    /// The checkpointer holds the lock too, but never across I/O.
+    /// Shared with the checkpointer, which never holds the lock during I/O.
     store: Arc<Mutex<Store>>,
     readers: Readers,
     checkpointer: Sender<(FrozenStore, Unencoded)>,
-    /// Last, so that the channels have closed when it waits for the threads.
+    /// Declared last, so that the channels are closed before its destructor waits for the threads.
     _threads: Threads,
 }
 
@@ -98,8 +101,9 @@ impl Engine {
         started.map_err(|reason| ClaimError { path: options.dir, reason })
     }
 
-    /// Never waits for the disk. Lazy records are kept until a later call, so it must be called
-    /// now and then even with nothing.
+    /// Queues records for the journal without blocking. [`NodeInput::Synced`] is delivered once
+    /// they are durable. Lazy records are held until a later call, so this must be called
+    /// periodically even with no records.
     pub fn append(&mut self, records: impl IntoIterator<Item = (Lsn, Record)>) {
         let kept = self.records.len();
         self.records.extend(records);
@@ -108,13 +112,14 @@ impl Engine {
             || !self.records.is_empty()
                 && self.lazy_since.get_or_insert_with(Instant::now).elapsed() > LAZY_FLUSH_DELAY
         {
-            // A thread that has gone has delivered its error, so there is nothing to do about it here.
+            // If the thread has exited, it has already delivered its error.
             self.journal.send(JournalJob::Append(std::mem::take(&mut self.records))).ok();
             self.lazy_since = None;
         }
     }
 
-    /// Never waits for the disk.
+    /// Applies changes to the store in memory, and starts queries and checkpoints. It never waits
+    /// for the disk.
     pub fn perform(&self, ops: impl IntoIterator<Item = StoreOp>) {
         let mut store = lock(&self.store);
         for op in ops {

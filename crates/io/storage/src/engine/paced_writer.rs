@@ -1,7 +1,7 @@
-//! Writes a checkpoint's blocks in a trickle that the journal hardly notices.
+//! Paces a checkpoint's writes, so that they add little latency to the journal.
 //!
-//! A journal write queues behind whatever the disk has been given already. So the disk is given one
-//! short **burst** at a time, and the next is prepared while it works on that.
+//! A journal write queues behind whatever the disk has been given already. The checkpoint therefore
+//! gives the disk one short **burst** at a time, and prepares the next while that one is written.
 
 use std::time::Duration;
 
@@ -10,21 +10,22 @@ use twinsite_protocol::types::extent::BLOCK;
 use super::backpressure::CheckpointBackpressure;
 use crate::disk::{Disk, DiskError, FileDisk, FileId, FileKind, ReadDisk};
 
-/// Work is reckoned in the time that the disk takes to transfer a block. Starting somewhere new
-/// costs it this much more.
+/// The extra cost of a non-sequential write. Costs are in units of the time to transfer one block.
 const SEEK: u64 = 4;
 
-/// The work in a burst, and when the checkpoint has to hurry.
+/// The cost of a burst, in blocks, while pressure is low. It rises to [`BURST_MAX`] at full
+/// pressure.
 const BURST_MIN: u64 = 32;
 const BURST_MAX: u64 = 1024;
 
-/// The pause after a burst while there is time, so that the work is spread between checkpoints.
+/// The pause after each burst while the checkpoint is ahead of the journal.
 const REST: Duration = Duration::from_micros(500);
 
+/// A [`Disk`] that starts writeback after each burst, and reports the checkpoint's progress.
 pub(super) struct PacedWriter<'a> {
     disk: &'a mut FileDisk,
     backpressure: &'a CheckpointBackpressure,
-    /// The burst so far: its work, and where it ends in each file.
+    /// The cost of the current burst so far. `ends` holds the offset at which it ends in each file.
     work: u64,
     ends: Vec<(FileId, u64)>,
 }
@@ -37,7 +38,8 @@ impl<'a> PacedWriter<'a> {
         PacedWriter { disk, backpressure, work: 0, ends: Vec::new() }
     }
 
-    /// Grows geometrically, so that a little pressure costs the journal little.
+    /// The cost at which a burst ends. It grows geometrically with pressure, so mild pressure adds
+    /// little latency.
     fn burst(&self) -> u64 {
         let growth = ((BURST_MAX / BURST_MIN) as f64).powf(self.backpressure.pressure().urgency());
         (BURST_MIN as f64 * growth) as u64

@@ -1,4 +1,5 @@
-//! Who answers a query: the caller if memory has the answer, and otherwise a thread that may wait.
+//! Answers queries. A small read that is cached is answered on the caller's thread, and every other
+//! query goes to a thread that may block.
 
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
@@ -14,15 +15,17 @@ use crate::store::PendingRead;
 /// How many of the hosts' reads may wait for the disk at once.
 const HOST_READERS: usize = 8;
 
-/// A longer read would hold up the caller's writes, even with all of it in memory.
+/// The longest read, in bytes, that is tried on the caller's thread. A longer one would delay
+/// writes even if it were cached.
 const AT_ONCE_MAX: u64 = 32 << 10;
 
 type Job = (QueryId, PendingRead);
 
-/// Dropping it ends its threads.
+/// The pools of reader threads. Dropping this ends them.
 pub(super) struct Readers {
     for_hosts: Sender<Job>,
-    /// One thread, so its answers keep their order, and a scrub never gets in a host's way.
+    /// The queue for the node's own queries, such as resync and scrub. It has one thread, so the
+    /// answers stay in order and these queries never occupy a host's reader.
     for_node: Sender<Job>,
     context: Context,
 }
@@ -41,7 +44,7 @@ impl Readers {
         Ok(Readers { for_hosts, for_node, context: threads.context() })
     }
 
-    /// Never blocks.
+    /// Answers the query or queues it, without blocking.
     pub(super) fn answer(&self, id: QueryId, reading: PendingRead, asker: Asker) {
         if asker == Asker::Host
             && reading.reach() <= AT_ONCE_MAX

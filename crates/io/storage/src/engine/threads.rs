@@ -19,7 +19,7 @@ pub(super) struct Threads {
     _folder: Folder,
 }
 
-/// What every thread has.
+/// The state that all of the engine's threads share.
 #[derive(Clone)]
 pub(super) struct Context {
     pub(super) disk: FileDisk,
@@ -44,7 +44,8 @@ impl Threads {
         self.context.clone()
     }
 
-    /// The first error of any thread is delivered, and nothing touches the disk after it.
+    /// Starts a thread. The first error of any thread is delivered, and no disk operation starts
+    /// after it.
     pub(super) fn spawn(
         &mut self,
         name: &str,
@@ -87,7 +88,7 @@ impl Context {
         self.stopped.load(SeqCst)
     }
 
-    /// Returns whether this call was the first.
+    /// Stops the engine. Returns false if it had been stopped already.
     fn stop(&self) -> bool {
         let first = !self.stopped.swap(true, SeqCst);
         self.health.close();

@@ -1,14 +1,17 @@
-//! Touches the memory that generations will take, so that the thread that takes writes need not.
-//! It relies on an allocator that keeps what is freed. See `journal/fresh-memory.md`.
+//! Pre-faults the memory that the store's generations will use, so that the thread that handles
+//! writes takes no page faults. It relies on an allocator that keeps freed memory. See
+//! `journal/fresh-memory.md`.
 
 use std::hint::black_box;
 
 const STEP: u64 = 1 << 20;
 
-/// A generation with this many changes shows that the node has work. An idle one stays small.
+/// The number of unsaved changes that triggers the warm-up. An idle node never reaches it, and
+/// stays small.
 const BUSY: u64 = 2000;
 
-/// Two generations hold at most a ring's worth, and less by whatever was rewritten.
+/// The bytes to pre-fault, or `None` once that is done. Two generations together hold at most as
+/// much as the journal's ring, and less if blocks were rewritten.
 pub(super) struct WarmUp(Option<u64>);
 
 impl WarmUp {
@@ -21,7 +24,7 @@ impl WarmUp {
         let touch = move || {
             black_box((0..bytes / STEP).map(|_| vec![1u8; STEP as usize]).collect::<Vec<_>>());
         };
-        // Without it, the first writes are only slower.
+        // If the thread cannot start, the first writes are merely slower.
         std::thread::Builder::new().name("warm-up".into()).spawn(touch).ok();
     }
 }

@@ -1,4 +1,5 @@
-//! Keeps time for [`Health`], tells it which faults a test wants, and releases the ballast.
+//! The thread that ticks [`Health`], passes it the faults that a test asks for, and deletes the
+//! ballast file when the disk is full.
 
 use std::path::{Path, PathBuf};
 
@@ -25,7 +26,7 @@ pub(super) fn run(
     Ok(())
 }
 
-/// Gives nothing for a file that is only half written.
+/// Returns `None` if the file is only partly written.
 fn read_faults(path: &Path) -> Option<DiskFaults> {
     match std::fs::read(path) {
         Ok(json) => serde_json::from_slice(&json).ok(),

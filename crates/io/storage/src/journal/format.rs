@@ -1,12 +1,13 @@
-//! The journal on disk.
+//! The journal's format on disk.
 //!
-//! A batch is a [`Header`], then records that each follow their 4-byte length, then padding. It
-//! lies at the [`Cursor`] where the one before it ended: in the ring, or else in the spill file.
-//! The header names that cursor and is checksummed with the run's salt, so neither an earlier lap
-//! nor another run can pass for it. Each run draws its salt at random. A salt that followed from the
-//! checkpoint would be used again if the checkpoint were rolled back.
+//! A batch consists of a [`Header`], records that are each prefixed by a 4-byte length, and
+//! padding. It starts at the [`Cursor`] where the previous batch ended, in the ring or else in the
+//! spill file. The ring follows the [superblock](super::superblock) in its file.
 //!
-//! The ring follows the [superblock](super::superblock) in its file.
+//! The header contains that cursor and is checksummed with the [`Incarnation`]'s salt. A batch from
+//! an earlier lap of the ring or from another incarnation is therefore never mistaken for a current
+//! one. The salt is random, because one derived from the checkpoint would be reused if the
+//! checkpoint were rolled back.
 
 use std::ops::Range;
 
@@ -25,7 +26,8 @@ pub(super) const LENGTH_LEN: usize = 4;
 /// Over how many restarts a checkpoint can show that a journal is older than itself.
 const EARLIER_RUNS: usize = 32;
 
-/// The bytes that this run has written to each file. Later cursors compare greater.
+/// A position in the journal: the total bytes that this incarnation has written to each file. Later
+/// cursors compare greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Cursor {
     pub(super) ring: u64,
@@ -38,7 +40,7 @@ pub(super) enum JournalFile {
     Spill,
 }
 
-/// The journal from one recovery to the next.
+/// The parameters of the journal from one recovery to the next.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Incarnation {
     pub(super) geometry: Geometry,
@@ -46,7 +48,7 @@ pub(super) struct Incarnation {
     pub(super) salt: u64,
 }
 
-/// The journal's part of a checkpoint: the records after `lsn` are found from `cursor` on.
+/// The journal's part of a checkpoint. Replay finds the records after `lsn` from `cursor` onwards.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct ReplayPoint {
     /// The salts of the runs that led to this one, the latest first. The folder's first run also fills
@@ -89,7 +91,8 @@ impl ReplayPoint {
         self.incarnation.geometry.is_valid() && counters.iter().all(|count| *count < 1 << 62)
     }
 
-    /// The mark of the checkpoint that ends a recovery. `seed` must be random.
+    /// The replay point of the checkpoint that ends a recovery and starts a new incarnation. `seed`
+    /// must be random.
     pub(crate) fn next_incarnation(self, geometry: Geometry, lsn: Lsn, seed: u64) -> ReplayPoint {
         let salt = match mutants::active(Mutant::PredictableSalt) {
             true => self.incarnation.salt.wrapping_add(1),
@@ -109,7 +112,8 @@ impl ReplayPoint {
                 || self.earlier_runs.contains(&earlier.salt.to_le_bytes()))
     }
 
-    /// Tells this checkpoint from every other, in this folder or elsewhere.
+    /// The value that identifies this checkpoint in the superblock. It is unique, even among
+    /// folders.
     pub(super) fn slot_value(&self) -> SlotValue {
         SlotValue { salt: self.incarnation.salt, count: self.sequence }
     }

@@ -1,14 +1,16 @@
-//! Makes records durable, many with one write.
+//! The write-ahead journal, which makes many records durable with one write.
 //!
-//! Batches go round a ring that was written in advance, so a sync changes no metadata. At half
-//! full the journal asks for a checkpoint, which frees the ring behind it.
+//! Batches are written to a preallocated ring, so a sync changes no file metadata. A batch is
+//! written only after the previous one is durable. When the ring is half full the journal requests
+//! a checkpoint, which frees the space of the records that it covers.
 //!
-//! What a checkpoint or a restart has to do goes by blocks, not by bytes. So a write that is small
-//! for its work also pays a **toll**, which counts as room taken, though nothing is written there.
+//! The work of a checkpoint or a replay depends on the number of blocks touched, not on the bytes.
+//! A write that is small for the work that it causes is therefore also charged a **replay cost**,
+//! which counts as used space although nothing is written there.
 //!
-//! A full ring waits for a checkpoint that has begun. It cannot wait for one that has not, because
-//! that one may itself be waiting for the records in the queue. Those go to the spill file, which is
-//! slow but endless, so no size of ring, record or queue can deadlock.
+//! When the ring is full, the journal waits for a checkpoint that has begun. It cannot wait for one
+//! that has not, because that checkpoint may itself be waiting for the queued records. Those go to
+//! the spill file, which is slow but unbounded, so no size of ring, record or queue can deadlock.
 
 mod format;
 mod replay;
@@ -31,30 +33,32 @@ pub(crate) use self::superblock::Superblock;
 use crate::disk::{DIRECT_ALIGN, Disk, DiskError, FileId};
 use crate::geometry::Geometry;
 
-/// The disk can take it as it is, with no copy.
+/// A buffer that is aligned for direct I/O, so that it can be written without a copy.
 type Buffer = AVec<u8, ConstAlign<DIRECT_ALIGN>>;
 
 const SPARES_MAX: usize = 2;
 
+/// The journal's state in memory.
+///
 /// A driver [`append`](Journal::append)s records, and for each [`next_batch`](Journal::next_batch)
 /// calls [`Batch::write`], [`Batch::sync`] and [`synced`](Journal::synced). After any of these it
-/// asks [`take_checkpoint_due`](Journal::take_checkpoint_due).
+/// calls [`take_checkpoint_due`](Journal::take_checkpoint_due).
 pub struct Journal {
     incarnation: Incarnation,
-    /// The mark of the last checkpoint that has begun.
+    /// The replay point of the last checkpoint that has begun.
     point: ReplayPoint,
     /// Where the last checkpoint's replay starts. The ring is in use from here to `head`.
     tail: Cursor,
     /// The end of the last durable batch.
     head: Cursor,
-    /// The last record, the end and the toll of each durable batch after `tail`.
+    /// The last record, the end and the replay cost of each durable batch after `tail`.
     history: VecDeque<(Lsn, Cursor, u64)>,
-    /// Of the batches from `tail` to `head`.
+    /// The total replay cost, in bytes, of the batches from `tail` to `head`.
     replay_cost: u64,
     queue: VecDeque<OpenBatch>,
     appended: Lsn,
     durable: Lsn,
-    /// The last record that may not be left waiting in the queue.
+    /// The last record that must be written promptly. Lazy records after it may stay in the queue.
     urgent: Lsn,
     batch_in_flight: bool,
     /// Whether the last batch holds records, so that nothing after it shows that it was durable.
@@ -66,12 +70,14 @@ pub struct Journal {
 
 /// A batch that is still taking records.
 struct OpenBatch {
-    /// Starts with room for the header.
+    /// The encoded records, after space for the header.
     bytes: Buffer,
     last: Lsn,
     replay_cost: u64,
 }
 
+/// How far the next checkpoint has come: not needed, needed, requested from the node, or being
+/// saved. `Saving` holds the tail that it will set and the replay cost that it will release.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Progress {
     Idle,
@@ -80,7 +86,7 @@ enum Progress {
     Saving { tail: Cursor, replay_cost: u64 },
 }
 
-/// Records on their way to the disk. There is one batch at a time.
+/// Records that are ready to be written. Only one batch is in flight at a time.
 pub struct Batch {
     incarnation: Incarnation,
     place: JournalFile,
@@ -97,7 +103,7 @@ impl Journal {
         disk.sync(FileId::Ring)
     }
 
-    /// Begins a run whose first checkpoint has been saved.
+    /// Starts the journal of a new incarnation, whose first checkpoint has been saved.
     pub(crate) fn start(disk: &mut impl Disk, point: ReplayPoint) -> Result<Journal, DiskError> {
         disk.remove(FileId::Spill)?;
         Ok(Journal {
@@ -145,9 +151,9 @@ impl Journal {
         }
     }
 
-    /// Has the lazy records written and, once they are, an empty batch. After that, damage to any
-    /// record can be told from a torn write. For a journal that has gone idle. Returns whether
-    /// there is anything to do.
+    /// Seals an idle journal: queues its lazy records for writing or, if there are none, an empty
+    /// batch. A batch after the last record proves that the record was durable, so recovery can
+    /// tell damage from a torn write. Returns whether there is anything to write.
     pub fn seal(&mut self) -> bool {
         if self.queue.is_empty() && self.unsealed && !self.batch_in_flight {
             self.open_batch();
@@ -180,7 +186,7 @@ impl Journal {
         })
     }
 
-    /// Takes back a batch that is durable, and returns the last durable record.
+    /// Records that `batch` has been written and synced, and returns the last durable record.
     pub fn synced(&mut self, batch: Batch) -> Lsn {
         assert!(self.batch_in_flight && batch.cursor == self.head, "not the batch in flight");
         self.batch_in_flight = false;
@@ -197,7 +203,7 @@ impl Journal {
         self.durable
     }
 
-    /// The bytes and tolls that it takes before a checkpoint has to free some.
+    /// The free space in bytes, after subtracting replay costs.
     pub(crate) fn room(&self) -> u64 {
         self.room_in_ring().saturating_sub(self.replay_cost)
     }
@@ -261,7 +267,7 @@ impl Journal {
         self.queue.push_back(OpenBatch { bytes, last: self.appended, replay_cost: 0 });
     }
 
-    /// Where the first draft goes, if it is to be written now.
+    /// The file for the first queued batch, or `None` if it should not be written yet.
     fn next_place(&self) -> Option<JournalFile> {
         let batch = self.queue.front().filter(|_| !self.batch_in_flight)?;
         let is_seal = batch.last == self.durable;

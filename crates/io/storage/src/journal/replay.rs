@@ -14,16 +14,18 @@ use super::superblock::{SUPERBLOCK_LEN, Superblock};
 use crate::disk::{Disk, DiskError, FileId, salvage};
 use crate::recovery::OpenError;
 
-/// How much is read at once when searching for headers.
+/// The bytes read at a time when searching for headers.
 const SCAN_STEP: u64 = 4 << 20;
 
+/// Reads the records that follow a checkpoint, in order.
 pub(crate) struct Replay {
     incarnation: Incarnation,
     /// The end of the last good batch.
     cursor: Cursor,
     /// The last record returned, or else the checkpoint's.
     last: Lsn,
-    /// What is left of the last good batch, and the record before that.
+    /// The unread records of the last good batch. `body_after` is the record before the first of
+    /// them.
     body: Bytes,
     body_after: Lsn,
     /// Whether no batch has been read yet. Only the first may begin before the checkpoint's record.
@@ -82,7 +84,8 @@ impl Replay {
         (len <= self.body.len()).then(|| self.body.split_to(len))
     }
 
-    /// To be asked once there is no next record.
+    /// Whether replay stopped at damage, rather than at the journal's true end. Call this after the
+    /// last record.
     pub(crate) fn stopped_at_damage(
         &self,
         disk: &mut impl Disk,

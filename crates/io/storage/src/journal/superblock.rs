@@ -16,15 +16,16 @@ pub(super) const SUPERBLOCK_LEN: u64 = 3 * SLOT_LEN as u64;
 
 #[derive(Clone, Copy)]
 enum Slot {
-    /// Names a checkpoint before either of its copies is written.
+    /// Identifies a checkpoint, and is written before either of its copies.
     Begun,
-    /// Names a checkpoint once both of its copies are in place.
+    /// Identifies a checkpoint, and is written once both of its copies are in place.
     Completed,
     /// The length of the spill file, written after each batch that goes there.
     Spilled,
 }
 
-/// What a slot holds: the salt of a run, and a checkpoint's sequence number or a length in bytes.
+/// What a slot holds: an incarnation's salt, and a checkpoint's sequence number or a length in
+/// bytes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct SlotValue {
     pub(super) salt: u64,
@@ -42,7 +43,7 @@ impl Superblock {
         Ok(Superblock(slots.map(|slot| slot.decode(&bytes[slot.offset()..]))))
     }
 
-    /// Whether replay from this checkpoint finds all that the journal was given.
+    /// Whether the superblock names this checkpoint, in which case the two are equally current.
     pub(crate) fn names(&self, point: &ReplayPoint) -> bool {
         [Slot::Begun, Slot::Completed]
             .iter()
@@ -54,7 +55,7 @@ impl Superblock {
         self.0[Slot::Begun as usize].is_some_and(|begun| point.follows(begun))
     }
 
-    /// How many bytes a run is known to have made durable in the spill file.
+    /// How many bytes an incarnation is known to have made durable in the spill file.
     pub(super) fn spilled(&self, incarnation: &Incarnation) -> u64 {
         let slot_value =
             self.0[Slot::Spilled as usize].filter(|slot_value| slot_value.salt == incarnation.salt);
@@ -80,7 +81,8 @@ impl Superblock {
         Slot::Spilled.write(disk, SlotValue { salt: incarnation.salt, count: end.spill })
     }
 
-    /// Makes it name no checkpoint, so that every recovery reports damage until one has been saved.
+    /// Clears both checkpoint slots, so that every recovery reports damage until a new checkpoint
+    /// has been saved.
     pub(crate) fn erase(disk: &mut impl Disk) -> Result<(), DiskError> {
         disk.write_at(FileId::Ring, 0, &[0; Slot::Spilled.offset()])?;
         disk.sync(FileId::Ring)
@@ -92,7 +94,8 @@ impl Slot {
         self as usize * SLOT_LEN
     }
 
-    /// The stamp lies within one sector, so a power loss leaves either the old one or the new.
+    /// Writes and syncs the slot. The value lies within one sector, so a power loss leaves either
+    /// the old value or the new.
     fn write(self, disk: &mut impl Disk, slot_value: SlotValue) -> Result<(), DiskError> {
         let (mut block, encoded) = ([0; SLOT_LEN], self.encode(slot_value));
         block[..size_of_val(&encoded)].copy_from_slice(encoded.as_flattened());

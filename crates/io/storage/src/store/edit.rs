@@ -1,4 +1,5 @@
-//! From one snapshot to the next: write the generation out, fold a little, and free a little.
+//! Writes the next snapshot. It flushes the frozen generation, then folds a bounded number of index
+//! entries into lower layers, and frees a bounded number of dropped leaves.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,14 +19,15 @@ use crate::checksum;
 use crate::disk::{Disk, DiskError};
 use crate::geometry::Shape;
 
-/// A new snapshot, whose blocks are durable, and what the running store must know of its making.
+/// A new snapshot whose blocks are durable, with the layers that it folded away and the segments
+/// whose space can be returned.
 pub(crate) struct NewSnapshot {
     pub(crate) snapshot: Arc<Snapshot>,
     pub(super) folded_away: Vec<(VolumeId, LayerId)>,
     pub(super) to_punch: SegmentsToPunch,
 }
 
-/// Where the blocks of a snapshot in the making come from, and go back to.
+/// The disk and the block allocators of the checkpoint that is being written.
 pub(super) struct CheckpointContext<'a, D> {
     pub(super) disk: &'a mut D,
     pub(super) data: BlockWriter,
@@ -48,7 +50,7 @@ impl NewSnapshot {
         for (_, dropped) in layers.extract_if(.., |id, _| !named.contains(id)) {
             context.to_free.extend(&dropped.leaves);
         }
-        // Folding must outrun the writes to the layers that it empties.
+        // The budget grows with the writes to upper layers, so that folding always outpaces them.
         let mut fold_budget = context.shape().fold_entries;
         for (_, stack) in stacks.images() {
             for depth in 1..=stack.len() {
@@ -85,7 +87,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
         self.index.heap.shape
     }
 
-    /// Writes out the patches of the top layer of `stack`. Returns how many blocks they came to.
+    /// Writes the patches of the top layer of `stack`. Returns the number of blocks written.
     fn flush(
         &mut self,
         frozen: &FrozenStore,
@@ -134,7 +136,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
         Ok(edits)
     }
 
-    /// Writes a block that no one patch covers, with whatever else belongs in it.
+    /// Read-modify-write for a block that no single patch covers.
     fn complete(
         &mut self,
         block: u64,
@@ -153,8 +155,9 @@ impl<D: Disk> CheckpointContext<'_, D> {
         Ok(Entry { block, address, sum, lost })
     }
 
-    /// Moves entries down into the bottom layer, which takes the name of each layer that it has
-    /// swallowed, since that is the name that new writes go by. Returns how many names are gone.
+    /// Moves up to about `budget` index entries from the upper layers into the bottom one. When an
+    /// upper layer is empty, the merged layer takes its id, because new writes are addressed to
+    /// that id. Returns how many ids at the bottom of `stack` are no longer in use.
     fn fold(
         &mut self,
         stack: &[LayerId],
@@ -175,7 +178,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
             layers.remove(&lower);
             bottom += 1;
         }
-        // There is nothing beneath it for zeros to hide.
+        // The bottom layer needs no ranges of zeros, because there is no data beneath it to hide.
         if let Some(layer) = layers.get_mut(&stack[bottom]).filter(|it| !it.zeros.is_empty()) {
             Arc::make_mut(layer).zeros = Default::default();
         }
@@ -187,7 +190,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
         let kept = self.to_free.len().saturating_sub(self.shape().free_leaves);
         for leaf in self.to_free.split_off(kept) {
             self.index.free(leaf.page, Cause::Dropped);
-            // The blocks of a page that has rotted are never found again.
+            // If the page is corrupt, its data blocks are unknown, and their space is leaked.
             for entry in leaf.read(self.disk, &self.index.heap)?.unwrap_or_default() {
                 self.data.free(entry.address, Cause::Dropped);
             }

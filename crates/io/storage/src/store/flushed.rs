@@ -1,7 +1,8 @@
-//! A generation that has been saved, and is freed as the next one grows.
+//! A generation that has been written to disk, and whose memory is freed gradually as the next one
+//! grows.
 //!
 //! Freeing it all at once, on any thread, would leave the allocator milliseconds of work to do on
-//! the thread that takes the writes.
+//! the thread that handles writes.
 
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ impl FlushedGeneration {
         FlushedGeneration(generation)
     }
 
-    /// Frees at least one patch, and about `bytes`, unless a reading still has the generation.
+    /// Frees about `bytes`, and at least one patch, unless a read still uses the generation.
     pub(super) fn release(&mut self, bytes: u64) {
         let Some(generation) = self.0.as_mut().and_then(Arc::get_mut) else { return };
         let mut freed = 0;

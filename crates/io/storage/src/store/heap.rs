@@ -1,7 +1,8 @@
-//! Room for blocks in a row of big files. The store has one heap for data and one for its index.
+//! Allocates blocks in a series of large files. The store has one heap for data and one for its
+//! index.
 //!
-//! Nothing is ever moved to make room. New blocks go to the emptiest **segments**, into whatever
-//! gaps those have, and the heap grows only while it has little to spare.
+//! There is no compaction, so a block is never moved. A heap is divided into **segments**, and new
+//! blocks fill the gaps of the emptiest ones. The heap grows only while it has little free space.
 
 use std::collections::BTreeSet;
 
@@ -12,17 +13,17 @@ use super::mask::Mask;
 use crate::disk::{Disk, DiskError, FileId, ReadDisk};
 use crate::geometry::Shape;
 
-/// A small heap may take twice the room of its contents, but no more than this beyond them.
+/// A small heap may keep as many blocks free as it has in use, up to this many.
 const SPARE_BLOCKS: u64 = (2 << 30) / BLOCK;
 
-/// A large one may take one part in this many more.
+/// A large heap may keep one block free for this many in use.
 const SPARE_SHARE: u64 = 8;
 
-/// The longest write.
+/// The longest single write, in bytes.
 const RUN_MAX: usize = 64 << 10;
 
-/// How many reads a checkpoint has under way. Few of a large store's blocks are in memory, and one
-/// at a time it could not keep up with the journal.
+/// How many reads a checkpoint has in flight. Few of a large store's blocks are cached, and with
+/// one read at a time the checkpoint could not keep up with the journal.
 pub(super) const READS_AT_ONCE: usize = 32;
 
 /// The number of a block in a heap.
@@ -38,6 +39,7 @@ pub(super) enum HeapKind {
 /// The segments whose free space should go back to the file system.
 pub(super) type SegmentsToPunch = BTreeSet<(HeapKind, u64)>;
 
+/// The allocation bitmap of the data files or the index files.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Heap {
     kind: HeapKind,
@@ -46,7 +48,7 @@ pub(super) struct Heap {
     pub(super) used: Vec<Mask>,
 }
 
-/// Free space in one segment.
+/// The free blocks of one segment, whose space can be returned to the file system.
 pub struct Hole {
     file: FileId,
     offset: u64,
@@ -131,21 +133,23 @@ impl Heap {
 /// Why a block is no longer needed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Cause {
-    /// Its space will soon be wanted again.
+    /// The block was overwritten. Its space is kept, because it will soon be reused.
     Rewritten,
+    /// The block was deleted, so its space is returned to the file system.
     Dropped,
 }
 
-/// Writes one checkpoint's blocks. What that checkpoint frees stays untouched until the next.
+/// Allocates and writes one checkpoint's blocks in a heap. Blocks that this checkpoint frees are
+/// not reused until the next, because the previous checkpoint still refers to them.
 pub(super) struct BlockWriter {
     pub(super) heap: Heap,
     /// The segments that had room, the emptiest last.
     candidates: Vec<u64>,
-    /// The free blocks in them beyond those that the heap may keep spare.
+    /// How many more free blocks the heap has than it may keep spare.
     excess: u64,
     segment: u64,
     room: Mask,
-    /// Adjacent blocks that are yet to be written, and the first and last of them.
+    /// Adjacent blocks that have not been written yet. `ends` holds their first and last addresses.
     run: Vec<u8>,
     ends: Option<(Address, Address)>,
     unsynced: BTreeSet<FileId>,
@@ -154,7 +158,7 @@ pub(super) struct BlockWriter {
 
 impl BlockWriter {
     pub(super) fn new(heap: Heap) -> BlockWriter {
-        // There are millions, so they are put in bins rather than sorted.
+        // There may be millions of segments, so they are ordered with a bucket sort.
         let (mut by_room, mut live) = (vec![Vec::new(); heap.shape.segment_blocks as usize], 0);
         for (segment, used) in heap.used.iter().enumerate().rev() {
             let count = u64::from(used.count());
@@ -178,7 +182,8 @@ impl BlockWriter {
         }
     }
 
-    /// The block can be read after [`drain`](Scribe::drain).
+    /// Allocates an address for `block` and buffers the write. It can be read after
+    /// [`drain`](BlockWriter::drain).
     pub(super) fn put(&mut self, disk: &mut impl Disk, block: &[u8]) -> Result<Address, DiskError> {
         let address = self.allocate();
         let continues = self.ends.is_some_and(|(_, last)| self.heap.adjoin(last, address));
@@ -203,7 +208,7 @@ impl BlockWriter {
         Ok(())
     }
 
-    /// Makes it all durable, and returns the heap as the new snapshot has it.
+    /// Syncs the written blocks, applies the frees, and returns the new snapshot's heap.
     pub(super) fn finish(
         mut self,
         disk: &mut impl Disk,

@@ -1,4 +1,4 @@
-//! A layer as a snapshot has it, and how edits make the next version of it.
+//! A layer's saved index, and how a checkpoint applies edits to it.
 
 use std::ops::Range;
 
@@ -11,25 +11,27 @@ use crate::disk::{Disk, DiskError};
 use crate::geometry::Shape;
 use crate::ranges::Ranges;
 
-/// Far beyond any volume, and far from overflowing as a count of bytes.
+/// The limit on block numbers. It is far above any volume's size, and its byte offset cannot
+/// overflow.
 const BLOCKS_MAX: u64 = 1 << 50;
 
 /// How many pages' worth of entries are laid out together.
 const PAGES_AT_ONCE: usize = 8;
 
-/// A block is in at most one of the three. If it is in none, the layer below shows through.
+/// A layer as it is saved in a snapshot. A block has an entry in a leaf, or is zero, or is lost. If
+/// it is none of these, its contents come from the layer below.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Layer {
-    /// In order, and none overlaps another.
+    /// The leaves in block order. They do not overlap.
     pub(super) leaves: Vec<Leaf>,
     pub(super) zeros: Ranges,
     pub(super) lost: Ranges,
 }
 
-/// What is to change in a layer. A block is in at most one of the three.
+/// The changes to make to a layer. A block appears in at most one of the three fields.
 #[derive(Default)]
 pub(super) struct Edits {
-    /// In order.
+    /// The new entries, in block order.
     pub(super) entries: Vec<Entry>,
     pub(super) zeros: Ranges,
     pub(super) lost: Ranges,
@@ -40,7 +42,7 @@ impl Layer {
         self.leaves.is_empty() && self.zeros.is_empty() && self.lost.is_empty()
     }
 
-    /// The first leaf that reaches beyond the start of `block`.
+    /// The first leaf that ends after the start of `block`.
     pub(super) fn leaf_from(&self, block: u64) -> Option<&Leaf> {
         self.leaves.get(self.leaves.partition_point(|leaf| leaf.blocks().end <= block))
     }
@@ -109,7 +111,8 @@ impl Layer {
         leaves.iter().map(|leaf| leaf.page).collect()
     }
 
-    /// Takes out the layer's first `budget` entries or so, as edits for the layer below.
+    /// Removes whole leaves from the front of the layer until `budget` entries are used up, and
+    /// returns them as edits for the layer below.
     pub(super) fn take_front<D: Disk>(
         &mut self,
         context: &mut CheckpointContext<D>,
@@ -129,7 +132,8 @@ impl Layer {
         Ok(edits)
     }
 
-    /// Frees a leaf's page and returns its entries. If those are gone, so are its blocks.
+    /// Frees a leaf's page and returns its entries. If the page is damaged, the leaf's whole range
+    /// is marked as lost.
     fn unpack_and_free<D: Disk>(
         &mut self,
         context: &mut CheckpointContext<D>,
@@ -166,7 +170,8 @@ fn take_below<'a>(entries: &mut &'a [Entry], end: u64) -> &'a [Entry] {
     entries.split_off(..count).expect("they were just counted")
 }
 
-/// `on_gone` gets each held entry that does not survive, and whether a new one takes its place.
+/// Merges `added` into `held`, leaving out the `cleared` blocks. `on_gone` is called with each
+/// entry that is removed, and whether a new entry replaces it.
 fn merge(
     held: Vec<Entry>,
     mut added: &[Entry],
@@ -186,8 +191,8 @@ fn merge(
     merged
 }
 
-/// Makes leaves of entries that come in order. Neighbours that are rewritten together share their
-/// entries out afresh, which keeps the pages well filled.
+/// Packs entries, which arrive in block order, into leaves. The entries of adjacent rewritten
+/// leaves are redistributed evenly, which keeps the pages well filled.
 struct LeafBuilder {
     leaves: Vec<Leaf>,
     pending: Vec<Entry>,

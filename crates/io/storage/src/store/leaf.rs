@@ -1,7 +1,8 @@
-//! The index on disk: pages that say where a layer's blocks are, and what their checksums are.
+//! The index on disk: pages that hold the address and checksum of each of a layer's blocks.
 //!
-//! Memory holds only a [`Leaf`] for each page, with the page's own checksum. So every block is
-//! vouched for from above, and a write that the disk dropped or misplaced is caught like rot.
+//! Memory holds only a [`Leaf`] for each page, which includes the page's checksum. Every checksum
+//! is thus stored in the parent of what it covers, as in ZFS, so a write that the disk dropped or
+//! misplaced is detected like any other corruption.
 
 use std::ops::Range;
 
@@ -16,11 +17,11 @@ pub(super) type Block = [u8; BLOCK as usize];
 
 const ENTRY_LEN: usize = 16;
 
-/// Where an entry's address begins, above its lost sectors, its block and its checksum. The 40 bits
-/// that are left address 4 PiB.
+/// The bit position of the address in an encoded entry. Below it are the lost sectors (8 bits), the
+/// block's offset in the leaf (24) and the checksum. The remaining 40 bits address 4 PiB.
 const ADDRESS_SHIFT: u32 = 32 + checksum::BLOCK_SUM_BITS;
 
-/// One block of a layer.
+/// An index entry, which maps a block of the volume to its address in the data heap.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Entry {
     pub(super) block: u64,
@@ -30,11 +31,11 @@ pub(super) struct Entry {
     pub(super) lost: u8,
 }
 
-/// One page of entries, which all lie in one zone.
+/// The reference to one index page. All of the page's entries lie in one zone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Leaf {
     first: u64,
-    /// How far its last entry lies beyond its first.
+    /// The distance in blocks from the first entry to the last.
     reach: u32,
     pub(super) entries: u16,
     pub(super) page: Address,
@@ -66,17 +67,19 @@ impl Leaf {
         self.first
     }
 
-    /// Stands for its absence.
+    /// A leaf with the same first block and no entries, which marks this leaf as removed in a
+    /// chain.
     pub(super) fn emptied(&self) -> Leaf {
         Leaf { first: self.first, reach: 0, entries: 0, page: Address(0), sum: 0 }
     }
 
-    /// From its first entry to its last.
+    /// The range of blocks from the first entry to the last.
     pub(super) fn blocks(&self) -> Range<u64> {
         self.first..self.first.saturating_add(u64::from(self.reach) + 1)
     }
 
-    /// Its entries in order, unless the page is damaged. Then all its [`blocks`](Leaf::blocks) are.
+    /// Reads the page's entries. Returns `None` if it is damaged, in which case all its
+    /// [`blocks`](Leaf::blocks) are lost.
     pub(super) fn read(
         &self,
         disk: &mut impl ReadDisk,

@@ -1,4 +1,4 @@
-//! Finding what a volume holds, by looking down through its layers.
+//! Reads a volume by searching its layers from the top down.
 
 use std::ops::Range;
 
@@ -14,13 +14,14 @@ use super::stacks::LayerId;
 use crate::checksum;
 use crate::disk::{DiskError, ReadDisk, salvage};
 
+/// A reader of one volume, which caches the last index page of each layer.
 pub(super) struct Lookup<'a> {
-    /// The topmost first.
+    /// The places to search, with the topmost and newest first.
     sources: Vec<LayerSource<'a>>,
     snapshot: &'a Snapshot,
 }
 
-/// One layer's share of a generation, or of the snapshot.
+/// The part of one layer that is in a generation or in the snapshot.
 enum LayerSource<'a> {
     Patches(&'a Patches),
     Saved { layer: &'a Layer, open: Option<OpenLeaf> },
@@ -32,7 +33,7 @@ struct OpenLeaf {
     entries: Option<Vec<Entry>>,
 }
 
-/// What lies at the start of some bytes, and for how long it goes on.
+/// A range of bytes in a volume that all come from one place.
 pub(super) struct Span {
     pub(super) bytes: Range<u64>,
     found: Found,
@@ -40,7 +41,7 @@ pub(super) struct Span {
 
 enum Found {
     Content(Content),
-    /// Blocks that are neighbours both in the volume and on disk.
+    /// Blocks that are adjacent both in the volume and on disk.
     Blocks(Vec<Entry>),
 }
 
@@ -51,7 +52,7 @@ impl Span {
 }
 
 impl<'a> Lookup<'a> {
-    /// The newest generation comes first.
+    /// Creates a reader for `stack`. `generations` must be ordered from newest to oldest.
     pub(super) fn new(
         stack: &[LayerId],
         generations: &[&'a Generation],
@@ -68,7 +69,7 @@ impl<'a> Lookup<'a> {
         Lookup { sources, snapshot }
     }
 
-    /// It reads index pages, but no data.
+    /// Finds the span at the start of `bytes`. It reads index pages, but no data.
     pub(super) fn span(
         &mut self,
         disk: &mut impl ReadDisk,
@@ -82,7 +83,7 @@ impl<'a> Lookup<'a> {
         Ok(Span { found: Found::Content(Content::Zero(bytes.end - bytes.start)), bytes })
     }
 
-    /// Appends the pieces of a stretch, as far as `end`.
+    /// Reads a span up to the byte offset `end`, and appends the result to `pieces`.
     pub(super) fn fetch(
         &self,
         disk: &mut impl ReadDisk,
@@ -145,7 +146,8 @@ impl<'a> Lookup<'a> {
         Ok((!pieces.is_empty()).then_some((bytes, lost)))
     }
 
-    /// Has the disk read, side by side, what [`block`](Lookup::block) will want for these.
+    /// Prefetches the index pages and the data that [`block`](Lookup::block) will read for
+    /// `blocks`.
     pub(super) fn prefetch(
         &mut self,
         disk: &mut impl ReadDisk,
@@ -171,7 +173,7 @@ impl<'a> Lookup<'a> {
         Ok(())
     }
 
-    /// Marks those that fail their checksum as lost.
+    /// Reads adjacent blocks, and marks those that are unreadable or fail their checksum as lost.
     fn read_blocks(
         &self,
         disk: &mut impl ReadDisk,
@@ -190,7 +192,8 @@ impl<'a> Lookup<'a> {
 }
 
 impl LayerSource<'_> {
-    /// What this sheet has at the start of `bytes`, which it cuts short where that changes.
+    /// Returns what this source holds at the start of `bytes`, if anything. It shortens `bytes` to
+    /// the range for which that answer holds.
     fn probe(
         &mut self,
         disk: &mut impl ReadDisk,
@@ -250,7 +253,8 @@ fn probe_patches(patches: &Patches, bytes: &mut Range<u64>) -> Option<Found> {
     Some(Found::Content(piece.content))
 }
 
-/// Whether the next run of `blocks` holds the start of `bytes`, which are cut at its nearer edge.
+/// Returns whether `blocks` contains the start of `bytes`. It shortens `bytes` to the end of
+/// `blocks` if so, and otherwise to their start.
 fn reaches(blocks: Option<Range<u64>>, bytes: &mut Range<u64>) -> bool {
     let Some(blocks) = blocks else { return false };
     let inside = blocks.start * BLOCK <= bytes.start;

@@ -1,4 +1,4 @@
-//! Which blocks of one segment something concerns.
+//! A bitmap of the blocks of one segment.
 
 use std::ops::{BitOr, BitXor, Range, Sub};
 

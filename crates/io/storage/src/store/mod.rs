@@ -1,14 +1,20 @@
-//! The volumes' contents, copied on write.
+//! The volumes' contents, in a copy-on-write store.
 //!
-//! Changes gather in memory, in a **generation**, where a block that is written many times costs
-//! one write. The journal is what makes them durable. A checkpoint seals the generation and writes
-//! it out, sorted, to free space, in long runs. That turns one [`Snapshot`] into the next.
+//! Changes accumulate in memory, in a **generation**, where rewriting a block replaces its earlier
+//! contents. The journal is what makes them durable. A checkpoint freezes the generation and writes
+//! it to free space, sorted and in long runs. That turns one [`Snapshot`] into the next.
 //!
-//! Nothing that a snapshot refers to is ever overwritten. So a crash leaves the last checkpoint
-//! exactly as it was, and a read needs no lock, only the snapshot and the generations above it.
+//! Nothing that a snapshot refers to is ever overwritten. A crash therefore leaves the last
+//! checkpoint intact, and a read needs no lock, only references to the snapshot and the generations
+//! above it.
 //!
-//! A volume is a stack of **layers**. Resync stages into a layer of its own, admission puts that on
-//! the stack, and later checkpoints **fold** it into the one below. None of it moves any data.
+//! A volume is a stack of **layers**, and a read takes each block from the topmost layer that has
+//! it. Resync stages its data in a separate layer, which is pushed onto the stack when the replica
+//! is admitted. Later checkpoints **fold** it into the layer below by merging their index entries.
+//! None of these steps moves any data.
+//!
+//! On disk, `heap` allocates blocks, and `leaf` defines the index pages that map a layer's blocks
+//! to addresses. `edit` writes a new snapshot, and `lookup` reads through the layers.
 
 mod edit;
 mod flushed;
@@ -42,28 +48,30 @@ use self::stacks::{LayerId, Stacks};
 use crate::chain::Chain;
 use crate::disk::{Disk, DiskError};
 
-/// No method of it touches the disk. They hand out the work that does, to be done on any thread.
+/// The store's state in memory. Its methods never touch the disk. They return objects, such as
+/// [`PendingRead`] and [`Hole`], that do the I/O on any thread.
 pub struct Store {
     stacks: Arc<Stacks>,
+    /// The generation that receives new changes.
     active: Generation,
-    /// The changes since the last checkpoint began.
+    /// The number of changes since the last checkpoint began.
     unsaved: u64,
-    /// Whether one of those dropped a volume that held something.
+    /// Whether one of those changes dropped a volume that held data.
     unsaved_drop: bool,
     /// The generation that a checkpoint is saving.
     frozen: Option<Arc<Generation>>,
     flushed: FlushedGeneration,
     snapshot: Arc<Snapshot>,
-    /// Where its map is kept, if not in the checkpoint itself.
+    /// Where the snapshot's map is stored, if it is not in the checkpoint file itself.
     chain: Option<Chain>,
-    /// The snapshot before it, whose blocks a slow reading may still want.
+    /// The previous snapshot, whose blocks a slow read may still need.
     former: Weak<Snapshot>,
     to_punch: SegmentsToPunch,
 }
 
 type Generation = BTreeMap<LayerId, Patches>;
 
-/// The store as a checkpoint found it.
+/// The state of the store at the moment that a checkpoint began.
 pub(crate) struct FrozenStore {
     stacks: Arc<Stacks>,
     generation: Arc<Generation>,
@@ -109,7 +117,7 @@ impl Store {
         }
     }
 
-    /// Fixes what a query will see. Later changes do not reach it.
+    /// Captures the state that a query will read. Later changes do not affect the result.
     pub fn read(&self, query: Query) -> PendingRead {
         PendingRead::new(self, query)
     }
@@ -129,7 +137,8 @@ impl Store {
         self.snapshot.has_cleanup_work()
     }
 
-    /// While this is so, no checkpoint may be saved: it would reuse blocks that are being read.
+    /// Whether a read still uses the previous snapshot. No checkpoint may be saved meanwhile,
+    /// because it could reuse blocks that are being read.
     pub fn has_stale_reads(&self) -> bool {
         self.former.strong_count() > 0
     }
@@ -138,13 +147,15 @@ impl Store {
         !self.to_punch.is_empty() && self.frozen.is_none() && !self.has_stale_reads()
     }
 
-    /// A little space to give back. That must be done, if at all, before the next save begins.
+    /// Returns one segment's free space, to be given back to the file system. The hole must be
+    /// punched before the next checkpoint is saved, or not at all.
     pub fn take_hole(&mut self) -> Option<Hole> {
         let (kind, segment) = self.has_holes().then(|| self.to_punch.pop_first())??;
         Some(self.snapshot.heap(kind).hole(segment))
     }
 
-    /// Memory that new changes have not yet claimed, for the caller to drop.
+    /// Takes what remains of the last flushed generation, so that the caller can free it outside
+    /// the lock.
     pub(crate) fn take_flushed(&mut self) -> impl Sized + use<> {
         std::mem::take(&mut self.flushed)
     }
@@ -157,7 +168,7 @@ impl Store {
         FrozenStore { stacks, generation, snapshot, chain: self.chain }
     }
 
-    /// Both copies of the checkpoint are in place.
+    /// Switches to the new snapshot. Both copies of the checkpoint must be durable.
     pub(crate) fn finish_checkpoint(&mut self, new_snapshot: &NewSnapshot, chain: Option<Chain>) {
         self.chain = chain;
         self.flushed = FlushedGeneration::new(self.frozen.take());
@@ -183,7 +194,7 @@ impl Store {
 }
 
 impl FrozenStore {
-    /// About how many bytes of data saving it writes.
+    /// An estimate of the data bytes that saving it will write.
     pub(crate) fn data_bytes(&self) -> u64 {
         self.generation.values().map(Patches::data_bytes).sum()
     }

@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
 
-/// Whole sectors, by offset. None overlaps another.
+/// The pending contents of a layer, by byte offset. Each patch consists of whole sectors, and none
+/// overlaps another.
 #[derive(Default)]
 pub(super) struct Patches(BTreeMap<u64, Content>);
 
@@ -60,7 +61,7 @@ impl Patches {
         blocks
     }
 
-    /// About how many bytes of data they come to on disk.
+    /// An estimate of the bytes that the patches will take in the data heap.
     pub(super) fn data_bytes(&self) -> u64 {
         let blocks = self.iter().filter(|(_, content)| matches!(content, Content::Data(_)));
         let mut next = 0;

@@ -1,4 +1,4 @@
-//! Answering queries.
+//! Answers the node's queries: reads, maps of holes, and digests for scrubbing.
 
 use std::sync::Arc;
 
@@ -15,19 +15,20 @@ use super::stacks::LayerId;
 use super::{Generation, Store};
 use crate::disk::{DiskError, ReadDisk};
 
-/// The most stretches that one `Query::Map` looks at.
+/// The most spans that one `Query::Map` examines.
 const MAP_STEPS_MAX: usize = 4096;
 
-/// The most patches of one layer that a reading copies. A host's read never has so many.
+/// The most patches of one layer that a query copies. A host's read never has so many.
 const PATCHES_MAX: usize = 2 * (PART_MAX / SECTOR) as usize;
 
-/// A query, with the store as it was when the query came.
+/// A query, with a view of the store as it was when the query was made. It can be answered on any
+/// thread.
 pub struct PendingRead {
     kind: QueryKind,
-    /// What it is about, cut short if too much of that is in memory.
+    /// The extents to read. They are shortened if they contain more than [`PATCHES_MAX`] patches.
     extents: Vec<Extent>,
     stack: Vec<LayerId>,
-    /// The part of the gathering generation that lies in `extents`.
+    /// A copy of the part of the active generation that lies in `extents`.
     active: Generation,
     frozen: Option<Arc<Generation>>,
     snapshot: Arc<Snapshot>,
@@ -58,7 +59,7 @@ impl PendingRead {
         PendingRead { kind, extents, stack, active, frozen, snapshot }
     }
 
-    /// The bytes that it asks about.
+    /// The total length of the query's extents, in bytes.
     pub fn reach(&self) -> u64 {
         self.extents.iter().map(|extent| extent.len).sum()
     }
@@ -157,7 +158,7 @@ fn digest(
         let span = lookup.span(disk, offset..extent.end())?;
         let (first, end) = (offset / BLOCK, span.bytes.end / BLOCK);
         if end == first {
-            // Several stretches make up this block.
+            // This block consists of several spans.
             if let Some((bytes, lost)) = lookup.block(disk, first)? {
                 blocks.extend(if lost == 0 {
                     fingerprint(first, &bytes)
@@ -175,7 +176,8 @@ fn digest(
             (offset, left) = (end * BLOCK, left - (end - first));
         }
     }
-    // A volume whose last data has just been looked at is done, and needs no further step.
+    // Skip the holes that follow, so that the caller needs no further query if the volume has no
+    // more data.
     while offset < extent.end() {
         let span = lookup.span(disk, offset..extent.end())?;
         if !span.is_hole() || !span.bytes.end.is_multiple_of(BLOCK) {
@@ -187,7 +189,8 @@ fn digest(
     Ok(Digests { blocks, next })
 }
 
-/// A block that a piece of data covers only partly has a lost sector, and a lost piece names it.
+/// Appends the fingerprints of a piece's blocks. A block that a data piece covers only partly has a
+/// lost sector, and is reported with the adjacent lost piece.
 fn fingerprint_all(piece: &Piece, blocks: &mut Vec<(u64, Option<Fingerprint>)>) {
     let Content::Data(data) = &piece.content else {
         let known = blocks.last().map(|(block, _)| *block);

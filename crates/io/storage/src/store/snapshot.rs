@@ -15,13 +15,15 @@ use crate::geometry::Shape;
 
 pub(super) type Layers = BTreeMap<LayerId, Arc<Layer>>;
 
-/// It never changes, and nor does anything on disk that it refers to.
+/// The store's state at a checkpoint: its layers, index leaves and allocation bitmaps. Neither it
+/// nor any block that it refers to is ever modified.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Snapshot {
     pub(super) stacks: Arc<Stacks>,
     /// An empty layer has no entry.
     pub(super) layers: Layers,
-    /// Leaves that no layer has any more. Their pages must be read to free their blocks.
+    /// Leaves that have been dropped from their layers. Each page must still be read to free its
+    /// data blocks.
     pub(super) to_free: Vec<Leaf>,
     pub(super) data: Heap,
     pub(super) index: Heap,
@@ -38,8 +40,8 @@ impl Snapshot {
         }
     }
 
-    /// A checksum shows only that a checkpoint is as it was written. This is what the store takes
-    /// for granted besides.
+    /// Checks the invariants that the store relies on. A checksum shows only that a checkpoint is
+    /// unchanged since it was written.
     pub(crate) fn is_valid(&self) -> bool {
         let shape = self.index.shape;
         self.data.is_valid(HeapKind::Data)

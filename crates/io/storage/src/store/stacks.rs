@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
 
-/// Never reused, so a volume that is dropped and comes back does not find its old contents.
+/// Identifies a layer. Ids are never reused, so a volume that is dropped and recreated does not
+/// find its old contents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct LayerId(u64);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Stacks {
-    /// The bottom layer comes first, and writes go to the last.
+    /// Each volume's layers, from the bottom up. Writes go to the last one.
     images: BTreeMap<VolumeId, Vec<LayerId>>,
     staged: BTreeMap<GroupId, BTreeMap<VolumeId, LayerId>>,
     last: LayerId,

@@ -1,4 +1,5 @@
-//! The bulk of a snapshot, its **map**, as the steps that make it from an earlier one.
+//! Encodes a snapshot's **map** (its layers, dropped leaves and allocation bitmaps) as a list of
+//! changes to an earlier snapshot's.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,23 +16,24 @@ use crate::ranges::Ranges;
 
 #[derive(Serialize, Deserialize)]
 enum Step {
-    /// A zero byte, so steps can be padded.
+    /// Does nothing. It is encoded as a zero byte, so zeros can be used as padding.
     Nothing,
-    /// Begins or changes a layer. Its zeros and its lost blocks are given in full.
+    /// Selects a layer, creating it if necessary, and replaces its zero and lost ranges.
     Layer(LayerId, Ranges, Ranges),
-    /// Replaces that layer's leaf with the same first block. One without entries only removes it.
+    /// Replaces the selected layer's leaf that has the same first block. A leaf without entries
+    /// removes it.
     Leaf(Leaf),
     DropLayer(LayerId),
-    /// Keeps so many of the doomed leaves.
+    /// Truncates the list of dropped leaves to this length.
     KeepToFree(usize),
     AddToFree(Leaf),
     Heap(HeapKind),
-    /// Skips so many of that heap's segments, and flips these blocks of the next.
+    /// Skips this many of the selected heap's segments, and flips these bits in the next one.
     Flip(usize, Mask),
 }
 
 impl Snapshot {
-    /// Whether the map is too small to be worth keeping apart.
+    /// Whether the map is small enough to be stored in the checkpoint file instead of a chain.
     pub(crate) fn is_small(&self) -> bool {
         let leaves: usize = self.layers.values().map(|layer| layer.leaves.len()).sum();
         leaves + self.to_free.len() <= 2 * self.index.shape.leaf_entries
@@ -41,7 +43,7 @@ impl Snapshot {
         Snapshot { stacks: self.stacks.clone(), ..Snapshot::empty(self.index.shape) }
     }
 
-    /// Gives `sink` one encoded step at a time.
+    /// Passes `sink` each encoded step that leads from the map of `old` to this one.
     pub(crate) fn steps_from(&self, old: &Snapshot, mut sink: impl FnMut(&[u8])) {
         let mut encoded = Vec::new();
         let mut emit = |step: Step| {
@@ -69,8 +71,8 @@ impl Snapshot {
         }
     }
 
-    /// Gives a snapshot [without a map](Snapshot::without_map) the one that `steps` make, unless
-    /// they make no sense. They may be those of many checkpoints, one after another.
+    /// Adds the map that `steps` describe to a snapshot [without one](Snapshot::without_map).
+    /// Returns `None` if they are invalid. They may be the concatenated steps of many checkpoints.
     pub(crate) fn with_map(mut self, mut steps: &[u8]) -> Option<Snapshot> {
         let mut layers = BTreeMap::<LayerId, Layer>::new();
         let (mut layer, mut heap, mut segment) = (None, &mut self.data.used, 0usize);

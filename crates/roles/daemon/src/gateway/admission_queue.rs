@@ -1,13 +1,19 @@
-//! When a request may be read from its socket. Once it is read, it goes straight to the machine.
+//! Admission control: decides when a request's payload may be read and submitted to the state
+//! machine.
 //!
-//! A request waits if the [`MemoryBudget`] or its line's [`InflightLimit`] has no room, or if it is a write and
-//! its volume has **orphans**. Those are writes still in the machine whose connection has dropped,
-//! or may have. The host will reconnect and write those blocks again, and an orphan must not land
-//! on top of that.
+//! Requests are divided into flows by [`FlowKey`]. A request waits for its [`Permit`] while any of
+//! these is true:
 //!
-//! One that would use up the ration by itself also gives way to [`Aging`].
+//! - The [`MemoryBudget`] or the flow's [`InflightLimit`] is full.
+//! - The request alone would fill the flow's limit, and the flow has a much older request
+//!   ([`Aging`]).
+//! - The request is a write, and its volume has abandoned writes.
 //!
-//! One that has waited for longer than its line's [`QueueTimeout`] fails instead.
+//! An **abandoned write** is still in the state machine although its connection has dropped, or may
+//! have. The host will reconnect and write the same blocks again. Holding new writes back until
+//! every abandoned one has been answered ensures that old data never overwrites new.
+//!
+//! A request that waits for longer than its flow's [`QueueTimeout`] fails.
 
 use std::cell::{Cell, LazyCell, RefCell};
 use std::collections::HashMap;
@@ -26,10 +32,12 @@ use super::inflight_limit::{AdmissionStamp, InflightLimit};
 use super::memory_budget::MemoryBudget;
 use super::queue_timeout::QueueTimeout;
 
+/// The requests that wait for a permit, and the accounting for those that have one.
 #[derive(Default)]
 pub(super) struct AdmissionQueue {
     accounts: Rc<RefCell<Accounts>>,
-    /// By when each came to the front of its connection. A connection has one request here at most, so connections take turns.
+    /// Ordered by when each request reached the head of its connection. A connection has at most
+    /// one request here, so connections are served in round robin.
     waiting: RefCell<Vec<Waiter>>,
 }
 
@@ -53,7 +61,7 @@ impl Accounts {
     }
 }
 
-/// What is known of one line.
+/// The admission state of one flow.
 #[derive(Default)]
 struct FlowState {
     inflight_limit: InflightLimit,
@@ -77,12 +85,14 @@ struct Request {
     since: Instant,
 }
 
-/// Requests that go at one pace: those of a shard and a class that write, or those that do not.
+/// Identifies a flow, whose requests complete at a similar rate: (group, shard, size class, whether
+/// it writes).
 type FlowKey = (GroupId, ShardIndex, Class, bool);
 
 impl Request {
     fn new(address: VolumeAddress, RequestInfo { bytes, writes, since }: RequestInfo) -> Request {
-        // At least a block, so that a limit on bytes limits the number of requests too.
+        // A request counts as at least one block, so that a limit on bytes also limits the number
+        // of requests.
         Request { address, bytes: bytes.max(BLOCK), writes, since: since.into_std() }
     }
 
@@ -91,7 +101,8 @@ impl Request {
     }
 }
 
-/// A request's part of the budget, which is given back when this is dropped.
+/// An admitted request's share of the memory budget and of its flow's limit. Dropping the permit
+/// releases both.
 pub(super) struct Permit {
     accounts: Rc<RefCell<Accounts>>,
     request: Request,
@@ -100,7 +111,7 @@ pub(super) struct Permit {
 }
 
 impl AdmissionQueue {
-    /// `last_admitted` is when its connection last got a permit.
+    /// Waits for a permit. `last_admitted` is when the request's connection last got one.
     pub(super) async fn admit(
         &self,
         address: VolumeAddress,
@@ -138,16 +149,17 @@ impl AdmissionQueue {
             .has_expired(tokio::time::Instant::now().into_std(), request.since)
     }
 
-    /// A waking gateway has to read to the end of its sockets, to see which hosts have left. So
-    /// no ration applies meanwhile.
+    /// Suspends the in-flight limits while the gateway resumes from a pause. It must then read its
+    /// sockets to the end, to find out which hosts have hung up.
     pub(super) fn set_resuming(&self, resuming: bool) {
         self.accounts.borrow_mut().resuming = resuming;
     }
 
-    /// Lets through the waiting requests that can go now.
+    /// Issues permits to the waiting requests that can now be admitted.
     pub(super) fn advance(&self) {
         let mut waiting = self.waiting.borrow_mut();
-        // A permit for one that has left would come back at once, and overstate its line's pace.
+        // A permit for a cancelled waiter would be released at once, and inflate the flow's
+        // throughput.
         waiting.retain(|waiter| !waiter.permit_sender.is_closed());
         self.note_ages(&waiting);
         let due = waiting.extract_if(.., |waiter| self.allows(waiter.request));
@@ -156,7 +168,8 @@ impl AdmissionQueue {
         });
     }
 
-    /// One that waits for an orphan is no reason to hold another volume's requests back.
+    /// Tells each flow's [`Aging`] about its waiting requests. Those that are blocked by an
+    /// abandoned write are left out, so that they do not delay other volumes.
     fn note_ages(&self, waiting: &[Waiter]) {
         let (accounts, now) = (&mut *self.accounts.borrow_mut(), LazyCell::new(Instant::now));
         for Waiter { request, .. } in waiting {
@@ -194,7 +207,8 @@ impl Permit {
         self.request.address.volume
     }
 
-    /// Makes the request an orphan. If it writes, its volume's other writes now wait.
+    /// Marks the request as abandoned. If it is a write, new writes to its volume wait until it has
+    /// been answered.
     pub(super) fn mark_abandoned(&mut self) {
         if self.request.writes && !std::mem::replace(&mut self.abandoned, true) {
             *self

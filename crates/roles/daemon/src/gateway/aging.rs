@@ -1,19 +1,23 @@
-//! Keeps a request that would shut its line from passing much older ones.
+//! Keeps a large request, which would fill its flow's in-flight limit, from overtaking much older
+//! ones.
 //!
-//! Connections take turns, a request at a time. Beside a host that keeps writing 32 MiB, one with a
-//! queue of smaller writes would get a turn every few seconds, and its queue would run out of time.
+//! Connections are admitted in round robin, one request each. Without aging, a host that keeps
+//! writing 32 MiB would let another connection admit only one small write every few seconds, and
+//! that connection's queue would time out.
 
 use std::time::{Duration, Instant};
 
-/// Requests that came closer together than this are not told apart.
+/// A request counts as much older than another if it arrived more than this much earlier.
 const AGE_MARGIN: Duration = Duration::from_millis(500);
 
-/// Long enough for a connection that has had its turn to come back with its next request.
+/// How long the oldest request is remembered after it was last seen. This lets its connection
+/// present the next request.
 const REMEMBER_FOR: Duration = Duration::from_millis(100);
 
+/// Tracks the oldest recent request of one flow.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Aging {
-    /// When the oldest request that has lately been seen came, and when it was last seen.
+    /// When the oldest recent request arrived, and when it was last seen.
     oldest: Option<(Instant, Instant)>,
 }
 

@@ -7,7 +7,8 @@ use twinsite_api::sync::Directory;
 
 use crate::checksummed;
 
-/// The number is the format's. A cache in another is not found, and so counts as empty.
+/// The cache's file name. It ends in the format's version, so a cache in another format is not
+/// found and counts as empty.
 const FILE: &str = "directory-3";
 
 /// A cache that is missing or damaged counts as empty. The manager fills it again.
@@ -15,7 +16,7 @@ pub(super) fn load(dir: &Path) -> Directory {
     checksummed::load(&dir.join(FILE))
 }
 
-/// A crash leaves the old cache or the new.
+/// Replaces the cache atomically.
 pub(super) fn save(dir: &Path, directory: &Directory) -> io::Result<()> {
     checksummed::save(&dir.join(FILE), directory)
 }

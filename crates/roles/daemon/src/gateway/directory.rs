@@ -1,4 +1,4 @@
-//! Which volumes there are, as the manager last said.
+//! The gateway's copy of the manager's directory of volumes.
 
 use std::time::Duration;
 
@@ -9,13 +9,15 @@ use twinsite_settings::GatewaySettings;
 
 use super::cache;
 
-/// How long after a start the manager has to correct the cache, before hosts are told what it says.
+/// For this long after start-up, a lookup waits for the manager's update before it uses the cached
+/// directory.
 const CACHE_REFRESH_WAIT: Duration = Duration::from_millis(500);
 
 /// How long a lookup waits for an unknown name. The manager does not wait for a gateway that it
 /// has not heard from, such as one that has only just started or been reconnected.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A handle on the current directory.
 #[derive(Clone)]
 pub(super) struct Volumes {
     directory: watch::Receiver<Directory>,
@@ -23,7 +25,7 @@ pub(super) struct Volumes {
 }
 
 impl Volumes {
-    /// Starts from the cache, and keeps itself and the cache current while the thread lives.
+    /// Loads the cached directory, and starts the thread that updates both it and the cache.
     pub(super) fn follow(settings: &GatewaySettings, manager: &Contact) -> (Volumes, SyncThread) {
         let dir = settings.dir.clone();
         let cached = cache::load(&dir);
@@ -45,7 +47,8 @@ impl Volumes {
         self.directory.borrow()
     }
 
-    /// A volume that is not `allowed` takes as long to refuse as one that does not exist.
+    /// Looks up a volume. One that is not `allowed` takes as long to refuse as one that does not
+    /// exist, so the delay does not reveal its existence.
     pub(super) async fn find(
         &self,
         name: &str,

@@ -1,22 +1,22 @@
-//! How much of one line of requests the gateway reads, given how fast that line is answered.
+//! Limits a flow's bytes in flight to its recent throughput times a target delay.
 //!
-//! A request must be answered within ten seconds, so a queue in the gateway that is longer than that
-//! ends in errors. A line therefore holds only what it would clear in a short time at its latest
-//! pace. Under overload the rest wait their turn, which slows their hosts down.
+//! A request must be answered within ten seconds, so a longer queue inside the gateway would only
+//! produce errors. Requests beyond the limit stay in their sockets, which slows their hosts down.
 
 use std::time::{Duration, Instant};
 
-/// A line may turn twenty-five times slower at once before a request runs out of time.
+/// The queueing delay to aim for. A flow can suddenly become 25 times slower before a request times
+/// out.
 const TARGET_DELAY: Duration = Duration::from_millis(300);
 
-/// For a line whose answers take longer than [`TARGET_DELAY`] however little it holds, as on a slow disk.
+/// The target for a flow that misses [`TARGET_DELAY`] even at the minimum limit, as on a slow disk.
 const SLOW_TARGET_DELAY: Duration = Duration::from_secs(2);
 
-/// Before its first answer, and however slow it is.
+/// The limit in bytes before the flow's first answer. It never falls below [`LIMIT_MIN`].
 const INITIAL_LIMIT: u64 = 256 << 10;
 const LIMIT_MIN: u64 = 32 << 10;
 
-/// Bytes.
+/// One flow's bytes in flight (`held`), its total of `completed` bytes, and its `limit` in bytes.
 pub(super) struct InflightLimit {
     held: u64,
     completed: u64,
@@ -24,12 +24,12 @@ pub(super) struct InflightLimit {
     target_delay: Duration,
 }
 
-/// When a request joined its line, and how much that had cleared by then.
+/// When a request was admitted, and how many bytes its flow had completed by then.
 #[derive(Clone, Copy)]
 pub(super) struct AdmissionStamp {
     pub(super) at: Instant,
     completed: u64,
-    /// Whether the line was at its least, so that the request's wait was not of its own making.
+    /// Whether the limit was at its minimum, in which case a long delay was not caused by queueing.
     at_min_limit: bool,
 }
 
@@ -53,8 +53,9 @@ impl InflightLimit {
         AdmissionStamp { at: now, completed: self.completed, at_min_limit: self.limit == LIMIT_MIN }
     }
 
-    /// The pace is what the whole line cleared during this request's stay. So a request that passed
-    /// others does not overstate it.
+    /// Completes a request and recomputes the limit. Throughput is measured over all the bytes that
+    /// the flow completed while this request was in flight, so a request that overtook others does
+    /// not inflate it.
     pub(super) fn release(&mut self, now: Instant, bytes: u64, admitted: AdmissionStamp) {
         let took = now - admitted.at;
         if took < TARGET_DELAY {

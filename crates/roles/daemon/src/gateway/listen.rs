@@ -1,4 +1,4 @@
-//! Where hosts come in, and which volumes each may use.
+//! The gateway's NBD listener, and the access control for its exports.
 
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
@@ -16,7 +16,8 @@ use twinsite_settings::{GatewaySettings, NbdAddress, NbdTls};
 
 use crate::process;
 
-/// A volume goes to the hosts that it is attached to. If this gateway is one, it goes to all.
+/// Decides which volumes a client may use. A host may use the volumes that are attached to it. A
+/// volume that is attached to this gateway is available to all of its clients.
 pub(super) struct ExportAcl {
     pub(super) gateway: String,
     pub(super) serve_unattached: bool,
@@ -28,7 +29,7 @@ impl ExportAcl {
         ExportAcl { gateway, serve_unattached: settings.serve_unattached }
     }
 
-    /// `host` is the name in the client's certificate.
+    /// Whether a client may use the volume. `host` is the name in the client's certificate.
     pub(super) fn allows(&self, listing: &Listing, host: Option<&str>) -> bool {
         self.serve_unattached || self.attachment(listing, host).is_some()
     }
@@ -63,7 +64,7 @@ pub(super) async fn listen(settings: &GatewaySettings) -> anyhow::Result<Listene
     }
 }
 
-/// Takes the place of a socket that a dead process left, and of nothing else.
+/// Binds a Unix socket. It replaces a socket that a dead process left, but no other file.
 fn bind(path: &Path) -> io::Result<UnixListener> {
     let is_socket = fs::symlink_metadata(path).is_ok_and(|it| it.file_type().is_socket());
     let refuses =

@@ -1,20 +1,23 @@
-//! How many bytes of requests the gateway may hold at once.
+//! Limits the bytes of requests that the gateway holds in memory.
 //!
-//! Each group has a small share of its own, so that ordinary requests go on however many groups are
-//! stalled. Beyond that it borrows from a pool, but only while it has borrowed less than remains.
-//! So a stalled group takes about half the pool, a second half of the rest, and so on. A group's bulk
-//! has an account of its own, so that it never keeps the same group's small requests out.
+//! Each group has a small reserved share, so that its small requests proceed however many other
+//! groups are stalled. Beyond that share, a group borrows from a common pool, but only while it has
+//! borrowed less than remains there (a dynamic threshold, as in a switch's shared buffer). One
+//! stalled group therefore takes about half the pool, a second takes half of the rest, and so on. A
+//! group's large and small requests are counted separately, so the large cannot block the small.
 
 use std::collections::HashMap;
 
 use twinsite_protocol::types::class::Class;
 use twinsite_protocol::types::ids::GroupId;
 
-/// It keeps 10 Gb/s busy for 50 ms, and 100 Mb/s can clear it before any request expires.
+/// The size of the common pool in bytes. It keeps a 10 Gb/s link busy for 50 ms, and a 100 Mb/s
+/// link can drain it before any request times out.
 const POOL: u64 = 64 << 20;
 
 const OWN_SHARE: u64 = 256 << 10;
 
+/// The bytes that each group and class holds, and the total that they have borrowed from the pool.
 #[derive(Default)]
 pub(super) struct MemoryBudget {
     lent: u64,
@@ -22,7 +25,8 @@ pub(super) struct MemoryBudget {
 }
 
 impl MemoryBudget {
-    /// The pool does not ask how large a request is, so that small ones cannot starve a large one.
+    /// Whether a request of `bytes` may be admitted. The test for the pool ignores the request's
+    /// size, so that small requests cannot starve a large one.
     pub(super) fn has_room(&self, group: GroupId, bytes: u64) -> bool {
         let held = self.held.get(&(group, Class::of(bytes))).copied().unwrap_or(0);
         held + bytes <= OWN_SHARE || borrowed(held) + self.lent < POOL

@@ -1,8 +1,16 @@
-//! `twinsite gateway`.
+//! `twinsite gateway`: serves volumes to hosts over NBD, and sends their requests to the nodes.
 //!
-//! The NBD server reads a request once the `admission_queue` finds room for it in the `memory_budget`, and the
-//! `backend` hands it to the machine. The `directory` says where each volume is, and the `listen`
-//! who may use it.
+//! A write takes these steps, all on one thread:
+//!
+//! 1. The NBD server (`twinsite_nbd`) reads the header and asks the `backend` module for a permit.
+//! 2. The `admission_queue` issues the permit once the request fits in the `memory_budget` and in
+//!    its flow's `inflight_limit`.
+//! 3. The NBD server reads the payload, and the backend queues the command for the [`Gateway`]
+//!    state machine.
+//! 4. [`drive`] runs the state machine, which sends the write to a node and waits for the result.
+//! 5. The backend answers the NBD request and drops the permit.
+//!
+//! The `directory` says which nodes hold each volume, and `listen` which hosts may use it.
 
 mod admission_queue;
 mod aging;

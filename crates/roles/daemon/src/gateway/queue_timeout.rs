@@ -1,19 +1,22 @@
-//! How long a request may wait for its turn before it is failed unsent.
+//! How long a request may wait for admission before it is failed without being sent.
 //!
-//! In an overload that lasts, every request is let in at the last moment. If that is too late for
-//! it to finish, the link is spent on requests that all fail. So a line in which that has happened
-//! gives up on its requests sooner for a while, and those that it lets in have time.
+//! Under sustained overload, every request is admitted just before its timeout. If that leaves too
+//! little time to finish, the link is spent on requests that all fail. A flow in which this happens
+//! therefore uses a shorter timeout for a while, so that the requests that it admits can finish.
 
 use std::time::{Duration, Instant};
 
 use twinsite_protocol::gateway::SEND_DEADLINE;
 
-/// It leaves a request twice the time in which its ration should be cleared.
+/// The longest wait for admission. 8 s leaves 700 ms before the 8.7 s send deadline, about twice
+/// the in-flight limit's target delay of 300 ms.
 const NORMAL: Duration = Duration::from_secs(8);
 
+/// The longest wait for admission under overload, which applies for [`SHORT_FOR`].
 const SHORT: Duration = Duration::from_secs(4);
 const SHORT_FOR: Duration = Duration::from_secs(10);
 
+/// One flow's timeout for admission.
 #[derive(Clone, Copy, Default)]
 pub(super) struct QueueTimeout {
     short_until: Option<Instant>,
@@ -25,7 +28,8 @@ impl QueueTimeout {
         now - since > if short { SHORT } else { NORMAL }
     }
 
-    /// A request that came at `since`, and was let in at `admitted`, has been answered.
+    /// Records that a request has been answered, which arrived at `since` and got its permit at
+    /// `admitted`.
     pub(super) fn learn(&mut self, now: Instant, since: Instant, admitted: Instant) {
         if now - since >= SEND_DEADLINE && admitted - since > SHORT {
             self.short_until = Some(now + SHORT_FOR);

@@ -1,4 +1,4 @@
-//! Between NBD's terms and the protocol's.
+//! Converts commands, answers and errors between the NBD server's types and the protocol's.
 
 use twinsite_nbd as nbd;
 use twinsite_protocol::gateway::{Command, Failure, Outcome};
@@ -15,7 +15,7 @@ pub(super) fn command(command: nbd::Command, token: FencingToken) -> Command {
     }
 }
 
-/// Whether it writes, and how much data it moves.
+/// Returns whether the command writes, and how many data bytes it transfers.
 pub(super) fn work(command: &nbd::Command) -> (bool, u64) {
     match command {
         nbd::Command::Read { len, .. } => (false, *len),

@@ -1,7 +1,8 @@
-//! Keeps a role's [`Vitals`].
+//! Collects a process's metrics.
 //!
-//! They are plain counters on the machine's thread, timed by the clock readings that its turns take
-//! anyway. A few times a second a copy goes on the [`Chart`], for the manager and for Prometheus.
+//! The metrics are plain counters on the state machine's thread, and are timed with the clock
+//! reading that each turn of the event loop takes anyway. A copy is published every [`POST_PERIOD`]
+//! for the manager and for Prometheus.
 
 mod scrape;
 
@@ -20,7 +21,7 @@ use twinsite_settings::NodeEntry;
 
 const POST_PERIOD: Duration = Duration::from_millis(250);
 
-/// A journal that is further behind than this many turns has the later ones go untimed.
+/// The most turns whose journal syncs are being timed. Turns beyond that are not measured.
 const SYNCS_TIMED_MAX: usize = 4096;
 
 #[derive(Default)]
@@ -29,14 +30,14 @@ pub(crate) struct Monitor {
     chart: Chart,
     /// When the current turn began.
     now: Instant,
-    /// From the settings, and from certificates for the nodes that have been added since.
+    /// Each node's site, from the settings or, for nodes added since, from their certificates.
     sites: HashMap<NodeId, Site>,
-    /// The last record of each turn, until it is durable.
+    /// For each turn whose records are not yet durable, its last record and its start time.
     unsynced: VecDeque<(Lsn, Instant)>,
 }
 
 impl Monitor {
-    /// Serves metrics from now on, if there is an address for that.
+    /// Creates the monitor, and starts serving metrics if `metrics` gives an address.
     pub(crate) fn start(
         role: Role,
         nodes: &[NodeEntry],
@@ -87,7 +88,7 @@ impl Monitor {
         }
     }
 
-    /// `bytes` is None if the request failed.
+    /// Records a finished request. `bytes` is `None` if it failed.
     pub(crate) fn answered(&mut self, writes: bool, arrived: Instant, bytes: Option<u64>) {
         let requests = if writes { &mut self.vitals.writes } else { &mut self.vitals.reads };
         requests.latency.record(self.now.since(arrived));

@@ -1,4 +1,4 @@
-//! A role's vitals, as metrics and as health.
+//! Presents a process's metrics and health over HTTP.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -8,7 +8,8 @@ use twinsite_metrics::{Health, MetricsSource, Page};
 use twinsite_net::clock;
 use twinsite_protocol::types::ids::Peer;
 
-/// Its peers have given up on it long before.
+/// An event loop that has published nothing for this long is reported as stuck. Its peers will have
+/// timed out long before.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
 
 struct Process {

@@ -1,4 +1,15 @@
-//! `twinsite node`.
+//! `twinsite node`: runs the [`Node`] state machine on a network and a storage [`Engine`].
+//!
+//! A write takes these steps:
+//!
+//! 1. [`drive`] passes a message from a gateway or another node to the state machine.
+//! 2. The state machine outputs a journal record. [`NodeEnvironment`] hands each turn's records to
+//!    the engine before it sends the turn's messages, so the disk write overlaps replication.
+//! 3. The engine's journal thread makes the records durable, and reports [`NodeInput::Synced`].
+//! 4. The state machine outputs a [`StoreOp`] that applies the write to the store in memory. A
+//!    later checkpoint writes it to the data files.
+//!
+//! The state machine decides when a write is committed and may be acknowledged.
 
 mod diverged;
 mod shutdown;
@@ -33,7 +44,8 @@ use crate::mailbox::{Mailbox, MailboxSender, mailbox};
 use crate::monitor::Monitor;
 use crate::{Args, process, removals};
 
-/// An answer may carry a megabyte, and copying many of those would keep the heartbeats waiting.
+/// The most disk completions in one turn. A read result may hold a megabyte, and copying many of
+/// them would delay heartbeats.
 const COMPLETIONS_PER_TURN: usize = 64;
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
@@ -49,9 +61,11 @@ async fn serve(
 ) -> anyhow::Result<Infallible> {
     let site = settings.site().expect("settings are checked as they are loaded");
     let credential = Credential::load_as(&settings.credential, Role::Node(site, settings.id))?;
-    // It answers during recovery. If its port is taken, a folder that is taken too says better why.
+    // The monitor starts first so that it answers during recovery. Its error is reported later,
+    // because "the folder is in use" explains a second process better than "the port is in use".
     let monitor = Monitor::start(credential.identity().role(), &settings.nodes, settings.metrics);
-    // The engine must not block on it. It is bounded all the same, by what the node has asked for.
+    // The channel is unbounded because the engine must not block. The node's outstanding requests
+    // limit its length.
     let (deliver, completions) = mpsc::unbounded_channel();
     let options = engine_options(&settings);
     let recover = move || Engine::open(options, move |completion| drop(deliver.send(completion)));
@@ -169,10 +183,12 @@ fn follow_manager(
     sync::node(manager, id, status, move |orders| orders.into_iter().for_each(&apply))
 }
 
+/// Connects the node's state machine to the storage engine, the manager and the metrics.
 struct NodeEnvironment {
-    /// Dropping it would wait for its threads, and a failing disk may never let them go.
+    /// Never dropped, because that would wait for its threads, which a failing disk may block for
+    /// ever.
     engine: ManuallyDrop<Engine>,
-    /// Those of this turn. Handed over together, they share a sync.
+    /// The journal records of this turn. They are handed over together so that they share one sync.
     records: Vec<(Lsn, Record)>,
     ops: Vec<StoreOp>,
     completions: mpsc::UnboundedReceiver<Result<NodeInput, DiskError>>,

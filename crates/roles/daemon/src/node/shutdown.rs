@@ -5,16 +5,18 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use twinsite_protocol::node::{Node, NodeInput};
 
-/// After this the others find out by silence instead. It is enough for 12,000 groups.
+/// The time allowed for the handover, which is enough for 12,000 groups. After it the node exits,
+/// and its peers detect that by timeout.
 const GRACE: Duration = Duration::from_secs(4);
 
-/// The machine's end.
+/// The event loop's side of a graceful shutdown.
 pub(super) struct Shutdown {
     asked: oneshot::Receiver<()>,
     done: Option<oneshot::Sender<()>>,
 }
 
-/// The future asks the node to depart, and ends when it has or has run out of time.
+/// Returns a future and its counterpart. When polled, the future asks the node to hand its groups
+/// over, and it completes when that is done or has timed out.
 pub(super) fn shutdown() -> (impl Future<Output = ()>, Shutdown) {
     let ((ask, asked), (done, finished)) = (oneshot::channel(), oneshot::channel());
     let handover = async move {

@@ -1,4 +1,5 @@
-//! How much room the node's disk has for staging, and whether it has any for hosts.
+//! Measures the node's free disk space, and derives how much resync may stage and whether hosts may
+//! write.
 
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -20,14 +21,16 @@ const JOURNAL_PARTS: u64 = 8;
 /// Staging leaves one part in this many of the file system to the groups that are in service.
 const IN_SERVICE_PARTS: u64 = 50;
 
-/// What the writes from other sites leave free. Even deleting or restarting takes a checkpoint, which
-/// must first write out all that the journal holds, with its index pages, and a draft of the store's map.
+/// The bytes that must stay free even for writes from the other site. Deleting a volume or
+/// restarting needs a checkpoint, which must first write everything in the journal, its index pages
+/// and a new copy of the store's map.
 fn reserve(capacity: u64, journal: u64) -> u64 {
     (2 * journal + capacity / 1000).min(capacity / 4)
 }
 
-/// What the hosts of the node's own site leave free. It is more than the reserve by what the journal
-/// can hold, so that mirrors which fill together refuse writes before either is full and leaves.
+/// The bytes that must stay free for writes from this site's hosts. This exceeds [`reserve`] by up
+/// to the journal's size, so that replicas which fill together refuse new writes before either is
+/// full and has to leave its groups.
 fn reserve_for_own_hosts(capacity: u64, journal: u64) -> u64 {
     reserve(capacity, journal) + journal.min(capacity / 8)
 }
@@ -49,6 +52,7 @@ impl WriteCounter {
     }
 }
 
+/// Measures the file system that holds the node's folder. Clones share the last measurement.
 #[derive(Clone)]
 pub(super) struct Space {
     dir: PathBuf,
@@ -67,7 +71,8 @@ impl Space {
         }
     }
 
-    /// Has a thread report the room now and ever after. Asking a disk that has hung may block.
+    /// Starts a thread that measures the free space periodically and reports it. It needs a thread
+    /// because `statvfs` may block on a hung disk.
     pub(super) fn watch(
         self,
         report: impl Fn(NodeInput) + Send + 'static,
@@ -98,7 +103,7 @@ impl Space {
         Ok(WriteCounter { watcher: watcher.thread().clone(), bytes: 0, limit })
     }
 
-    /// Never waits for the disk.
+    /// The latest measurement. This never waits for the disk.
     pub(super) fn last_seen(&self) -> Option<DiskUse> {
         *self.last_seen.lock().expect("nothing panics while it is held")
     }
@@ -121,7 +126,8 @@ impl Space {
         }
     }
 
-    /// Also says whether the disk is full, which is when less than the reserve is left.
+    /// Returns the disk's usage, and whether it is full, which means that less than the reserve is
+    /// left.
     fn measure(&self) -> io::Result<(DiskUse, bool)> {
         let (stats, faults) = (rustix::fs::statvfs(&self.dir)?, self.faults());
         let (capacity_bytes, mut available) = match faults.capacity_bytes {

@@ -1,4 +1,4 @@
-//! The witness's disk: one checksummed group record for each group.
+//! The witness's durable state: a database with one checksummed record for each group.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -26,8 +26,9 @@ pub(super) struct GroupRecords<D> {
 }
 
 impl<D: Serialize + DeserializeOwned> GroupRecords<D> {
-    /// Also returns the group records. A damaged one is left out, and an unreadable file is set aside,
-    /// since a witness takes what its disk says only as a lower bound.
+    /// Opens the database and returns its records. A damaged record is skipped and an unreadable
+    /// file is moved aside. That is safe because a witness treats what its disk says only as a
+    /// lower bound.
     pub(super) fn open(dir: &Path) -> Result<(Self, Vec<(GroupId, D)>), redb::Error> {
         Self::load(dir).or_else(|error| {
             if std::fs::rename(dir.join(FILE), dir.join(SET_ASIDE)).is_err() {
@@ -56,13 +57,14 @@ impl<D: Serialize + DeserializeOwned> GroupRecords<D> {
         Ok((GroupRecords { database, group_record: PhantomData }, known))
     }
 
-    /// All or nothing, and durable when it returns.
+    /// Writes the batch atomically. It is durable when this returns.
     pub(super) fn save(&self, batch: Batch<D>) -> Result<(), redb::Error> {
         let transaction = self.database.begin_write()?;
         let mut table = transaction.open_table(TABLE)?;
         for (group, group_record) in batch {
             match group_record {
-                // The group is sealed in too, so that a damaged key cannot misfile the group record.
+                // The checksum covers the group's id too, so a damaged key cannot attach the record
+                // to another group.
                 Some(group_record) => table.insert(group.0, &*encode(&(group, group_record)))?,
                 None => table.remove(group.0)?,
             };
@@ -72,7 +74,7 @@ impl<D: Serialize + DeserializeOwned> GroupRecords<D> {
     }
 }
 
-/// Under another name at first, so that a crash cannot leave half a database.
+/// Creates the database under a temporary name, so that a crash cannot leave a partial one.
 fn create(dir: &Path) -> Result<(), redb::Error> {
     let draft = dir.join(DRAFT);
     File::create(&draft)?;

@@ -1,4 +1,4 @@
-//! `twinsite witness`.
+//! `twinsite witness`: runs the [`Witness`] state machine, and saves its group records to disk.
 
 mod group_records;
 mod saver;
@@ -38,7 +38,8 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
     let manager = Contact { address, credential: credential.clone(), chart, removals };
     let (group_records, known) = GroupRecords::open(&settings.dir)
         .with_context(|| format!("cannot read the group records in {}", settings.dir.display()))?;
-    // redb verifies a file only if it was not closed, and otherwise panics on a damaged page.
+    // The database is never closed. redb verifies a file on opening only if it was not closed
+    // cleanly, and otherwise panics on a damaged page.
     let group_records = ManuallyDrop::new(group_records);
     let network = Network::start(Options {
         credential,

@@ -1,4 +1,4 @@
-//! Group commit: one batch is on its way to the disk while the next gathers.
+//! Group commit: one batch is written to the disk while the next accumulates.
 
 use std::io;
 use std::task::{Context, Poll, ready};
@@ -10,10 +10,11 @@ use twinsite_protocol::witness::SaveId;
 use super::group_records::Batch;
 
 pub(super) struct Saver<D> {
-    /// A group's newer group record replaces its older, so a slow disk cannot make this grow without end.
+    /// The next batch. A group's newer record replaces its older one, so a slow disk cannot make
+    /// this grow without bound.
     gathering: Batch<D>,
     last_queued: SaveId,
-    /// The last save of the batch that the thread has.
+    /// The id of the last save in the batch that is being written.
     saving: Option<SaveId>,
     batches: mpsc::Sender<Batch<D>>,
     outcomes: mpsc::Receiver<Result<(), redb::Error>>,
@@ -45,7 +46,7 @@ impl<D: Send + 'static> Saver<D> {
         self.last_queued = id;
     }
 
-    /// Hands over what has gathered, unless the thread is busy.
+    /// Starts writing the accumulated batch, unless another is being written.
     pub(super) fn commit(&mut self) {
         if self.saving.is_none() && !self.gathering.is_empty() {
             self.saving = Some(self.last_queued);
@@ -53,7 +54,7 @@ impl<D: Send + 'static> Saver<D> {
         }
     }
 
-    /// The save up to which all are durable.
+    /// Polls for a finished batch. All saves up to the returned id are durable.
     pub(super) fn poll_saved(&mut self, cx: &mut Context<'_>) -> Poll<Result<SaveId, redb::Error>> {
         ready!(self.outcomes.poll_recv(cx)).expect("the thread outlives the saver")?;
         Poll::Ready(Ok(self.saving.take().expect("an outcome follows a batch")))

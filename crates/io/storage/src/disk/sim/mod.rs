@@ -59,7 +59,8 @@ const VERSIONS_MAX: usize = 4;
 type Page = Arc<[u8; PAGE]>;
 type Inode = u64;
 
-/// Wherever a method takes `random`, `random(n)` must return a number below `n`.
+/// A simulated disk in memory. Wherever a method takes `random`, `random(n)` must return a number
+/// below `n`.
 #[derive(Clone, Default)]
 pub struct SimDisk {
     files: BTreeMap<Inode, Arc<File>>,

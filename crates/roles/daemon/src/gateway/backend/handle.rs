@@ -1,4 +1,4 @@
-//! One connection's use of a volume, and the token that its writes carry.
+//! The state of each open volume and of each connection to it.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
@@ -14,7 +14,8 @@ use twinsite_protocol::types::fence::{
 use super::queue::InputQueue;
 use super::sessions::Session;
 
-/// With the lookup before it, this fits in the time that one step of a handshake may take.
+/// How long opening a session may take. With the volume lookup before it, this fits in the NBD
+/// server's timeout for one handshake step.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// A volume that has connections, or sessions that have yet to be closed.
@@ -28,16 +29,18 @@ pub(super) struct OpenVolume {
     handles: RefCell<Vec<Weak<ExportHandle>>>,
 }
 
+/// One NBD connection's handle on a volume, with the fencing token that its writes carry.
 pub(in crate::gateway) struct ExportHandle {
     pub(super) volume: Rc<OpenVolume>,
     /// The name in the client's certificate.
     pub(super) host: Option<String>,
-    /// Whether the directory has ceased to admit the host. The log has the last word on writes.
+    /// Whether the directory no longer allows this host. This is only an early check, and the
+    /// shard's log makes the final decision on each write.
     pub(super) detached: Cell<bool>,
     pub(super) token: Cell<FencingToken>,
     pub(super) has_written: Cell<bool>,
     pub(super) last_admitted: Cell<Option<std::time::Instant>>,
-    /// The name of its session, if it comes to need one.
+    /// The number of the connection's session, should it need one.
     number: SessionNumber,
     session: RefCell<Option<Session>>,
 }
@@ -102,7 +105,7 @@ impl ExportHandle {
         Ok(())
     }
 
-    /// Tells the log of a sessionless connection once its volume has become exclusive.
+    /// Registers a session for a connection that has none, once its volume has become exclusive.
     pub(super) fn follow_access(&self, listing: &Listing) {
         if let Some(since) = self.sessionless_since()
             && listing.access.access() == Access::Exclusive

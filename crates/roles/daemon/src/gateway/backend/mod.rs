@@ -1,4 +1,9 @@
-//! Where the NBD server's tasks and the machine's task meet. They share a thread.
+//! Connects the NBD server to the [`Gateway`] state machine.
+//!
+//! [`NbdBackend`] is both the server's [`Backend`] and the state machine's [`Environment`]. As the
+//! first, it gives each request a tag and queues it. As the second, it passes the queue to the
+//! state machine and turns each result into an NBD reply. Both run on one thread, so there are no
+//! locks.
 
 mod handle;
 mod queue;
@@ -32,30 +37,33 @@ use super::listen::ExportAcl;
 use super::translate;
 use crate::monitor::Monitor;
 
-/// With this many requests running, each waits so long in queues that polling would hardly hasten it.
+/// Busy polling stops at this many running requests, because queueing then dominates their latency.
 const BUSY_POLL_DEPTH_MAX: usize = 256;
 
+/// The state that the NBD connections and the gateway's event loop share.
 pub(super) struct NbdBackend {
     volumes: Volumes,
     acl: ExportAcl,
     open: RefCell<HashMap<VolumeId, Weak<OpenVolume>>>,
-    /// What the machine has been told. It hears only of groups that hosts have used.
+    /// The placements that the state machine has been given. They cover only groups that hosts have
+    /// used.
     placements: RefCell<HashMap<GroupId, KnownPlacements>>,
     admission_queue: AdmissionQueue,
     running: RefCell<HashMap<Tag, Running>>,
     queue: Rc<InputQueue>,
     monitor: RefCell<Monitor>,
     busy_poll: RefCell<BusyPoll>,
-    /// When the first request since the last turn came. Those after it share the reading.
+    /// When the first request since the last turn of the event loop was submitted. Later requests
+    /// reuse this time, which saves reading the clock.
     arrived: Cell<Option<Instant>>,
     resuming: watch::Sender<bool>,
 }
 
-/// With the revision that the placements are from.
+/// A group's placements, and the revision of the listing that they came from.
 type KnownPlacements = (u64, Vec<Placement>);
 
-/// A request that the machine has. Only the machine knows when a write can no longer land, so
-/// nothing but its answer ends one.
+/// A request that has been submitted to the state machine. Only the state machine knows when a
+/// write can no longer be applied, so the entry is removed only when it answers.
 struct Running {
     reply: Reply,
     permit: Permit,
@@ -107,7 +115,8 @@ impl NbdBackend {
         }
     }
 
-    /// Else the machine would go on dialling the nodes that these groups have left.
+    /// Updates the placements of groups that have no connections. Otherwise the state machine would
+    /// keep dialling nodes that those groups have left.
     fn update_idle_placements(&self, mut idle: HashSet<GroupId>, directory: &Directory) {
         let mut listings = directory.volumes.values();
         while !idle.is_empty()
@@ -141,7 +150,8 @@ impl NbdBackend {
         })
     }
 
-    /// A volume that the catalog has forgotten keeps an old listing, while its group moves on.
+    /// Passes a listing's placements to the state machine, unless it has newer ones. A volume that
+    /// the catalog has forgotten keeps its old listing while the group's placements change.
     fn placement(&self, Listing { address, placements, revision, .. }: &Listing) {
         let mut told = self.placements.borrow_mut();
         if told.get(&address.group).is_some_and(|(newest, _)| newest > revision) {
@@ -153,8 +163,9 @@ impl NbdBackend {
         }
     }
 
-    /// A host that reconnects may have left a connection that still looks alive from here. So what
-    /// a connection first writes must follow every write that its host has under way.
+    /// Makes a connection's first write wait for the volume's running writes, if the same host has
+    /// another connection to it. The host may have reconnected while its old connection still looks
+    /// alive here, and an old write must not be applied after a new one.
     fn finish_earlier_writes(&self, handle: &ExportHandle) {
         let handles = handle.volume.handles();
         if handles.iter().filter(|other| other.host == handle.host).count() > 1 {

@@ -1,4 +1,4 @@
-//! What is waiting to be handed to the gateway machine.
+//! The inputs that wait for the gateway's state machine.
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
@@ -15,7 +15,7 @@ pub(super) struct InputQueue {
     inputs: RefCell<Vec<GatewayInput>>,
     driver: Cell<Option<Waker>>,
     last_tag: Cell<u64>,
-    /// The requests that the gateway has made for itself, and not for a host.
+    /// The callers that wait for the gateway's own requests, such as session changes.
     calls: RefCell<HashMap<Tag, oneshot::Sender<Answer>>>,
 }
 
@@ -32,7 +32,7 @@ impl InputQueue {
         }
     }
 
-    /// `driver` is woken when there is more.
+    /// Moves the queued inputs to `inputs`. The next push wakes `driver`.
     pub(super) fn drain_into(&self, inputs: &mut Vec<GatewayInput>, driver: &Waker) {
         self.driver.set(Some(driver.clone()));
         inputs.append(&mut self.inputs.borrow_mut());

@@ -1,9 +1,10 @@
-//! Opens and closes, in a shard's log, the sessions of connections to exclusive volumes.
+//! Records in a shard's log when connections to exclusive volumes open and close.
 //!
-//! Each session has a task, which outlives its connection until the log has heard how that ended.
-//! A volume's changes are sent one at a time, in the order in which they happened. So the log knows
-//! that a client has lost a connection before it opens that client's next one, and while a shard is
-//! unavailable no further handshake gets far enough to leave a task behind.
+//! Each session has a task, which outlives the connection until the log has recorded how it ended.
+//! A volume's session changes are sent one at a time, in the order in which they happened. The log
+//! therefore records that a client lost a connection before it opens that client's next session. It
+//! also means that, while a shard is unavailable, further handshakes wait for the lock and leave no
+//! task behind when they give up.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use super::handle::OpenVolume;
 /// The pause before a change that found its shard unavailable is sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
-/// A connection's hold on its session. Dropping it says that the connection was never used.
+/// A connection's handle on its session. Dropping it closes the session as [`Ending::Unused`].
 pub(super) struct Session(oneshot::Sender<Ending>);
 
 impl Session {
@@ -32,7 +33,7 @@ impl Session {
 type Opened = (Session, Option<Failure>);
 
 impl OpenVolume {
-    /// Returns once the session is in the log. It is safe to give up waiting.
+    /// Opens a session, and returns once the log has recorded it. The future is safe to cancel.
     pub(super) async fn open_session(
         self: Rc<Self>,
         number: SessionNumber,
@@ -62,7 +63,8 @@ impl OpenVolume {
         opened.await.expect("the task answers whoever still waits")
     }
 
-    /// For a connection that was made in the epoch `since`, before the volume became exclusive.
+    /// Starts a session for a connection that was made in the epoch `since`, before the volume
+    /// became exclusive.
     pub(super) fn register_session(
         self: Rc<Self>,
         number: SessionNumber,

@@ -1,5 +1,8 @@
-//! Keeps the blocks that an ex-survivor gives up after a promotion, until the operator discards
-//! them. One thread saves them, and another reads them out for the manager.
+//! Keeps diverged data until the operator discards it.
+//!
+//! Diverged data consists of writes that only this node's site had when the other site was
+//! promoted, and that resync is about to overwrite. One thread saves it, and another reads it for
+//! export through the manager.
 
 mod saver;
 mod store;
@@ -20,22 +23,24 @@ use super::space::Space;
 
 const FOLDER: &str = "diverged";
 const EXCERPT_BYTES: u64 = 2 << 20;
-/// Each export has one read under way.
+/// The most queued reads. Each export has one read in progress.
 const READS_MAX: usize = 64;
 
 type Read = (Errand, Parcel, u64);
 
-/// None of its methods block.
+/// A handle on the two threads. None of its methods block.
 #[derive(Clone)]
 pub(super) struct DivergedHandle {
-    /// Bounded by the resync's window, which waits for the answers, and by the manager's orders.
+    /// The queue is bounded by the resync window, which waits for the saves, and by the manager's
+    /// orders.
     jobs: Sender<Job>,
     reads: SyncSender<Read>,
     status: watch::Receiver<Vec<DivergedStatus>>,
 }
 
 impl DivergedHandle {
-    /// The node's folder must have been claimed. `saved` hears of each save, in order.
+    /// Starts the threads. The node's folder must have been claimed. `saved` is called for each
+    /// save once it is durable, in order.
     pub(super) fn start(
         settings: &NodeSettings,
         manager: &Contact,
@@ -85,7 +90,8 @@ impl DivergedHandle {
     }
 }
 
-/// Needs no word with the saver, because a list only ever names data that is there.
+/// Serves export reads. It needs no coordination with the saver, because an extent list names only
+/// data that has been written.
 fn export(root: &Path, reads: Receiver<Read>, porter: &Porter) {
     for (errand, parcel, from) in reads {
         let place = store::place(root, parcel);

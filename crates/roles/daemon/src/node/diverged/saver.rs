@@ -1,4 +1,5 @@
-//! The thread that owns the shelf. Whatever gathers during one sync shares the next.
+//! The thread that owns the [`DivergedStore`]. Jobs that arrive during one save are batched into
+//! the next.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -29,8 +30,9 @@ pub(super) struct Saver {
 }
 
 impl Saver {
-    /// Nothing is acknowledged until it is durable, so while the disk refuses the resync waits and
-    /// the old image stays. Discarding goes on meanwhile, as it may be what makes room.
+    /// Runs jobs until the channel closes. A save is acknowledged only once it is durable, so while
+    /// the disk fails, resync waits and the old data stays in place. Discards still run meanwhile,
+    /// because they may free the space that is needed.
     pub(super) fn run(mut self) {
         let (mut unsaved, mut was_failing) = (Vec::new(), false);
         self.publish(&[], None);
@@ -49,7 +51,8 @@ impl Saver {
                 }
             }
             let trouble = self.save(&unsaved).err();
-            // Before the answers, so that a group in sync is never shown with only part of it.
+            // Publish before acknowledging, so that a group is never shown as in sync with only
+            // part of its diverged data listed.
             self.publish(&unsaved, trouble.as_ref());
             match &trouble {
                 None => unsaved.drain(..).for_each(|(id, _)| (self.saved)(id)),

@@ -18,6 +18,7 @@ use crate::checksummed::{self, decode};
 
 const KEY_FILE: &str = "key";
 
+/// The diverged data on a node's disk, with a writer for each group, timeline and volume.
 pub(super) struct DivergedStore {
     keys: BTreeMap<GroupId, GroupKey>,
     root: PathBuf,
@@ -25,7 +26,8 @@ pub(super) struct DivergedStore {
 }
 
 impl DivergedStore {
-    /// What cannot be read is left alone, and does not keep the node from its work.
+    /// Loads the folder. Unreadable files are logged and left alone, so that the node can still
+    /// start.
     pub(super) fn load(root: PathBuf) -> DivergedStore {
         let mut store = DivergedStore { root, keys: BTreeMap::new(), parcels: BTreeMap::new() };
         let lists = children(&store.root).flat_map(|it| children(&it)).flat_map(|it| children(&it));
@@ -69,7 +71,8 @@ impl DivergedStore {
     }
 
     pub(super) fn discard(&mut self, group: GroupId) -> io::Result<()> {
-        // Whatever fails below, a writer must not go on believing in its files.
+        // Forget the writers first, so that none refers to deleted files if the removal fails
+        // halfway.
         self.parcels.retain(|parcel, _| parcel.group != group);
         self.keys.remove(&group);
         match fs::remove_dir_all(group_folder(&self.root, group)) {
@@ -94,7 +97,8 @@ impl DivergedStore {
             Entry::Vacant(entry) => {
                 let place = place(&self.root, parcel);
                 fs::create_dir_all(&place.folder)?;
-                // The group's folder, the root and the node's own.
+                // Sync the group's folder, the root and the node's folder, so that the new names
+                // are durable.
                 place.folder.ancestors().skip(1).take(3).try_for_each(sync_folder)?;
                 Ok(entry.insert(Writer::open(place)?))
             }
