@@ -90,7 +90,7 @@ mod tests {
     }
 
     #[test]
-    fn it_is_kept_between_steady_work_and_ends_soon_after() {
+    fn polling_continues_during_steady_work_and_ends_soon_after() {
         let mut busy_poll = BusyPoll::new(true);
         let early = work(&mut busy_poll, 2 * MS, 4 * MS);
         assert!(!busy_poll.should_poll_at(early + MS));
@@ -100,14 +100,14 @@ mod tests {
     }
 
     #[test]
-    fn work_with_gaps_in_it_never_begins_one() {
+    fn work_with_gaps_never_starts_polling() {
         let mut busy_poll = BusyPoll::new(true);
         let last = work(&mut busy_poll, POLL_FOR + MS, 100 * STEADY_FOR);
         assert!(!busy_poll.should_poll_at(last));
     }
 
     #[test]
-    fn it_retreats_from_a_core_that_others_want_and_comes_back() {
+    fn polling_backs_off_after_preemption_and_then_resumes() {
         let mut busy_poll = BusyPoll::new(true);
         let last = work(&mut busy_poll, MS, 2 * STEADY_FOR);
         busy_poll.resumed(last, last + PREEMPTED_AFTER);

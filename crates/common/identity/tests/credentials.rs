@@ -118,16 +118,16 @@ fn holders_one_step_of_a_rotation_apart_accept_each_other() {
     assert_says(certificates(dir, "--rotate begin"), "no authority");
     certificates(dir, "--valid-for 1year node=node/a/1").unwrap();
     let load = || Credential::load(&dir.join("node.pem")).unwrap();
-    let mut editions = vec![load()];
+    let mut versions = vec![load()];
     for (step, too_early) in [("begin", "switch"), ("switch", "finish"), ("finish", "begin")] {
         let rotate = |step| certificates(dir, &format!("--rotate {step}"));
         assert_says(rotate(too_early), &format!("--rotate {step}"));
         rotate(step).and_then(|()| rotate(step)).unwrap();
-        editions.push(load());
+        versions.push(load());
     }
-    for (one, client) in editions.iter().enumerate() {
-        assert_eq!(client.expires(), editions[0].expires());
-        for (other, server) in editions.iter().enumerate() {
+    for (one, client) in versions.iter().enumerate() {
+        assert_eq!(client.expires(), versions[0].expires());
+        for (other, server) in versions.iter().enumerate() {
             assert_eq!(meet(client, server), one.abs_diff(other) <= 1, "{one} and {other}");
         }
     }

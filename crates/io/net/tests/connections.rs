@@ -261,7 +261,7 @@ async fn a_dialler_that_wants_somebody_else_is_refused() {
 }
 
 #[tokio::test]
-async fn the_uninvited_are_refused_and_leave_a_live_connection_alone() {
+async fn unauthorized_peers_are_refused_and_leave_a_live_connection_alone() {
     let (mut acceptor, address) = End::acceptor(None).await;
     let mut live = Attempt::open(&address, &mut acceptor).await;
 
@@ -442,7 +442,7 @@ async fn a_cut_holds_the_handshake() {
 }
 
 #[tokio::test]
-async fn what_swells_by_decompression_arrives_in_bounded_batches() {
+async fn highly_compressed_data_arrives_in_bounded_batches() {
     let (mut acceptor, address) = End::acceptor(None).await;
     let mut attempt = Attempt::open(&address, &mut acceptor).await;
     let mut outbox = Outbox::compressing();

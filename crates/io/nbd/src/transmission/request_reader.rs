@@ -51,7 +51,7 @@ pub(super) struct RequestReader<'a, R> {
     socket: Option<&'a ClientSocket>,
     resuming: Option<watch::Receiver<bool>>,
     /// Whether the client has hung up and left `NBD_CMD_DISC` among its unread requests.
-    said_disconnect: bool,
+    sent_disconnect: bool,
 }
 
 impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
@@ -61,7 +61,7 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
         socket: Option<&'a ClientSocket>,
         resuming: Option<watch::Receiver<bool>>,
     ) -> Self {
-        RequestReader { inbox, outbox, socket, resuming, said_disconnect: false }
+        RequestReader { inbox, outbox, socket, resuming, sent_disconnect: false }
     }
 
     pub(super) async fn submit<B: Backend>(
@@ -167,7 +167,7 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
         event: impl Future<Output = T>,
     ) -> Result<T, ConnectionError> {
         let mut event = pin!(event);
-        if self.said_disconnect {
+        if self.sent_disconnect {
             return self.after_disconnect(event).await;
         }
         let (mut held, outbox) = (false, self.outbox);
@@ -184,7 +184,7 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
         // has not reported yet. So after a wait, ask the kernel directly.
         if happened.is_none() || held && self.socket.is_some_and(ClientSocket::has_hung_up) {
             self.inbox.find_disconnect(unread).await?;
-            self.said_disconnect = true;
+            self.sent_disconnect = true;
         }
         match happened {
             Some(value) => Ok(value),

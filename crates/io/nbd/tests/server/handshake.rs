@@ -29,7 +29,7 @@ fn refused_options_leave_the_handshake_usable() {
 }
 
 #[test]
-fn the_old_way_in_pads_unless_asked_not_to() {
+fn export_name_pads_its_reply_unless_asked_not_to() {
     for (flags, padding) in [(1, 124), (3, 0)] {
         run(async {
             let mut client = Client::new(memory()).greet(flags).await;
@@ -62,7 +62,7 @@ fn abort_is_acknowledged() {
 }
 
 #[test]
-fn each_hopeless_handshake_ends_with_its_reason() {
+fn each_invalid_handshake_ends_with_its_reason() {
     use ConnectionError::*;
     let ending = |flags, bytes: &[u8]| {
         run(async {

@@ -1,4 +1,4 @@
-//! Requests that wait for their turn: how old they are taken to be, and what becomes of old ones.
+//! Requests that wait for admission: how old they are taken to be, and what becomes of old ones.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -124,7 +124,7 @@ fn a_queue_that_never_empties_is_no_reason_for_an_error() {
 }
 
 #[test]
-fn those_that_could_not_be_seen_fail_with_the_one_before_them() {
+fn requests_beyond_the_read_ahead_budget_are_shed_with_an_overdue_one() {
     run(async {
         let (slow, client) = connect(3600 * SECOND, EXHAUSTED).await;
         let (failed, longest) = flood(client, 100, 100).await;
@@ -161,7 +161,7 @@ fn a_request_that_follows_an_error_has_its_own_time() {
 }
 
 #[test]
-fn a_flush_and_a_disconnect_are_not_swept_out() {
+fn a_flush_and_a_disconnect_are_not_shed() {
     run(async {
         let (_, mut client) = connect(3600 * SECOND, EXHAUSTED).await;
         for (command, len) in [(WRITE, 512), (WRITE, 512), (FLUSH, 0), (DISCONNECT, 0)] {
@@ -190,7 +190,7 @@ fn the_time_in_which_a_client_takes_no_replies_does_not_count() {
 }
 
 #[test]
-fn nor_does_the_time_that_it_takes_to_send_a_payload() {
+fn the_time_that_a_client_takes_to_send_a_payload_does_not_count() {
     for pause in [SECOND / 2, 3 * SECOND] {
         run(async {
             let (slow, mut client) = connect(SECOND, SIGHTED).await;

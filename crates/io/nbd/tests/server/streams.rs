@@ -10,7 +10,7 @@ use twinsite_nbd::wire::{RequestHeader, allocation, option};
 
 use crate::client::*;
 
-/// Mostly valid, within the first 32 KiB, and never a goodbye.
+/// Mostly valid, within the first 32 KiB, and never a disconnect.
 fn request() -> impl Strategy<Value = RequestHeader> {
     let command = prop_oneof![3 => Just(READ), 3 => Just(WRITE), 4 => 3..9u16];
     let flags = prop_oneof![6 => 0..2u16, 1 => 0..64u16];

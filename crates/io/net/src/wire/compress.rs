@@ -103,7 +103,7 @@ mod tests {
     }
 
     #[test]
-    fn it_follows_the_data() {
+    fn compression_stops_and_resumes_as_the_data_changes() {
         let (noise, confirmed) = (block(4096), block(2048));
         let mut compressor = Compressor::default();
         assert_eq!(tally(&mut compressor, &[noise]), (99, 0));

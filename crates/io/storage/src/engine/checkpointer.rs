@@ -121,7 +121,7 @@ mod tests {
     use crate::{Folder, Geometry};
 
     #[test]
-    fn a_slow_reading_holds_up_the_checkpoint_that_would_reuse_its_blocks() {
+    fn a_slow_read_delays_the_checkpoint_that_would_reuse_its_blocks() {
         let dir = tempfile::tempdir().unwrap();
         let mut threads = Threads::new(Folder::lock(dir.path()).unwrap(), Arc::new(drop));
         let empty = Store::restore(Snapshot::empty(Geometry::TINY.store), None);
@@ -148,14 +148,14 @@ mod tests {
         let is_finish = |job| matches!(job, JournalJob::FinishCheckpoint);
         begin(1);
         assert!(jobs.iter().any(is_finish));
-        let reading = lock(&store).read(Query::Read { volume, extents, budget: u64::MAX });
+        let pending = lock(&store).read(Query::Read { volume, extents, budget: u64::MAX });
         begin(2);
         assert!(jobs.iter().any(is_finish));
         begin(3);
         assert!(!jobs.recv_timeout(2 * POLL_INTERVAL).is_ok_and(is_finish));
-        let answer = reading.answer(&mut threads.context().disk).unwrap();
+        let answer = pending.answer(&mut threads.context().disk).unwrap();
         assert!(matches!(answer, Answer::Read(pieces) if pieces == [piece(1)]));
-        drop(reading);
+        drop(pending);
         assert!(jobs.iter().any(is_finish));
     }
 }

@@ -8,9 +8,9 @@
 //!             watchdog                                            DiskStalled
 //! ```
 //!
-//! The channels have no limit of their own, so that the node never blocks. What bounds them is a
-//! loop: the node limits its queries and the bytes that it has not seen synced, every change comes
-//! from a record, and the journal cannot lap the checkpoint.
+//! The channels are unbounded, so that the node never blocks. Their lengths are limited all the
+//! same: the node limits its queries and its unsynced bytes, every change to the store comes from a
+//! journal record, and the journal cannot get more than one ring ahead of the checkpoint.
 
 mod backpressure;
 mod ballast;

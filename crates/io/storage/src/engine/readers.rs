@@ -45,22 +45,22 @@ impl Readers {
     }
 
     /// Answers the query or queues it, without blocking.
-    pub(super) fn answer(&self, id: QueryId, reading: PendingRead, asker: Asker) {
+    pub(super) fn answer(&self, id: QueryId, pending: PendingRead, asker: Asker) {
         if asker == Asker::Host
-            && reading.reach() <= AT_ONCE_MAX
-            && let Ok(answer) = reading.answer(&mut self.context.disk.cached())
+            && pending.reach() <= AT_ONCE_MAX
+            && let Ok(answer) = pending.answer(&mut self.context.disk.cached())
         {
             return self.context.deliver(NodeInput::Answer(id, answer));
         }
         let pool = if asker == Asker::Host { &self.for_hosts } else { &self.for_node };
-        pool.send((id, reading)).ok();
+        pool.send((id, pending)).ok();
     }
 }
 
 fn run(mut context: Context, jobs: &Mutex<Receiver<Job>>) -> Result<(), DiskError> {
     let next = || lock(jobs).recv().ok();
-    while let Some((id, reading)) = next() {
-        let answer = reading.answer(&mut context.disk)?;
+    while let Some((id, pending)) = next() {
+        let answer = pending.answer(&mut context.disk)?;
         context.deliver(NodeInput::Answer(id, answer));
     }
     Ok(())

@@ -16,7 +16,7 @@ use twinsite_storage::{DiskError, Engine, EngineOptions};
 use crate::model::{Model, Op, Sector, sectors_of};
 use crate::rig::rng;
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 const VOLUME_SECTORS: u64 = 8192;
 
 /// Its changes are in no record, so they survive a restart only through a checkpoint.
@@ -42,7 +42,7 @@ impl Node {
     }
 
     fn next(&self) -> Result<NodeInput, DiskError> {
-        self.inputs.recv_timeout(PATIENCE).expect("the engine has gone quiet")
+        self.inputs.recv_timeout(TIMEOUT).expect("the engine has gone quiet")
     }
 
     fn append(&mut self) {
@@ -151,7 +151,7 @@ fn dropping_a_volume_asks_for_a_checkpoint_which_frees_its_space() {
     node.begin_checkpoint();
     let began = std::time::Instant::now();
     while used() > 64 << 10 {
-        assert!(began.elapsed() < PATIENCE, "the space was never freed");
+        assert!(began.elapsed() < TIMEOUT, "the space was never freed");
         std::thread::sleep(Duration::from_millis(10));
     }
 }
@@ -194,7 +194,7 @@ fn the_ballast_goes_when_the_disk_is_full_and_returns_with_a_restart_or_a_checkp
     let wait_until = |present: bool| {
         let began = std::time::Instant::now();
         while (ballast() > 0) != present {
-            assert!(began.elapsed() < PATIENCE, "the ballast never became present: {present}");
+            assert!(began.elapsed() < TIMEOUT, "the ballast never became present: {present}");
             std::thread::sleep(Duration::from_millis(10));
         }
     };

@@ -113,7 +113,7 @@ fn a_missing_journal_is_damage() {
 }
 
 #[test]
-fn a_torn_batch_of_an_earlier_run_never_comes_back() {
+fn a_torn_batch_of_an_earlier_incarnation_never_comes_back() {
     let mut rig = Rig::new(Geometry::TINY);
     rig.run([filler(1, 100)]);
     let mut batch = [0; 512];

@@ -254,17 +254,17 @@ proptest! {
     }
 
     #[test]
-    fn a_reading_sees_the_store_as_it_was(
+    fn a_pending_read_sees_the_store_as_it_was(
         before in vec(any_op(), 0..30),
         later in vec(any_op(), 0..30),
     ) {
         let (model, mut rig) = after(before);
         let extents = vec![extent_of(&(0..SECTORS))];
-        let reading = rig.store.read(Query::Read { volume: VolumeId(0), extents, budget: u64::MAX });
+        let pending = rig.store.read(Query::Read { volume: VolumeId(0), extents, budget: u64::MAX });
         later.iter().filter_map(Op::change).for_each(|change| rig.store.apply(change));
         rig.checkpoint();
         prop_assert!(rig.store.has_stale_reads() && rig.store.take_hole().is_none());
-        let Ok(Answer::Read(pieces)) = reading.answer(&mut rig.disk) else { panic!() };
+        let Ok(Answer::Read(pieces)) = pending.answer(&mut rig.disk) else { panic!() };
         prop_assert!(sectors_of(&pieces).into_iter().map(|(_, sector)| sector).eq(model));
     }
 

@@ -47,11 +47,13 @@ struct Waiter {
     permit_sender: oneshot::Sender<Permit>,
 }
 
+/// The resources that admitted requests hold. Each [`Permit`] shares it, to release its part.
 #[derive(Default)]
 struct Accounts {
     memory_budget: MemoryBudget,
     flows: HashMap<FlowKey, FlowState>,
     resuming: bool,
+    /// The number of abandoned writes of each volume that has any.
     abandoned_writes: HashMap<VolumeId, usize>,
 }
 
@@ -71,9 +73,9 @@ struct FlowState {
 
 impl FlowState {
     fn has_room(&self, request: Request) -> bool {
-        let is_passing = || self.aging.has_much_older(Instant::now(), request.since);
+        let overtakes = || self.aging.has_much_older(Instant::now(), request.since);
         self.inflight_limit.has_room()
-            && !(self.inflight_limit.is_filled_by(request.bytes) && is_passing())
+            && !(self.inflight_limit.is_filled_by(request.bytes) && overtakes())
     }
 }
 
@@ -85,9 +87,14 @@ struct Request {
     since: Instant,
 }
 
-/// Identifies a flow, whose requests complete at a similar rate: (group, shard, size class, whether
-/// it writes).
-type FlowKey = (GroupId, ShardIndex, Class, bool);
+/// Identifies a flow: the requests that can be expected to complete at a similar rate.
+#[derive(PartialEq, Eq, Hash)]
+struct FlowKey {
+    group: GroupId,
+    shard: ShardIndex,
+    class: Class,
+    writes: bool,
+}
 
 impl Request {
     fn new(address: VolumeAddress, RequestInfo { bytes, writes, since }: RequestInfo) -> Request {
@@ -97,7 +104,8 @@ impl Request {
     }
 
     fn flow_key(self) -> FlowKey {
-        (self.address.group, self.address.shard, Class::of(self.bytes), self.writes)
+        let VolumeAddress { group, shard, .. } = self.address;
+        FlowKey { group, shard, class: Class::of(self.bytes), writes: self.writes }
     }
 }
 
@@ -226,7 +234,7 @@ impl Drop for Permit {
         let (mut accounts, address) = (self.accounts.borrow_mut(), self.request.address);
         accounts.memory_budget.release(address.group, self.request.bytes);
         let FlowState { inflight_limit, queue_timeout, .. } =
-            accounts.flows.get_mut(&self.request.flow_key()).expect("a line is kept");
+            accounts.flows.get_mut(&self.request.flow_key()).expect("a flow is never removed");
         let now = Instant::now();
         inflight_limit.release(now, self.request.bytes, self.admitted);
         queue_timeout.learn(now, self.request.since, self.admitted.at);
@@ -234,7 +242,7 @@ impl Drop for Permit {
             match accounts
                 .abandoned_writes
                 .remove(&address.volume)
-                .expect("every orphan is counted")
+                .expect("every abandoned write is counted")
             {
                 1 => {}
                 count => _ = accounts.abandoned_writes.insert(address.volume, count - 1),
@@ -290,7 +298,7 @@ mod tests {
         Asker(Box::pin(async move { admission_queue.admit(address, info, &last_admitted).await }))
     }
 
-    /// Both find the line full. Says which of them goes once there is room for one.
+    /// Both find the flow full. Says which of them goes once there is room for one.
     fn first_to_go(askers: [(Kind, u64, Option<Instant>); 2]) -> usize {
         let admission_queue = AdmissionQueue::default();
         let mut full =
@@ -298,7 +306,7 @@ mod tests {
         let mut askers =
             askers.map(|(kind, age, last)| ask_aged(&admission_queue, 10, kind, age, last));
         assert!(askers.iter_mut().all(|asker| asker.permit().is_none()));
-        // A fresh ration, with room for one.
+        // A fresh in-flight limit, with room for one.
         let mut inflight_limit = InflightLimit::default();
         inflight_limit.take(Instant::now(), PART.0);
         admission_queue
@@ -314,7 +322,7 @@ mod tests {
     }
 
     #[test]
-    fn a_host_with_a_long_queue_has_its_turn_like_any_other() {
+    fn a_host_with_a_long_queue_is_admitted_as_often_as_any_other() {
         let (light, heavy) = ((PART, 1, None), (PART, 5, Some(Instant::now())));
         assert_eq!(first_to_go([heavy, light]), 1);
     }
@@ -325,7 +333,7 @@ mod tests {
     }
 
     #[test]
-    fn a_request_that_would_shut_the_flow_does_not_pass_a_much_older_one() {
+    fn a_request_that_would_fill_the_limit_does_not_overtake_a_much_older_one() {
         assert_eq!(first_to_go([(LARGE, 1, None), (PART, 5, Some(Instant::now()))]), 1);
     }
 
@@ -359,7 +367,7 @@ mod tests {
     #[test]
     fn a_stalled_group_delays_only_itself_and_its_waiters_go_in_order() {
         let admission_queue = AdmissionQueue::default();
-        // Its ration is then no limit.
+        // The in-flight limit then does not apply.
         drop(ask(&admission_queue, 10, (1 << 40, false)).permit().unwrap());
         let [first, _second] = [10, 10].map(|v| ask(&admission_queue, v, LARGE).permit().unwrap());
         let mut waiters = [10, 10, 11].map(|volume| ask(&admission_queue, volume, LARGE));

@@ -79,24 +79,22 @@ mod tests {
 
     const REQUEST: u64 = 4096;
 
-    /// Lines that always have more share one queue for 30 s. It answers a request every `gap(now)`,
+    /// Flows that always have more requests share one queue for 30 s. It answers a request every `gap(now)`,
     /// and none before `trip` has passed. Returns its answers in the second half, and the longest stay.
     fn flood(flows: usize, trip: Duration, gap: fn(Duration) -> Duration) -> (u64, Duration) {
-        let mut rations: Vec<InflightLimit> =
-            (0..flows).map(|_| InflightLimit::default()).collect();
+        let mut limits: Vec<InflightLimit> = (0..flows).map(|_| InflightLimit::default()).collect();
         let (start, mut queue) = (Instant::now(), VecDeque::new());
         let (mut now, mut answered, mut longest) = (start, 0, Duration::ZERO);
         while now - start < Duration::from_secs(30) {
             // A socket gives up a few at a time.
-            for (flow_key, inflight_limit) in rations.iter_mut().enumerate() {
+            for (flow, inflight_limit) in limits.iter_mut().enumerate() {
                 if inflight_limit.has_room() {
-                    queue.push_back((flow_key, inflight_limit.take(now, REQUEST)));
+                    queue.push_back((flow, inflight_limit.take(now, REQUEST)));
                 }
             }
             now += gap(now - start);
-            if let Some((flow_key, stamp)) = queue.pop_front_if(|(_, stamp)| stamp.at + trip <= now)
-            {
-                rations[flow_key].release(now, REQUEST, stamp);
+            if let Some((flow, stamp)) = queue.pop_front_if(|(_, stamp)| stamp.at + trip <= now) {
+                limits[flow].release(now, REQUEST, stamp);
                 answered += u64::from((now - start).as_secs() >= 15);
                 longest = longest.max(now - stamp.at);
             }

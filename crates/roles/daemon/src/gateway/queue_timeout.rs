@@ -42,7 +42,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_request_that_was_let_in_too_late_shortens_it_and_only_for_a_while() {
+    fn only_a_late_admission_shortens_the_timeout_and_only_for_a_while() {
         let (start, mut queue_timeout) = (Instant::now(), QueueTimeout::default());
         let at = |seconds| start + Duration::from_secs(seconds);
         queue_timeout.learn(at(9), at(0), at(1));

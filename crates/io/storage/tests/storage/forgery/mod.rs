@@ -16,7 +16,7 @@ fn the_forgers_get_past_the_checksums() {
 }
 
 #[test]
-fn a_senseless_batch_is_refused() {
+fn an_invalid_batch_is_refused() {
     let inputs: [(&str, &[u8]); 4] = [
         ("it repeats a record", &[0, 0, 5, 1, 0, 0, 0, 7, 0, 0, 5, 1, 0, 0, 0, 7]),
         ("it ends within a length", &[0x3b, 0x0a, 0x0a, 0x3f]),
@@ -34,7 +34,7 @@ fn a_batch_that_is_longer_than_its_file_is_a_torn_tail() {
 }
 
 #[test]
-fn a_senseless_checkpoint_is_refused() {
+fn an_invalid_checkpoint_is_refused() {
     let inputs: [(&str, &[u8]); 12] = [
         ("the ring has no size", &[1, 1, 1, 0]),
         ("batches have no alignment", &[3, 1, 1, 0]),

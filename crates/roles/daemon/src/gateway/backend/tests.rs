@@ -1,4 +1,4 @@
-//! A host on one side of the desk, and on the other a machine played by hand.
+//! Tests the backend between a real NBD client and a scripted state machine.
 
 use std::future::poll_fn;
 use std::task::Poll;
@@ -134,7 +134,7 @@ async fn a_rewrite_waits_for_the_write_of_the_dropped_connection() {
         let mut new = Client::connect(&backend, 2).await;
         new.send(WRITE).await;
         tokio::select! {
-            inputs = next_inputs(&backend) => panic!("{inputs:?} overtook the orphan"),
+            inputs = next_inputs(&backend) => panic!("{inputs:?} overtook the abandoned write"),
             () = settle() => {}
         }
         answer(&backend, abandoned, Err(Failure::Unavailable));
@@ -145,7 +145,7 @@ async fn a_rewrite_waits_for_the_write_of_the_dropped_connection() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_also_waits_if_the_close_never_arrived_but_only_the_first_time() {
+async fn only_the_first_write_waits_for_a_connection_whose_close_never_arrived() {
     with_backend(async |backend, _manager, mut old| {
         old.send(WRITE).await;
         let earlier = next_request(&backend).await;

@@ -86,7 +86,7 @@ impl DivergedHandle {
     }
 
     fn send(&self, job: Job) {
-        self.jobs.send(job).expect("the saver outlives every keeper");
+        self.jobs.send(job).expect("the saver outlives every handle");
     }
 }
 
