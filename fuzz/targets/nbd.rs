@@ -7,7 +7,7 @@ use tokio::io::AsyncWriteExt;
 use twinsite_nbd::memory::{Memory, Volume};
 use twinsite_nbd::wire::{allocation, magic, option};
 use twinsite_nbd::{
-    BLOCK_MIN, Backend, Command, ConnectionId, Export, Limits, RequestInfo, PAYLOAD_MAX, Reply,
+    BLOCK_MIN, Backend, Command, ConnectionId, Export, Limits, PAYLOAD_MAX, Reply, RequestInfo,
     serve_connection,
 };
 

@@ -3,7 +3,7 @@
 //! A write takes these steps:
 //!
 //! 1. [`drive`] passes a message from a gateway or another node to the state machine.
-//! 2. The state machine outputs a journal record. [`NodeEnvironment`] hands each turn's records to
+//! 2. The state machine outputs a journal record. `NodeEnvironment` hands each turn's records to
 //!    the engine before it sends the turn's messages, so the disk write overlaps replication.
 //! 3. The engine's journal thread makes the records durable, and reports [`NodeInput::Synced`].
 //! 4. The state machine outputs a [`StoreOp`] that applies the write to the store in memory. A

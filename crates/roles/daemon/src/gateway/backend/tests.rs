@@ -1,4 +1,4 @@
-//! Tests the backend between a real NBD client and a scripted state machine.
+//! Tests the backend between a scripted NBD client and a scripted state machine.
 
 use std::future::poll_fn;
 use std::task::Poll;
