@@ -6,14 +6,14 @@
 
 pub mod admin;
 pub mod advice;
+mod leader;
 mod name;
-mod standing;
 pub mod sync;
 pub mod transport;
 pub mod words;
 
+pub use leader::LeaderState;
 pub use name::{BadName, Name};
-pub use standing::Standing;
 
 /// The largest body of any request or reply.
 pub const BODY_BYTES_MAX: usize = 256 << 20;

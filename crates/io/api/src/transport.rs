@@ -16,7 +16,8 @@ use ureq::unversioned::transport::{
 
 /// It talks only to servers that have the role `server`.
 pub fn tls_agent(credential: &Credential, server: Role, connect_timeout: Duration) -> Agent {
-    let connector = ().chain(TcpConnector::default()).chain(ToRole(server, credential.client()));
+    let connector =
+        ().chain(TcpConnector::default()).chain(RoleConnector(server, credential.client()));
     Agent::with_parts(config(connect_timeout), connector, DefaultResolver::default())
 }
 
@@ -32,16 +33,16 @@ fn config(connect_timeout: Duration) -> Config {
 
 /// Knows a server by the role in its certificate, where ureq's own TLS would go by the address.
 #[derive(Debug)]
-struct ToRole(Role, Arc<ClientConfig>);
+struct RoleConnector(Role, Arc<ClientConfig>);
 
-impl<Plain: Transport> Connector<Plain> for ToRole {
-    type Out = Secured;
+impl<Plain: Transport> Connector<Plain> for RoleConnector {
+    type Out = TlsTransport;
 
     fn connect(
         &self,
         details: &ConnectionDetails,
         plain: Option<Plain>,
-    ) -> Result<Option<Secured>, ureq::Error> {
+    ) -> Result<Option<TlsTransport>, ureq::Error> {
         let Some(plain) = plain else { return Ok(None) };
         let mut socket = TransportAdapter::new(plain.boxed(), details.current_time.clone());
         socket.set_timeout(details.timeout);
@@ -53,7 +54,7 @@ impl<Plain: Transport> Connector<Plain> for ToRole {
         }
         let config = details.config;
         let buffers = LazyBuffers::new(config.input_buffer_size(), config.output_buffer_size());
-        Ok(Some(Secured { buffers, stream: StreamOwned::new(tls, socket) }))
+        Ok(Some(TlsTransport { buffers, stream: StreamOwned::new(tls, socket) }))
     }
 }
 
@@ -61,12 +62,12 @@ fn refusal(reason: impl ToString) -> ureq::Error {
     std::io::Error::other(reason.to_string()).into()
 }
 
-struct Secured {
+struct TlsTransport {
     buffers: LazyBuffers,
     stream: StreamOwned<ClientConnection, TransportAdapter>,
 }
 
-impl Transport for Secured {
+impl Transport for TlsTransport {
     fn buffers(&mut self) -> &mut dyn Buffers {
         &mut self.buffers
     }
@@ -93,7 +94,7 @@ impl Transport for Secured {
     }
 }
 
-impl std::fmt::Debug for Secured {
+impl std::fmt::Debug for TlsTransport {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.stream.conn.fmt(f)
     }

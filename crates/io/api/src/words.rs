@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytesize::ByteSize;
 
-use crate::admin::Shortage;
+use crate::admin::SpaceShortage;
 
 pub fn count(number: u64, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
@@ -20,7 +20,7 @@ pub fn some_of<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
     }
 }
 
-pub fn shortage(Shortage { node, needed_bytes, free_bytes }: &Shortage) -> String {
+pub fn shortage(SpaceShortage { node, needed_bytes, free_bytes }: &SpaceShortage) -> String {
     // A node with no room at all must first make up its reserve.
     let more = if *free_bytes == 0 { "more than " } else { "" };
     format!(

@@ -27,7 +27,7 @@ pub enum Error {
     #[error("etcd at {url} says: {message}")]
     Refused { url: String, message: String },
     #[error("{url} did not answer as etcd does: {reason}")]
-    Garbled { url: String, reason: serde_json::Error },
+    InvalidResponse { url: String, reason: serde_json::Error },
 }
 
 /// Its clones share what it has learned of which member answers.
@@ -74,6 +74,7 @@ impl Client {
                 .map_or_else(|_| response.status().to_string(), |refusal| refusal.message);
             return Err(Error::Refused { url: url.into(), message });
         }
-        serde_json::from_slice(&body).map_err(|reason| Error::Garbled { url: url.into(), reason })
+        serde_json::from_slice(&body)
+            .map_err(|reason| Error::InvalidResponse { url: url.into(), reason })
     }
 }

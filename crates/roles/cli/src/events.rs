@@ -12,7 +12,7 @@ use crate::output::{Format, table};
 const ROWS: usize = 40;
 
 /// More groups than this, decided alike and at once, share a row.
-const CROWD: usize = 3;
+const FOLD_THRESHOLD: usize = 3;
 /// Decisions with no more than this between them have one cause.
 const GAP: Duration = Duration::from_secs(5);
 
@@ -79,7 +79,10 @@ fn fold(burst: &[Event]) -> Vec<Row<'_>> {
     for event in burst {
         if !rows.iter().any(|row| row.others > 0 && is_alike(row.first, event)) {
             let alike = burst.iter().filter(|other| is_alike(event, other)).count();
-            rows.push(Row { first: event, others: if alike > CROWD { alike - 1 } else { 0 } });
+            rows.push(Row {
+                first: event,
+                others: if alike > FOLD_THRESHOLD { alike - 1 } else { 0 },
+            });
         }
     }
     rows

@@ -10,9 +10,9 @@ const COLUMNS: [&str; 4] = ["group", "volume", "size_bytes", "prefer_site"];
 pub(crate) fn read_rows(file: impl std::io::Read) -> anyhow::Result<Vec<ImportRow>> {
     let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(file);
     let header = reader.headers()?;
-    let mut places = [0; COLUMNS.len()];
-    for (place, column) in places.iter_mut().zip(COLUMNS) {
-        *place = header.iter().position(|title| title == column).with_context(|| {
+    let mut indexes = [0; COLUMNS.len()];
+    for (index, column) in indexes.iter_mut().zip(COLUMNS) {
+        *index = header.iter().position(|title| title == column).with_context(|| {
             format!("there is no column {column}; begin with the line {}", COLUMNS.join(","))
         })?;
     }
@@ -20,14 +20,14 @@ pub(crate) fn read_rows(file: impl std::io::Read) -> anyhow::Result<Vec<ImportRo
     for record in reader.records() {
         let record = record?;
         let line = record.position().map_or(0, csv::Position::line);
-        rows.push(parse_row(&record, places).with_context(|| format!("line {line}"))?);
+        rows.push(parse_row(&record, indexes).with_context(|| format!("line {line}"))?);
     }
     ensure!(!rows.is_empty(), "it lists no volumes");
     Ok(rows)
 }
 
-fn parse_row(record: &StringRecord, places: [usize; 4]) -> anyhow::Result<ImportRow> {
-    let [group, volume, size, site] = places.map(|place| &record[place]);
+fn parse_row(record: &StringRecord, indexes: [usize; 4]) -> anyhow::Result<ImportRow> {
+    let [group, volume, size, site] = indexes.map(|index| &record[index]);
     Ok(ImportRow {
         group: group.parse()?,
         volume: volume.parse()?,

@@ -10,10 +10,10 @@ pub mod node;
 mod output;
 mod progress;
 mod resync;
-mod sheet;
 mod size;
 mod status;
 mod target;
+mod text_block;
 mod volume;
 mod wait;
 

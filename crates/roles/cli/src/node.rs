@@ -1,10 +1,10 @@
 //! `twinsite node` and `twinsite rebalance`.
 
 use twinsite_api::Name;
-use twinsite_api::admin::{AddNode, Client, Duty, NodeView, Nodes, Presence};
+use twinsite_api::admin::{AddNode, AdminState, Client, Liveness, NodeView, Nodes};
 use twinsite_protocol::types::ids::{NodeId, Site};
 
-use crate::confirm::Consent;
+use crate::confirm::Confirmation;
 use crate::output::{Format, table};
 use crate::{Target, size};
 
@@ -43,7 +43,7 @@ pub enum Command {
         #[command(flatten)]
         node: Named,
         #[command(flatten)]
-        consent: Consent,
+        confirmation: Confirmation,
     },
 }
 
@@ -75,8 +75,8 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
                 )
             })
         }
-        Command::Remove { node: Named { name, format }, consent } => {
-            consent.ask(&name, || {
+        Command::Remove { node: Named { name, format }, confirmation } => {
+            confirmation.ask(&name, || {
                 Ok(format!("{name} will be refused by every process, until it is added again."))
             })?;
             format.print(&client.remove_node(&name)?, |_| format!("Removed {name}."))
@@ -98,15 +98,15 @@ fn list(nodes: &Nodes) -> String {
 fn row(node: &NodeView) -> [String; 9] {
     let or_dash = |text: Option<String>| text.unwrap_or_else(|| "-".to_owned());
     let presence = match node.presence {
-        Presence::Up => "up",
-        Presence::Away => "away",
-        Presence::Lost => "lost",
+        Liveness::Up => "up",
+        Liveness::Away => "away",
+        Liveness::Lost => "lost",
     };
     let duty = match node.duty {
-        Duty::InService => "",
-        Duty::Draining if node.is_settled() => ", drained",
-        Duty::Draining => ", draining",
-        Duty::Removed => ", removed",
+        AdminState::InService => "",
+        AdminState::Draining if node.is_settled() => ", drained",
+        AdminState::Draining => ", draining",
+        AdminState::Removed => ", removed",
     };
     let copies = match node.leaving_copies {
         0 => node.copies.to_string(),

@@ -33,7 +33,8 @@ impl Format {
         // It may run to megabytes, so it is never held whole.
         let mut out = BufWriter::with_capacity(JSON_BUFFER, io::stdout().lock());
         let written = serde_json::to_writer(&mut out, answer).map_err(io::Error::from);
-        was_read(written.and_then(|()| writeln!(out)).and_then(|()| out.flush())).map(drop)
+        ignore_broken_pipe(written.and_then(|()| writeln!(out)).and_then(|()| out.flush()))
+            .map(drop)
     }
 
     /// Something to read before the answer. It stays out of the way of JSON.
@@ -43,16 +44,16 @@ impl Format {
 }
 
 fn write_line(text: &str) -> anyhow::Result<()> {
-    offer(&format!("{text}\n")).map(drop)
+    write_stdout(&format!("{text}\n")).map(drop)
 }
 
 /// Returns false if the reader, such as `head`, has had enough.
-pub(crate) fn offer(text: &str) -> anyhow::Result<bool> {
+pub(crate) fn write_stdout(text: &str) -> anyhow::Result<bool> {
     let mut out = io::stdout().lock();
-    was_read(out.write_all(text.as_bytes()).and_then(|()| out.flush()))
+    ignore_broken_pipe(out.write_all(text.as_bytes()).and_then(|()| out.flush()))
 }
 
-fn was_read(written: io::Result<()>) -> anyhow::Result<bool> {
+fn ignore_broken_pipe(written: io::Result<()>) -> anyhow::Result<bool> {
     match written {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(false),
         result => Ok(result.map(|()| true)?),

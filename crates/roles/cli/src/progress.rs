@@ -24,11 +24,11 @@ pub(crate) fn bar(format: Format, template: &str, len: u64) -> ProgressBar {
     bar.with_finish(ProgressFinish::AndClear)
 }
 
-/// Has `look` keep the bar current for as long as `work` takes. It may ignore a manager that does
+/// Has `refresh` keep the bar current for as long as `work` takes. It may ignore a manager that does
 /// not answer, because the work will report that.
 pub(crate) fn during<T>(
     bar: ProgressBar,
-    mut look: impl FnMut(&ProgressBar) + Send,
+    mut refresh: impl FnMut(&ProgressBar) + Send,
     work: impl FnOnce() -> T,
 ) -> T {
     if bar.is_hidden() {
@@ -38,7 +38,7 @@ pub(crate) fn during<T>(
     std::thread::scope(|scope| {
         scope.spawn(move || {
             while ended.recv_timeout(REFRESH) == Err(RecvTimeoutError::Timeout) {
-                look(&bar);
+                refresh(&bar);
             }
         });
         let _working = working;

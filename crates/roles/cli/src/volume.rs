@@ -11,7 +11,7 @@ use twinsite_api::Name;
 use twinsite_api::admin::{Client, CreateVolume, Import, Imported, SetVolume, VolumeView};
 use twinsite_protocol::types::fence::Access;
 
-use crate::confirm::Consent;
+use crate::confirm::Confirmation;
 use crate::output::{Format, count, some_of, table};
 use crate::progress::{self, BAR};
 use crate::{group, import, size};
@@ -64,7 +64,7 @@ enum Command {
     Unfence {
         name: Name,
         #[command(flatten)]
-        consent: Consent,
+        confirmation: Confirmation,
     },
     /// Let a host use a volume. A volume may be attached to many.
     Attach {
@@ -81,13 +81,13 @@ enum Command {
         #[arg(long)]
         host: Name,
         #[command(flatten)]
-        consent: Consent,
+        confirmation: Confirmation,
     },
     /// Delete a volume and all its data, at both sites.
     Delete {
         name: Name,
         #[command(flatten)]
-        consent: Consent,
+        confirmation: Confirmation,
     },
     /// Create many volumes, and any groups that they lack. Nothing is done if any row is bad.
     Import {
@@ -136,8 +136,8 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
             let volume = client.set_volume(&name, &SetVolume { access: access.into() })?;
             format.print(&volume, |volume| format!("Volume {name} is now {}.", volume.access))
         }
-        Command::Unfence { name, consent } => {
-            consent.ask(&name, || {
+        Command::Unfence { name, confirmation } => {
+            confirmation.ask(&name, || {
                 Ok(format!(
                     "An old client of volume {name} that is still running could then reconnect, \
                      take over and send its unanswered writes again."
@@ -149,16 +149,16 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         }
         Command::Attach { name, host } => format
             .print(&client.attach(&name, &host)?, |_| format!("Attached volume {name} to {host}.")),
-        Command::Detach { name, host, consent } => {
-            consent.ask(&name, || {
+        Command::Detach { name, host, confirmation } => {
+            confirmation.ask(&name, || {
                 Ok(format!("Whatever uses volume {name} on {host} will get I/O errors at once."))
             })?;
             format.print(&client.detach(&name, &host)?, |_| {
                 format!("Detached volume {name} from {host}. No write made under that attachment can land now.")
             })
         }
-        Command::Delete { name, consent } => {
-            consent.ask(&name, || Ok(stakes(&client.volume(&name)?)))?;
+        Command::Delete { name, confirmation } => {
+            confirmation.ask(&name, || Ok(describe_loss(&client.volume(&name)?)))?;
             client.delete_volume(&name)?;
             format.print(&json!({"deleted": name}), |_| format!("Deleted volume {name}."))
         }
@@ -174,7 +174,7 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
     }
 }
 
-fn stakes(VolumeView { name, group, size_bytes, hosts, .. }: &VolumeView) -> String {
+fn describe_loss(VolumeView { name, group, size_bytes, hosts, .. }: &VolumeView) -> String {
     let users = match some_of(hosts.iter().map(Name::as_str)) {
         hosts if hosts.is_empty() => hosts,
         hosts => format!(" It is attached to {hosts}."),
@@ -185,14 +185,14 @@ fn stakes(VolumeView { name, group, size_bytes, hosts, .. }: &VolumeView) -> Str
 
 fn create_all(client: &Client, request: &Import, format: Format) -> anyhow::Result<Imported> {
     let names: HashSet<_> = request.rows.iter().map(|row| &row.volume).collect();
-    let look = |bar: &ProgressBar| {
+    let refresh = |bar: &ProgressBar| {
         let Ok(mut volumes) = client.volumes(None) else { return };
         volumes.retain(|volume| names.contains(&volume.name));
         bar.set_position(volumes.iter().filter(|volume| !volume.pending).count() as u64);
         bar.set_message(if volumes.is_empty() { "Creating groups." } else { "Creating volumes." });
     };
     let bar = progress::bar(format, BAR, names.len() as u64);
-    Ok(progress::during(bar, look, || client.import(request))?)
+    Ok(progress::during(bar, refresh, || client.import(request))?)
 }
 
 fn list(volumes: &[VolumeView]) -> String {

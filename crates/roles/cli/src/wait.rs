@@ -13,7 +13,7 @@ use crate::resync;
 const POLL: Duration = Duration::from_millis(250);
 
 /// Longer than the manager goes on believing the last report of a witness that has died.
-const STEADY: Duration = Duration::from_secs(2);
+const STABLE_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Condition {
@@ -60,7 +60,8 @@ fn witness(client: &Client, Args { timeout, format }: Args) -> anyhow::Result<()
                 group.name
             );
             ready_since = None;
-        } else if asked.duration_since(*ready_since.get_or_insert_with(Instant::now)) >= STEADY {
+        } else if asked.duration_since(*ready_since.get_or_insert_with(Instant::now)) >= STABLE_FOR
+        {
             let words = "A witness can arbitrate for every group.";
             return format.print(&json!({"witness_ready": true}), |_| words.into());
         }

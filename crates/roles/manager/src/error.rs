@@ -17,7 +17,7 @@ pub(crate) enum Error {
     #[error("{caller} may not {act}")]
     Forbidden { caller: twinsite_identity::Identity, act: &'static str },
     #[error("this credential may only look; repeat the command with an admin's")]
-    OnlyAViewer,
+    AdminRequired,
     #[error("{0}")]
     Malformed(String),
     #[error(
@@ -52,7 +52,7 @@ pub(crate) enum Error {
     #[error("volume {volume} already exists, in group {group}; choose another name")]
     VolumeExists { volume: Name, group: Name },
     #[error("group {0} is still being created; try again in a moment")]
-    StillFounding(Name),
+    StillBeingCreated(Name),
     #[error("volume {0} is being deleted; `twinsite volume list` shows when it has gone")]
     BeingDeleted(Name),
     #[error(
@@ -114,7 +114,7 @@ pub(crate) enum Error {
          disk that has one, or add --give-up-lost-volumes to delete the lost volumes and recover \
          the others"
     )]
-    LostVolumesNotDiverged { group: Name, consequences: String },
+    LostVolumesNotGivenUp { group: Name, consequences: String },
     #[error(
         "nothing was changed: site {site} has no image of some shards of group {group}, and cannot \
          reach the site that has; mend the link, and the group goes on with nothing lost"
@@ -144,13 +144,13 @@ pub(crate) enum Error {
         "nothing was discarded: group {0} is resyncing, and may give up more; repeat this after \
          `twinsite wait in-sync`, or after `twinsite resync pause --group {0}`"
     )]
-    StillGivingUp(Name),
+    StillSavingDiverged(Name),
 
     #[error(
         "nothing was created: a new group needs all its nodes and a witness, and is waiting for \
          {missing}; bring them back and try again"
     )]
-    CannotFound { missing: String },
+    CannotCreate { missing: String },
     #[error(
         "nothing was changed: group {group} is unavailable ({reason}); try again once it serves"
     )]
@@ -202,7 +202,7 @@ pub(crate) enum Error {
     )]
     NotInSync { count: usize, total: usize, group: Name, reason: String },
     #[error("{0} keeps the diverged extents, and does not answer; try again once it does")]
-    KeeperSilent(String),
+    DivergedNodeSilent(String),
     #[error("{node} cannot read the extents that it gave up: {reason}; check its disk")]
     DivergedUnreadable { node: String, reason: String },
 
@@ -219,7 +219,7 @@ pub(crate) enum Error {
         "the catalog is down, and no manager in reach has it in memory. I/O, failover and resync \
          carry on; start a majority of etcd's members"
     )]
-    Stranded,
+    Isolated,
     #[error("the catalog is down, so nothing can be changed; start a majority of etcd's members")]
     CatalogDown,
     #[error(transparent)]

@@ -7,8 +7,8 @@
 //! - `rules` are pure functions of that state: health, placement, and what to record next.
 //! - `manager` shares the state, and is the only way to edit the catalog.
 //! - `ops` are the operator's commands. Each makes an edit and waits for reports to bear it out.
-//! - `watch` sums everything up, for Prometheus and the console.
-//! - `office` says whether this process is the active manager, of several that share an etcd.
+//! - `monitoring` sums everything up, for Prometheus and the console.
+//! - `leadership` says whether this process is the active manager, of several that share an etcd.
 //! - `http` puts those, and the roles' exchange, on the network.
 //! - [`relay`] is the console again, for an operator's own machine.
 
@@ -16,14 +16,14 @@ mod catalog;
 mod clock;
 mod error;
 mod http;
+mod leadership;
 mod manager;
-mod office;
+mod monitoring;
 mod ops;
 pub mod relay;
 mod rules;
 mod server;
 mod state;
-mod watch;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -31,7 +31,7 @@ use std::time::Duration;
 pub use server::Server;
 
 /// How long a command waits for work that makes no progress.
-pub const PATIENCE: Duration = Duration::from_secs(20);
+pub const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -42,7 +42,7 @@ pub struct Args {
 
 /// Serves until the process is told to stop.
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let server = Server::start(twinsite_settings::load(&args.config)?, PATIENCE)?;
+    let server = Server::start(twinsite_settings::load(&args.config)?, COMMAND_TIMEOUT)?;
     tracing::info!(address = %server.address(), "the manager is serving");
     server.serve_until_signalled()
 }

@@ -16,7 +16,7 @@ use crate::state::{Moment, State};
 /// How often a command looks at the state while it waits.
 const POLL: Duration = Duration::from_millis(5);
 /// Tasks that scan every group rest this many times as long as they worked.
-const REST_FACTOR: u32 = 3;
+const IDLE_FACTOR: u32 = 3;
 const CATALOG_RETRY: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
@@ -28,7 +28,7 @@ pub(crate) struct Manager {
 
 struct Shared {
     started: Instant,
-    patience: Duration,
+    command_timeout: Duration,
     credential: Credential,
     /// Held for the whole of an edit, so that edits go one at a time. Taken before `state`.
     catalog: Mutex<Box<dyn Catalog>>,
@@ -36,28 +36,28 @@ struct Shared {
     state: Mutex<State>,
     /// How many commands are in a hurry. Replies that are being held watch it, so it is also
     /// touched when there may be new orders.
-    hurries: watch::Sender<usize>,
+    fast_report_requests: watch::Sender<usize>,
     unreconciled: Notify,
 }
 
 /// While one exists, roles are asked to report as often as they can afford.
-pub(crate) struct Hurry(Manager);
+pub(crate) struct FastReportGuard(Manager);
 
 impl Manager {
     pub(crate) fn load(
         mut catalog: Box<dyn Catalog>,
         nodes: Vec<NodeEntry>,
-        patience: Duration,
+        command_timeout: Duration,
         credential: Credential,
     ) -> Result<Manager, CatalogError> {
         let state = State::new(nodes, catalog.load()?);
         let shared = Arc::new(Shared {
             started: Instant::now(),
-            patience,
+            command_timeout,
             credential,
             catalog: Mutex::new(catalog),
             state: Mutex::new(state),
-            hurries: watch::Sender::new(0),
+            fast_report_requests: watch::Sender::new(0),
             unreconciled: Notify::new(),
         });
         Ok(Manager { shared, operator: None })
@@ -77,8 +77,8 @@ impl Manager {
     }
 
     /// How long a command waits for work that makes no progress.
-    pub(crate) fn patience(&self) -> Duration {
-        self.shared.patience
+    pub(crate) fn command_timeout(&self) -> Duration {
+        self.shared.command_timeout
     }
 
     pub(crate) fn credential(&self) -> &Credential {
@@ -94,7 +94,7 @@ impl Manager {
     /// Changes what is only in memory, and tells those who may care.
     pub(crate) fn update(&self, change: impl FnOnce(&mut State)) {
         change(&mut self.state());
-        self.shared.hurries.send_modify(|_| ());
+        self.shared.fast_report_requests.send_modify(|_| ());
         self.reconcile_soon();
     }
 
@@ -129,7 +129,7 @@ impl Manager {
     }
 
     /// Waits for `check` to give something, for at most `timeout`. It is tried at least once.
-    pub(crate) async fn until<T>(
+    pub(crate) async fn wait_until<T>(
         &self,
         timeout: Duration,
         mut check: impl FnMut(&State) -> Option<T>,
@@ -143,28 +143,32 @@ impl Manager {
             if found.is_some() || checked_at - began >= timeout {
                 return found;
             }
-            tokio::time::sleep(POLL + (self.now() - checked_at) * REST_FACTOR).await;
+            tokio::time::sleep(POLL + (self.now() - checked_at) * IDLE_FACTOR).await;
         }
     }
 
     /// Waits for `remaining` to reach zero, for as long as it keeps falling.
-    pub(crate) async fn until_none(&self, remaining: impl Fn(&State) -> usize) -> bool {
+    pub(crate) async fn wait_until_zero(&self, remaining: impl Fn(&State) -> usize) -> bool {
         let mut fewest = usize::MAX;
         while fewest > 0 {
             let fewer = |state: &State| Some(remaining(state)).filter(|count| *count < fewest);
-            let Some(count) = self.until(self.patience(), fewer).await else { return false };
+            let Some(count) = self.wait_until(self.command_timeout(), fewer).await else {
+                return false;
+            };
             fewest = count;
         }
         true
     }
 
-    pub(crate) fn hurry(&self) -> Hurry {
-        self.shared.hurries.send_modify(|hurries| *hurries += 1);
-        Hurry(self.clone())
+    pub(crate) fn request_fast_reports(&self) -> FastReportGuard {
+        self.shared
+            .fast_report_requests
+            .send_modify(|fast_report_requests| *fast_report_requests += 1);
+        FastReportGuard(self.clone())
     }
 
-    pub(crate) fn watch_hurries(&self) -> watch::Receiver<usize> {
-        self.shared.hurries.subscribe()
+    pub(crate) fn watch_fast_report_requests(&self) -> watch::Receiver<usize> {
+        self.shared.fast_report_requests.subscribe()
     }
 
     pub(crate) fn reconcile_soon(&self) {
@@ -178,7 +182,7 @@ impl Manager {
                 let began = Instant::now();
                 Ok((reconcile::edits(state), began.elapsed()))
             });
-            let rest = planned.await.map(|worked| worked * REST_FACTOR).unwrap_or_else(|error| {
+            let rest = planned.await.map(|worked| worked * IDLE_FACTOR).unwrap_or_else(|error| {
                 if !matches!(error, Error::CatalogDown) {
                     tracing::error!("{error}");
                 }
@@ -190,9 +194,12 @@ impl Manager {
     }
 }
 
-impl Drop for Hurry {
+impl Drop for FastReportGuard {
     fn drop(&mut self) {
-        self.0.shared.hurries.send_modify(|hurries| *hurries -= 1);
+        self.0
+            .shared
+            .fast_report_requests
+            .send_modify(|fast_report_requests| *fast_report_requests -= 1);
     }
 }
 

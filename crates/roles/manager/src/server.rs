@@ -17,11 +17,11 @@ use twinsite_storage::{Folder, Owner};
 
 use crate::catalog::{Catalog, CatalogError, Embedded};
 use crate::http::{self, Caller, TlsListener, Tokens};
+use crate::leadership::election::{self, ElectionHandle};
+use crate::leadership::{Leader, Leadership};
 use crate::manager::Manager;
-use crate::office::election::{self, Candidacy};
-use crate::office::{Incumbent, Office};
-use crate::ops::upkeep;
-use crate::watch::Watcher;
+use crate::monitoring::SnapshotCache;
+use crate::ops::mover;
 
 /// Long enough for a machine to reboot, after which it copies only what it missed.
 const REPAIR_AFTER: Duration = Duration::from_secs(600);
@@ -31,41 +31,42 @@ const TOKEN_LEN_MIN: usize = 24;
 
 /// A running manager. Dropping it stops it as abruptly as a crash would.
 pub struct Server {
-    _candidacy: Option<(Candidacy, Folder)>,
+    _election: Option<(ElectionHandle, Folder)>,
     runtime: Runtime,
     address: SocketAddr,
 }
 
 impl Server {
-    /// `patience` is how long a command waits for work that makes no progress.
-    pub fn start(settings: ManagerSettings, patience: Duration) -> anyhow::Result<Server> {
+    /// `command_timeout` is how long a command waits for work that makes no progress.
+    pub fn start(settings: ManagerSettings, command_timeout: Duration) -> anyhow::Result<Server> {
         let credential = Credential::load_as(&settings.credential, Role::Manager)?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
-        let office = Office::vacant();
+        let leadership = Leadership::without_leader();
         let (handle, own, held) = (runtime.handle().clone(), settings.clone(), credential.clone());
-        let appoint = move |catalog| appoint(&handle, catalog, &own, patience, held.clone());
-        let candidacy = match &settings.etcd {
+        let start_leader =
+            move |catalog| start_leader(&handle, catalog, &own, command_timeout, held.clone());
+        let election = match &settings.etcd {
             Some(etcd) => {
                 let folder = Folder::claim(&settings.dir, Owner::Manager)?;
-                Some((election::stand(etcd, office.clone(), Box::new(appoint))?, folder))
+                Some((election::start(etcd, leadership.clone(), Box::new(start_leader))?, folder))
             }
             None => {
-                office.install(appoint(Box::new(Embedded::open(&settings.dir)?))?, 0);
+                leadership.install(start_leader(Box::new(Embedded::open(&settings.dir)?))?, 0);
                 None
             }
         };
         let listener = runtime.block_on(listen(&settings.listen))?;
         let address = listener.local_addr()?;
         if let Some(local) = &settings.local {
-            runtime.block_on(serve_locally(local, office.clone()))?;
+            runtime.block_on(serve_locally(local, leadership.clone()))?;
         }
         if let Some(address) = settings.metrics {
-            twinsite_metrics::serve(address, "manager", office.clone())?;
+            twinsite_metrics::serve(address, "manager", leadership.clone())?;
         }
-        let service = http::entrance(office).into_make_service_with_connect_info::<Caller>();
+        let service = http::tls_service(leadership).into_make_service_with_connect_info::<Caller>();
         runtime.spawn(axum::serve(TlsListener::new(listener, &credential), service).into_future());
-        Ok(Server { _candidacy: candidacy, runtime, address })
+        Ok(Server { _election: election, runtime, address })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -85,30 +86,30 @@ impl Server {
 }
 
 /// Sets a manager to work on a catalog.
-fn appoint(
+fn start_leader(
     runtime: &Handle,
     catalog: Box<dyn Catalog>,
     settings: &ManagerSettings,
-    patience: Duration,
+    command_timeout: Duration,
     credential: Credential,
-) -> Result<Incumbent, CatalogError> {
-    let manager = Manager::load(catalog, settings.nodes.clone(), patience, credential)?;
+) -> Result<Leader, CatalogError> {
+    let manager = Manager::load(catalog, settings.nodes.clone(), command_timeout, credential)?;
     let mut tasks = JoinSet::new();
     tasks.spawn_on(manager.clone().keep_reconciling(), runtime);
     let repair_after = settings.repair_after_seconds.map_or(REPAIR_AFTER, Duration::from_secs);
-    tasks.spawn_on(upkeep::keep_up(manager.clone(), repair_after), runtime);
-    let watcher = Watcher::new(manager.clone());
-    let routes = http::router(manager.clone(), watcher.clone());
-    let local_routes = http::local_router(manager.clone(), watcher.clone());
-    let tenure = watch::Sender::new(());
-    Ok(Incumbent { manager, watcher, routes, local_routes, tenure, _tasks: tasks })
+    tasks.spawn_on(mover::run(manager.clone(), repair_after), runtime);
+    let snapshots = SnapshotCache::new(manager.clone());
+    let routes = http::router(manager.clone(), snapshots.clone());
+    let local_routes = http::local_router(manager.clone(), snapshots.clone());
+    let stepped_down = watch::Sender::new(());
+    Ok(Leader { manager, snapshots, routes, local_routes, stepped_down, _tasks: tasks })
 }
 
 async fn listen(address: &str) -> anyhow::Result<TcpListener> {
     twinsite_net::listen(address).await.with_context(|| format!("cannot listen on {address}"))
 }
 
-async fn serve_locally(local: &LocalApi, office: Office) -> anyhow::Result<()> {
+async fn serve_locally(local: &LocalApi, leadership: Leadership) -> anyhow::Result<()> {
     let tokens = Tokens {
         admin: read_token(&local.token_file)?,
         viewer: local.viewer_token_file.as_deref().map(read_token).transpose()?,
@@ -118,7 +119,7 @@ async fn serve_locally(local: &LocalApi, office: Office) -> anyhow::Result<()> {
         "the viewer's token is the same as the admin's; draw another"
     );
     let listener = listen(&local.listen.to_string()).await?;
-    tokio::spawn(http::serve_plain(listener, http::local_entrance(office, tokens)));
+    tokio::spawn(http::serve_plain(listener, http::local_service(leadership, tokens)));
     Ok(())
 }
 

@@ -9,7 +9,7 @@ use std::net::TcpStream;
 
 use rustls::{ClientConnection, StreamOwned};
 use serde_json::Value;
-use twinsite_api::sync::wire::{self, Call, NodeNews, Run};
+use twinsite_api::sync::wire::{self, Call, NodeReport, RunId};
 use twinsite_identity::{Credential, server_name};
 use twinsite_net::wire::{ConnectionId, Hello, Outbox};
 use twinsite_protocol::types::config::{Config, ConfigInner};
@@ -168,12 +168,12 @@ fn accepts(lab: &Lab, target: &str, node: &str) -> bool {
 /// Whether the manager answers a well-formed call in the node's name, or says that it is removed.
 fn manager_accepts(lab: &Lab, node: &str) -> bool {
     let Peer::Node(id) = peer(lab, node) else { unreachable!() };
-    let call = postcard::to_stdvec(&Call::<_, NodeNews> {
+    let call = postcard::to_stdvec(&Call::<_, NodeReport> {
         id,
-        run: Run(1),
-        obeyed: None,
+        run: RunId(1),
+        applied: None,
         report: None,
-        vitals: None,
+        metrics: None,
         certificate_expires: std::time::SystemTime::now(),
         removals: Default::default(),
     })

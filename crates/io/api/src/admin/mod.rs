@@ -2,18 +2,18 @@
 
 mod access;
 mod client;
+mod metrics;
 mod nodes;
 mod promotion;
 mod request;
 mod resync;
 mod view;
-mod vitals;
 
 pub use access::{Access, AccessError};
 pub use client::{Client, Error, OVERVIEW_PATH};
+pub use metrics::*;
 pub use nodes::*;
 pub use promotion::*;
 pub use request::*;
 pub use resync::*;
 pub use view::*;
-pub use vitals::*;

@@ -21,8 +21,8 @@ pub struct NodeView {
     pub site: Site,
     pub rack: Option<String>,
     pub host: Option<String>,
-    pub duty: Duty,
-    pub presence: Presence,
+    pub duty: AdminState,
+    pub presence: Liveness,
     /// Those that it is meant to hold.
     pub copies: usize,
     /// Those that have been given to another node, and that it has yet to drop.
@@ -37,7 +37,7 @@ pub struct NodeView {
 /// What the operator wants of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
-pub enum Duty {
+pub enum AdminState {
     InService,
     /// It takes no copies, and those that it has are moved off.
     Draining,
@@ -46,7 +46,7 @@ pub enum Duty {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
-pub enum Presence {
+pub enum Liveness {
     Up,
     Away,
     /// Away for so long that its copies are rebuilt elsewhere.
@@ -78,7 +78,7 @@ impl NodeView {
     }
 
     pub fn copies_to_move(&self) -> usize {
-        let stays = self.duty == Duty::InService && self.presence != Presence::Lost;
+        let stays = self.duty == AdminState::InService && self.presence != Liveness::Lost;
         self.leaving_copies + if stays { 0 } else { self.copies }
     }
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{NodeId, Site};
 
 use crate::Name;
-use crate::sync::Parcel;
+use crate::sync::DivergedSetId;
 
 /// One group's resync, summed over its copies.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -21,7 +21,7 @@ pub struct Resync {
     pub bytes_per_second: Option<u64>,
     /// At the pace at which what remains has been shrinking, if it has.
     pub seconds_left: Option<u64>,
-    pub short_of_space: Vec<Shortage>,
+    pub short_of_space: Vec<SpaceShortage>,
 }
 
 /// A group is in the last of these that any of its copies is in.
@@ -46,7 +46,7 @@ impl ResyncPhase {
 
 /// A node that cannot stage what its copy has missed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct Shortage {
+pub struct SpaceShortage {
     pub node: String,
     pub needed_bytes: u64,
     pub free_bytes: u64,
@@ -80,7 +80,7 @@ pub struct SetGroup {
 
 /// An order is recorded, and the nodes in reach follow it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct Ordered {
+pub struct OrderReceipt {
     /// Nodes that carry on as before until the manager reaches them.
     pub unheard_by: Vec<String>,
     #[serde(flatten)]
@@ -125,21 +125,22 @@ pub struct DivergedVolume {
     pub extents: u64,
     /// Of its list of extents, on that node. The data is beside it.
     pub path: String,
-    pub handle: ParcelHandle,
+    pub handle: DivergedSetHandle,
 }
 
 /// Means nothing to anybody but the manager.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct ParcelHandle {
+pub struct DivergedSetHandle {
     #[schemars(with = "u32")]
     pub node: NodeId,
     #[schemars(with = "serde_json::Value")]
-    pub parcel: Parcel,
+    #[serde(rename = "parcel")]
+    pub set: DivergedSetId,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ReadDiverged {
-    pub handle: ParcelHandle,
+    pub handle: DivergedSetHandle,
     /// 0, or where the last excerpt said to go on.
     pub from: u64,
 }

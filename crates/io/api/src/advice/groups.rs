@@ -11,7 +11,7 @@ use crate::words::{self, count, some_of};
 
 /// What may be wrong with a group, the most urgent first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Trouble {
+pub(super) enum Problem {
     /// Only the manager has lost its current copies, so it may well be serving.
     Unseen,
     /// Its current copies are silent, and this site has an older image.
@@ -44,16 +44,16 @@ pub(super) enum Trouble {
 
 /// What other groups say of a group's trouble.
 #[derive(Clone, Copy)]
-pub struct Surroundings {
+pub struct ClusterContext {
     a_witness_reports: bool,
     /// Some group is working across it.
     link_works: bool,
 }
 
-impl Surroundings {
-    pub fn of(status: &Status) -> Surroundings {
+impl ClusterContext {
+    pub fn of(status: &Status) -> ClusterContext {
         use GroupState::{Degraded, InSync, Resyncing, SingleSite, Unavailable};
-        Surroundings {
+        ClusterContext {
             a_witness_reports: status.roles.witnesses.iter().any(|witness| witness.reachable),
             link_works: status.groups.iter().any(|it| match it.state {
                 InSync | Degraded | Resyncing => true,
@@ -64,23 +64,26 @@ impl Surroundings {
     }
 }
 
-pub(super) fn troubles(group: &GroupView, around: Surroundings) -> impl Iterator<Item = Trouble> {
+pub(super) fn problems(
+    group: &GroupView,
+    context: ClusterContext,
+) -> impl Iterator<Item = Problem> {
     let has = |condition| group.copies.iter().any(|copy| copy.condition == condition);
     let is_down = group.state == GroupState::Unavailable;
-    let cut = if around.link_works { Trouble::CutNode } else { Trouble::CutLink };
+    let cut = if context.link_works { Problem::CutNode } else { Problem::CutLink };
     let all = [
-        is_down.then(|| outage(group, around)),
-        (group.needs_both_sites && !is_down).then_some(Trouble::Crossed),
+        is_down.then(|| outage(group, context)),
+        (group.needs_both_sites && !is_down).then_some(Problem::Crossed),
         (has(Condition::CutOff) && !(is_down && group.needs_both_sites)).then_some(cut),
-        has(Condition::Stalled).then_some(Trouble::Stalled),
-        group.resync.as_ref().filter(|it| it.state == ResyncPhase::NoRoom).map(|_| Trouble::NoRoom),
-        group.resync_paused.then_some(Trouble::Paused),
-        (!group.warnings.is_empty()).then_some(Trouble::Warned),
-        (around.a_witness_reports && !group.witness_ready && !is_down)
-            .then_some(Trouble::NoWitness),
-        (group.diverged_bytes > 0).then_some(Trouble::Diverged),
+        has(Condition::Stalled).then_some(Problem::Stalled),
+        group.resync.as_ref().filter(|it| it.state == ResyncPhase::NoRoom).map(|_| Problem::NoRoom),
+        group.resync_paused.then_some(Problem::Paused),
+        (!group.warnings.is_empty()).then_some(Problem::Warned),
+        (context.a_witness_reports && !group.witness_ready && !is_down)
+            .then_some(Problem::NoWitness),
+        (group.diverged_bytes > 0).then_some(Problem::Diverged),
     ];
-    all.into_iter().flatten().chain(group.held_sites.iter().copied().map(Trouble::Held))
+    all.into_iter().flatten().chain(group.held_sites.iter().copied().map(Problem::Held))
 }
 
 /// Whether the group waits for a copy that is silent, or whose disk is.
@@ -89,7 +92,7 @@ fn is_missed(group: &GroupView, copy: &CopyView) -> bool {
         && matches!(copy.condition, Condition::Silent | Condition::Stalled)
 }
 
-fn outage(group: &GroupView, around: Surroundings) -> Trouble {
+fn outage(group: &GroupView, context: ClusterContext) -> Problem {
     let any = |holds: &dyn Fn(&CopyView) -> bool| group.copies.iter().any(holds);
     let awaits = |whom: &str| group.waiting_for.iter().any(|name| name == whom);
     let is_missed = |copy: &CopyView| is_missed(group, copy);
@@ -103,54 +106,54 @@ fn outage(group: &GroupView, around: Surroundings) -> Trouble {
     let best = group.promotions.iter().min_by_key(cost);
     let incomplete = best.filter(|plan| plan.shards_without_image().next().is_some());
     if any(&|copy| copy.condition == Condition::Silent && copy.heard_by_witness) {
-        Trouble::Unseen
+        Problem::Unseen
     } else if let Some(plan) = incomplete.filter(|_| !lacks_witness) {
-        Trouble::LostVolumes(plan.site)
+        Problem::LostVolumes(plan.site)
     } else if awaits("operator") {
-        Trouble::NoCurrentCopy
-    } else if lacks_witness && !around.a_witness_reports && any(&is_missed) {
-        Trouble::NeedsWitnessAndLacksNode
+        Problem::NoCurrentCopy
+    } else if lacks_witness && !context.a_witness_reports && any(&is_missed) {
+        Problem::NeedsWitnessAndLacksNode
     } else if awaits("link") && !any(&is_missed) {
-        Trouble::NeedsLink
+        Problem::NeedsLink
     } else if lacks_witness {
-        Trouble::NeedsWitness
+        Problem::NeedsWitness
     } else if !any(&is_missed) {
-        Trouble::Arbitrating
+        Problem::Arbitrating
     } else if let Some(plan) = best.filter(|plan| plan.loses_nothing()) {
-        Trouble::NeedsNodesOrPromotion(plan.site)
+        Problem::NeedsNodesOrPromotion(plan.site)
     } else {
         let site = Site::BOTH.into_iter().find(has_old_image).or(best.map(|plan| plan.site));
-        site.map_or(Trouble::NeedsNodes, Trouble::SurvivorLost)
+        site.map_or(Problem::NeedsNodes, Problem::SurvivorLost)
     }
 }
 
-pub(super) fn advise(trouble: Trouble, groups: &[&GroupView]) -> Advice {
-    let (text, them) = (remedy(trouble, groups), count(groups.len() as u64, "group"));
-    match trouble {
-        Trouble::Unseen => Advice::urgent(format!("The manager has lost sight of {them}"), text),
-        Trouble::SurvivorLost(_)
-        | Trouble::LostVolumes(_)
-        | Trouble::NoCurrentCopy
-        | Trouble::NeedsWitnessAndLacksNode
-        | Trouble::NeedsNodesOrPromotion(_)
-        | Trouble::NeedsLink
-        | Trouble::NeedsWitness
-        | Trouble::NeedsNodes => Advice::urgent(format!("Unavailable: {them}"), text),
-        Trouble::Arbitrating => Advice::urgent(format!("In arbitration: {them}"), text),
-        Trouble::Crossed => Advice::urgent(format!("Neither site is complete for {them}"), text),
-        Trouble::CutLink => Advice::urgent("The link between the sites is down", text),
-        Trouble::CutNode => Advice::urgent("A node is cut off", text),
-        Trouble::Stalled => Advice::urgent("A disk is full or has hung", text),
-        Trouble::NoRoom => Advice::urgent("No room to resync", text),
-        Trouble::Paused => Advice::lesser("A resync is paused", text),
-        Trouble::Held(_) => Advice::lesser("Hosts are kept out", text),
-        Trouble::Warned => Advice::urgent("Data may have been lost", text),
-        Trouble::NoWitness => Advice::lesser("The witness is not ready", text),
-        Trouble::Diverged => Advice::lesser("Writes were given up", text),
+pub(super) fn advise(problem: Problem, groups: &[&GroupView]) -> Advice {
+    let (text, them) = (remedy(problem, groups), count(groups.len() as u64, "group"));
+    match problem {
+        Problem::Unseen => Advice::urgent(format!("The manager has lost sight of {them}"), text),
+        Problem::SurvivorLost(_)
+        | Problem::LostVolumes(_)
+        | Problem::NoCurrentCopy
+        | Problem::NeedsWitnessAndLacksNode
+        | Problem::NeedsNodesOrPromotion(_)
+        | Problem::NeedsLink
+        | Problem::NeedsWitness
+        | Problem::NeedsNodes => Advice::urgent(format!("Unavailable: {them}"), text),
+        Problem::Arbitrating => Advice::urgent(format!("In arbitration: {them}"), text),
+        Problem::Crossed => Advice::urgent(format!("Neither site is complete for {them}"), text),
+        Problem::CutLink => Advice::urgent("The link between the sites is down", text),
+        Problem::CutNode => Advice::urgent("A node is cut off", text),
+        Problem::Stalled => Advice::urgent("A disk is full or has hung", text),
+        Problem::NoRoom => Advice::urgent("No room to resync", text),
+        Problem::Paused => Advice::non_urgent("A resync is paused", text),
+        Problem::Held(_) => Advice::non_urgent("Hosts are kept out", text),
+        Problem::Warned => Advice::urgent("Data may have been lost", text),
+        Problem::NoWitness => Advice::non_urgent("The witness is not ready", text),
+        Problem::Diverged => Advice::non_urgent("Writes were given up", text),
     }
 }
 
-fn remedy(trouble: Trouble, groups: &[&GroupView]) -> String {
+fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
     let (first, name) = (groups[0], &groups[0].name);
     let them = match groups.len() {
         1 => format!("group {name}"),
@@ -166,18 +169,18 @@ fn remedy(trouble: Trouble, groups: &[&GroupView]) -> String {
             groups.iter().flat_map(|it| it.copies.iter().filter(|copy| is_missed(it, copy)));
         some_of(missed.map(|copy| &*copy.node))
     };
-    match trouble {
-        Trouble::Unseen => format!(
+    match problem {
+        Problem::Unseen => format!(
             "Restore the manager's path to {}. The witness still hears from there, so {them} may \
              well be serving. Do not promote.",
             nodes(Condition::Silent)
         ),
-        Trouble::SurvivorLost(site) => format!(
+        Problem::SurvivorLost(site) => format!(
             "Bring back {} for {them}, and nothing is lost. Failing that, `twinsite group promote \
              {name} --site {site}` shows what going on from site {site}'s older image would cost.",
             awaited()
         ),
-        Trouble::LostVolumes(site) => {
+        Problem::LostVolumes(site) => {
             let plans = groups.iter().filter_map(|group| group.promotions.first());
             let shards = plans.flat_map(PromotionPlan::shards_without_image);
             let volumes = some_of(shards.flat_map(|it| &it.volumes).map(Name::as_str));
@@ -187,80 +190,80 @@ fn remedy(trouble: Trouble, groups: &[&GroupView]) -> String {
                  --site {site}` shows how to give them up and recover the other volumes."
             )
         }
-        Trouble::NeedsWitnessAndLacksNode => format!(
+        Problem::NeedsWitnessAndLacksNode => format!(
             "Start the witness, on an empty folder if its own is lost: the copies of {them} cannot \
              go on without {} by themselves, and a promotion needs a witness too. If that is not \
              enough, `twinsite status` then says what is. With two copies a site, bringing back \
              a single missing node is enough too.",
             nodes(Condition::Silent)
         ),
-        Trouble::NeedsNodesOrPromotion(site) => format!(
+        Problem::NeedsNodesOrPromotion(site) => format!(
             "Bring back {} for {them}, unless the witness can do without, which takes seconds. Or \
              make sure that they are off, and run `twinsite group promote {name} --site {site} \
              --accept-data-loss`. That loses nothing, unless a disk of the witness or of a \
              remaining node has been replaced or restored.",
             awaited()
         ),
-        Trouble::NeedsLink => format!(
+        Problem::NeedsLink => format!(
             "Mend the link, and nothing is lost: each site has only some shards of {them}, so \
              neither serves alone. A promotion helps only a site that has an old image of the \
              shards that it lacks; `twinsite group promote {name} --site {}` shows if it has.",
             first.promotions.iter().find(|it| !it.needs_link()).map_or(first.prefer, |it| it.site)
         ),
-        Trouble::Crossed => format!(
+        Problem::Crossed => format!(
             "Keep the link up: each site has only some shards of {them}, so a cut stops all \
              service, and one more lost disk can lose volumes. Start the missing nodes, on empty \
              folders if need be. Otherwise their copies are rebuilt on spare nodes, if there are any."
         ),
-        Trouble::NoCurrentCopy => format!(
+        Problem::NoCurrentCopy => format!(
             "No copy of {them} is current. Put the right disks back, or see what `twinsite group \
              promote {name} --site {}` would cost.",
             first.prefer
         ),
-        Trouble::NeedsWitness => format!(
+        Problem::NeedsWitness => format!(
             "Get the witness, or the other site, within reach of {}: until then nobody may serve \
              {them}.",
             nodes(Condition::Waiting)
         ),
-        Trouble::NeedsNodes => format!(
+        Problem::NeedsNodes => format!(
             "Bring back {} for {them}, unless the witness can do without, which takes seconds. \
              What is gone for good calls for `twinsite group promote`.",
             awaited()
         ),
-        Trouble::Arbitrating => format!(
+        Problem::Arbitrating => format!(
             "Wait a few seconds: the witness is deciding who serves {them}. If it lasts, see \
              `twinsite group show {name}`."
         ),
-        Trouble::CutLink => format!(
+        Problem::CutLink => format!(
             "Mend the link: both sites are up, but cut apart, and hosts at the losing site of \
              {them} get errors. Resync then starts by itself. Until then restart nothing at a \
              serving site, nor the witness."
         ),
-        Trouble::CutNode => format!(
+        Problem::CutNode => format!(
             "Check the network of {}: up, but out of reach of the current copies of {them}.",
             nodes(Condition::CutOff)
         ),
-        Trouble::Stalled => {
+        Problem::Stalled => {
             format!("Check the disk of {}, which does not answer.", nodes(Condition::Stalled))
         }
-        Trouble::NoRoom => {
+        Problem::NoRoom => {
             let short = first.resync.iter().flat_map(|resync| &resync.short_of_space);
             let short: Vec<_> = short.map(words::shortage).collect();
             format!("Make room for the resync of {them}: {}.", short.join("; "))
         }
-        Trouble::Paused => {
+        Problem::Paused => {
             format!("Resync of {them} is paused: `twinsite resync resume --group {name}`.")
         }
-        Trouble::Held(site) => format!(
+        Problem::Held(site) => format!(
             "Site {site} is held for {them}. Rid its hosts of stale caches, then `twinsite group \
              resume {name} --site {site}`."
         ),
-        Trouble::Warned => format!("Read the warnings of {them}: `twinsite group show {name}`."),
-        Trouble::NoWitness => format!(
+        Problem::Warned => format!("Read the warnings of {them}: `twinsite group show {name}`."),
+        Problem::NoWitness => format!(
             "Restart nothing until `twinsite wait witness` returns: the witness has yet to hear \
              from enough members of {them}."
         ),
-        Trouble::Diverged => {
+        Problem::Diverged => {
             format!("Export or discard what {them} gave up: `twinsite group diverged {name}`.")
         }
     }

@@ -5,12 +5,12 @@ mod processes;
 
 use std::collections::BTreeMap;
 
-pub use self::groups::Surroundings;
-use self::groups::{Trouble, advise, troubles};
-use self::processes::{full_nodes, silences};
+pub use self::groups::ClusterContext;
+use self::groups::{Problem, advise, problems};
+use self::processes::{full_nodes, silent_processes};
 use crate::admin::{CatalogState, Status};
 
-const BLIND: &str = "No node reports to this manager. If hosts still have I/O, it is the manager's \
+const NO_NODE_HEARD: &str = "No node reports to this manager. If hosts still have I/O, it is the manager's \
     site that is cut off: mend the network to it, and restart nothing meanwhile. If not, start the \
     nodes of both sites.";
 
@@ -35,34 +35,34 @@ impl Advice {
         Advice { headline: headline.into(), text: text.into(), urgent: true }
     }
 
-    pub fn lesser(headline: impl Into<String>, text: impl Into<String>) -> Advice {
+    pub fn non_urgent(headline: impl Into<String>, text: impl Into<String>) -> Advice {
         Advice { urgent: false, ..Advice::urgent(headline, text) }
     }
 }
 
 /// The most urgent first.
-pub fn of(status: &Status, surroundings: Surroundings) -> Vec<Advice> {
-    if is_blind(status) {
-        return vec![Advice::urgent("The manager hears from neither site", BLIND)];
+pub fn of(status: &Status, context: ClusterContext) -> Vec<Advice> {
+    if hears_no_node(status) {
+        return vec![Advice::urgent("The manager hears from neither site", NO_NODE_HEARD)];
     }
-    let mut troubled = BTreeMap::<_, Vec<_>>::new();
+    let mut by_problem = BTreeMap::<_, Vec<_>>::new();
     for group in &status.groups {
-        troubles(group, surroundings).for_each(|it| troubled.entry(it).or_default().push(group));
+        problems(group, context).for_each(|it| by_problem.entry(it).or_default().push(group));
     }
-    let lesser = troubled.split_off(&Trouble::NoRoom);
-    let advise = |(trouble, groups): (_, Vec<_>)| advise(trouble, &groups);
-    let mut advice: Vec<_> = troubled.into_iter().map(advise).collect();
+    let non_urgent = by_problem.split_off(&Problem::NoRoom);
+    let advise = |(problem, groups): (_, Vec<_>)| advise(problem, &groups);
+    let mut advice: Vec<_> = by_problem.into_iter().map(advise).collect();
     advice.extend(full_nodes(status));
-    advice.extend(silences(status));
+    advice.extend(silent_processes(status));
     if status.roles.catalog == CatalogState::Down {
-        advice.push(Advice::lesser("The catalog is down", CATALOG_DOWN));
+        advice.push(Advice::non_urgent("The catalog is down", CATALOG_DOWN));
     }
-    advice.extend(status.resync.paused.then(|| Advice::lesser("Resync is paused", ALL_PAUSED)));
-    advice.extend(lesser.into_iter().map(advise));
+    advice.extend(status.resync.paused.then(|| Advice::non_urgent("Resync is paused", ALL_PAUSED)));
+    advice.extend(non_urgent.into_iter().map(advise));
     advice
 }
 
 /// With no word from any node, every group looks unavailable whether or not it is.
-pub fn is_blind(status: &Status) -> bool {
+pub fn hears_no_node(status: &Status) -> bool {
     status.roles.nodes.iter().all(|node| !node.reachable)
 }

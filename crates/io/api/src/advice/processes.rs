@@ -41,15 +41,15 @@ pub(super) fn full_nodes(status: &Status) -> impl Iterator<Item = Advice> {
 }
 
 /// Processes that do not report. If that is all of a site, the site is named instead.
-pub(super) fn silences(status: &Status) -> Vec<Advice> {
+pub(super) fn silent_processes(status: &Status) -> Vec<Advice> {
     let roles = &status.roles;
-    let is_dark = |site| roles.nodes.iter().all(|it| it.site != Some(site) || !it.reachable);
+    let is_silent = |site| roles.nodes.iter().all(|it| it.site != Some(site) || !it.reachable);
     let (mut advice, mut silent) = (Vec::new(), Vec::new());
     for site in Site::BOTH {
         let is_missed = |role: &&RoleView| role.site == Some(site) && !role.reachable;
         let mut gateways = roles.gateways.iter().filter(|it| it.site == Some(site));
-        if is_dark(site) && !gateways.any(|gateway| gateway.reachable) {
-            advice.push(dark_site(site, &status.groups));
+        if is_silent(site) && !gateways.any(|gateway| gateway.reachable) {
+            advice.push(silent_site(site, &status.groups));
         } else {
             silent.extend(roles.nodes.iter().chain(&roles.gateways).filter(is_missed));
         }
@@ -64,13 +64,13 @@ pub(super) fn silences(status: &Status) -> Vec<Advice> {
     if !silent.is_empty() {
         let names = some_of(silent.iter().map(|role| &*role.name));
         let text = format!("Start {names}, or mend the network: not reporting.");
-        advice.push(Advice::lesser(format!("Silent: {names}"), text));
+        advice.push(Advice::non_urgent(format!("Silent: {names}"), text));
     }
     advice
 }
 
 /// A host that runs at both sites at once ruins its file systems, so silence is not taken for death.
-fn dark_site(site: Site, groups: &[GroupView]) -> Advice {
+fn silent_site(site: Site, groups: &[GroupView]) -> Advice {
     // The other site serves these, which it could not without leases from this one.
     let still_counts_on_it = |group: &GroupView| group.state == GroupState::Degraded;
     if groups.iter().any(still_counts_on_it) {
@@ -78,7 +78,7 @@ fn dark_site(site: Site, groups: &[GroupView]) -> Advice {
             "Mend the manager's path to site {site}. Nothing there reports, but its copies have not \
              been voted out. Unless that changes in seconds it is serving, so leave its hosts be."
         );
-        Advice::lesser(format!("The manager does not hear from site {site}"), text)
+        Advice::non_urgent(format!("The manager does not hear from site {site}"), text)
     } else {
         let text = format!(
             "Bring back site {site}, or the network to it: nothing there reports. Once its hosts are \

@@ -7,28 +7,28 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_identity::Credential;
 
-use super::compass::Compass;
-use super::wire::{Call, Cursor, HOLD, Reply, Report, Run, Stamp};
-use super::{Chart, Contact, KnownRemovals};
-use crate::Standing;
+use super::discovery::LeaderDiscovery;
+use super::wire::{Call, Cursor, LONG_POLL_MAX, Reply, Report, RunId, Stamp};
+use super::{Contact, KnownRemovals, MetricsCell};
+use crate::LeaderState;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// For a whole call, whose bodies may be megabytes.
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// However the manager hurries it, a role rests this many times as long as it takes to report.
-const REST_FACTOR: u32 = 20;
+const IDLE_FACTOR: u32 = 20;
 
 pub(super) trait Role: Send + 'static {
     const PATH: &str;
     type Id: Copy + Serialize + Send;
-    type News: Serialize;
+    type Body: Serialize;
     type Order: DeserializeOwned;
 
-    fn news(&mut self, whole: bool) -> Option<Self::News>;
+    fn collect(&mut self, full: bool) -> Option<Self::Body>;
     /// The manager has taken the last news.
     fn confirm(&mut self);
-    fn obey(&mut self, orders: Vec<Self::Order>);
+    fn apply_orders(&mut self, orders: Vec<Self::Order>);
 }
 
 /// Dropping it ends the thread, which starts no new exchange afterwards.
@@ -45,37 +45,37 @@ pub(super) enum CallError {
     #[error("it answered {0}: {1}")]
     Refused(ureq::http::StatusCode, String),
     #[error("its reply makes no sense: {0}")]
-    Garbled(#[from] postcard::Error),
+    InvalidResponse(#[from] postcard::Error),
 }
 
 struct Exchange<R: Role> {
     role: R,
     id: R::Id,
-    run: Run,
-    chart: Chart,
+    run: RunId,
+    metrics_cell: MetricsCell,
     removals: KnownRemovals,
     credential: Credential,
     agent: ureq::Agent,
-    compass: Compass,
+    discovery: LeaderDiscovery,
     /// Each stamp dates one report. Without one, the next call is a greeting.
     stamp: Option<Stamp>,
-    obeyed: Option<Cursor>,
-    wants_whole: bool,
+    applied: Option<Cursor>,
+    wants_full: bool,
 }
 
 pub(super) fn spawn<R: Role>(manager: &Contact, id: R::Id, role: R) -> SyncThread {
     let exchange = Exchange {
         role,
         id,
-        run: Run(rand::random()),
-        chart: manager.chart.clone(),
+        run: RunId(rand::random()),
+        metrics_cell: manager.metrics_cell.clone(),
         removals: manager.removals.clone(),
         credential: manager.credential.clone(),
         agent: manager.agent(),
-        compass: Compass::new(manager),
+        discovery: LeaderDiscovery::new(manager),
         stamp: None,
-        obeyed: None,
-        wants_whole: true,
+        applied: None,
+        wants_full: true,
     };
     let (alive, dropped) = mpsc::sync_channel(0);
     std::thread::Builder::new()
@@ -90,7 +90,7 @@ impl<R: Role> Exchange<R> {
         let mut pause = Duration::ZERO;
         let mut in_reach = None;
         while dropped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
-            let url = self.compass.url(R::PATH);
+            let url = self.discovery.url(R::PATH);
             let result = self.once(&url);
             if in_reach.replace(result.is_ok()) != Some(result.is_ok()) {
                 match &result {
@@ -101,7 +101,7 @@ impl<R: Role> Exchange<R> {
                 }
             }
             if result.is_err() {
-                self.compass.look_soon();
+                self.discovery.refresh_in_background();
             }
             pause = result.unwrap_or(RETRY_PAUSE);
         }
@@ -112,38 +112,39 @@ impl<R: Role> Exchange<R> {
         let began = Instant::now();
         let greeting = self.stamp.is_none();
         let report = self.stamp.take().and_then(|gathered_after| {
-            let news = self.role.news(self.wants_whole)?;
-            Some(Report { gathered_after, whole: self.wants_whole, news })
+            let body = self.role.collect(self.wants_full)?;
+            Some(Report { gathered_after, full: self.wants_full, body })
         });
         let reported = report.is_some();
-        let period = if reported || greeting { began.elapsed() * REST_FACTOR } else { HOLD };
+        let period =
+            if reported || greeting { began.elapsed() * IDLE_FACTOR } else { LONG_POLL_MAX };
 
         let call = Call {
             id: self.id,
             run: self.run,
-            obeyed: self.obeyed,
+            applied: self.applied,
             report,
-            vitals: self.chart.latest(),
+            metrics: self.metrics_cell.latest(),
             certificate_expires: self.credential.expires(),
             removals: self.removals.durable().clone(),
         };
-        let (reply, from_caretaker) = post::<Reply<R::Order>>(&self.agent, url, &call)?;
-        if from_caretaker {
-            self.compass.look_soon();
+        let (reply, from_read_only_leader) = post::<Reply<R::Order>>(&self.agent, url, &call)?;
+        if from_read_only_leader {
+            self.discovery.refresh_in_background();
         }
-        if reported && !reply.wants_whole {
+        if reported && !reply.wants_full {
             self.role.confirm();
         }
         if let Some(removals) = reply.removals {
             self.removals.learn(removals);
         }
         if !reply.orders.is_empty() {
-            self.role.obey(reply.orders);
+            self.role.apply_orders(reply.orders);
         }
         self.stamp = Some(reply.stamp);
-        self.obeyed = Some(reply.cursor);
-        self.wants_whole = reply.wants_whole;
-        Ok(period.min(HOLD).saturating_sub(began.elapsed()))
+        self.applied = Some(reply.cursor);
+        self.wants_full = reply.wants_full;
+        Ok(period.min(LONG_POLL_MAX).saturating_sub(began.elapsed()))
     }
 }
 
@@ -165,5 +166,8 @@ pub(super) fn post<Answer: DeserializeOwned>(
         let reason = String::from_utf8_lossy(&body).into_owned();
         return Err(CallError::Refused(response.status(), reason));
     }
-    Ok((postcard::from_bytes(&body)?, response.headers().contains_key(Standing::CARETAKER_HEADER)))
+    Ok((
+        postcard::from_bytes(&body)?,
+        response.headers().contains_key(LeaderState::READ_ONLY_HEADER),
+    ))
 }

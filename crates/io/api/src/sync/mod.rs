@@ -5,23 +5,49 @@
 //! call at a time. The callbacks may block, for example on a channel to the role's own thread.
 //! A role that blocks for long looks silent, as it should.
 
-mod compass;
-mod contact;
 mod directory;
+mod discovery;
 mod diverged;
 mod exchange;
+mod metrics;
 mod removals;
 mod roles;
 mod tracker;
-mod vitals;
 pub mod wire;
 
-pub use contact::Contact;
+use std::time::Duration;
+
+use twinsite_identity::{Credential, Role};
+
+use crate::transport::tls_agent;
+
 pub use directory::{Directory, Listing};
-pub use diverged::{Delivery, DivergedStatus, Errand, Excerpt, Parcel, ParcelStatus, Porter};
+pub use diverged::{
+    DivergedSetId, DivergedSetStatus, DivergedStatus, ExportChunk, OrderId, Upload, Uploader,
+};
 pub use exchange::SyncThread;
+pub use metrics::{Connectivity, MetricsCell, ProcessMetrics, Requests};
 pub use removals::{KnownRemovals, Removal, Removals};
 pub use roles::{NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;
-pub use vitals::{Chart, Reach, Requests, Vitals};
 pub use wire::{DiskUse, NodeOrder, WitnessOrder};
+
+/// A cut link says nothing, so this is also how soon the manager hears of a heal.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Where the manager is, and who is calling it.
+#[derive(Clone, Debug)]
+pub struct Contact {
+    /// `HOST:PORT`, or several with commas between them.
+    pub address: String,
+    pub credential: Credential,
+    /// Whatever is on it goes with every call.
+    pub metrics_cell: MetricsCell,
+    pub removals: KnownRemovals,
+}
+
+impl Contact {
+    fn agent(&self) -> ureq::Agent {
+        tls_agent(&self.credential, Role::Manager, CONNECT_TIMEOUT)
+    }
+}

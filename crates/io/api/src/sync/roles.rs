@@ -10,7 +10,7 @@ use twinsite_protocol::witness::PromotionRefused;
 use super::Contact;
 use super::exchange::{self, Role, SyncThread};
 use super::tracker::{Tracker, Update};
-use super::wire::{self, GatewayOrder, NodeNews, NodeOrder, Notice, WitnessNews, WitnessOrder};
+use super::wire::{self, GatewayOrder, NodeOrder, NodeReport, Notice, WitnessOrder, WitnessReport};
 use super::{Directory, DiskUse, DivergedStatus};
 
 /// How many notices a witness keeps for a manager that is away: a few stampedes' worth.
@@ -27,17 +27,17 @@ pub struct NodeStatus {
 /// Keeps a node in step with the manager.
 ///
 /// `status` must look at the node after it is called, never return an earlier snapshot, because
-/// `wait in-sync` relies on that. `None` skips the report. `obey` gets every order once in each run
+/// `wait in-sync` relies on that. `None` skips the report. `apply_orders` gets every order once in each run
 /// of the node and of the manager, and must not drop any.
 pub fn node(
     manager: &Contact,
     id: NodeId,
     status: impl FnMut() -> Option<NodeStatus> + Send + 'static,
-    obey: impl FnMut(Vec<NodeOrder>) + Send + 'static,
+    apply_orders: impl FnMut(Vec<NodeOrder>) + Send + 'static,
 ) -> SyncThread {
     let role = Node {
         status: Box::new(status),
-        obey: Box::new(obey),
+        apply_orders: Box::new(apply_orders),
         copies: Tracker::new(|status: &ReplicaStatus| status.group),
         diverged: Tracker::new(|status: &DivergedStatus| status.group),
     };
@@ -62,12 +62,12 @@ pub fn witness(
     manager: &Contact,
     id: WitnessId,
     status: impl FnMut() -> Option<Update<GroupStatus>> + Send + 'static,
-    obey: impl FnMut(Vec<WitnessOrder>) + Send + 'static,
+    apply_orders: impl FnMut(Vec<WitnessOrder>) + Send + 'static,
 ) -> WitnessSync {
     let outbox = Arc::new(Outbox::default());
     let role = Witness {
         status: Box::new(status),
-        obey: Box::new(obey),
+        apply_orders: Box::new(apply_orders),
         tracker: Tracker::new(|status: &GroupStatus| status.group),
         outbox: outbox.clone(),
         sent_up_to: 0,
@@ -117,12 +117,12 @@ impl Outbox {
     }
 }
 
-type Gather<Status> = Box<dyn FnMut() -> Option<Status> + Send>;
-type Obey<Order> = Box<dyn FnMut(Vec<Order>) + Send>;
+type CollectStatus<Status> = Box<dyn FnMut() -> Option<Status> + Send>;
+type ApplyOrders<Order> = Box<dyn FnMut(Vec<Order>) + Send>;
 
 struct Node {
-    status: Gather<NodeStatus>,
-    obey: Obey<NodeOrder>,
+    status: CollectStatus<NodeStatus>,
+    apply_orders: ApplyOrders<NodeOrder>,
     copies: Tracker<ReplicaStatus>,
     diverged: Tracker<DivergedStatus>,
 }
@@ -130,14 +130,14 @@ struct Node {
 impl Role for Node {
     const PATH: &str = wire::NODE_PATH;
     type Id = NodeId;
-    type News = NodeNews;
+    type Body = NodeReport;
     type Order = NodeOrder;
 
-    fn news(&mut self, whole: bool) -> Option<Self::News> {
+    fn collect(&mut self, full: bool) -> Option<Self::Body> {
         let NodeStatus { copies, diverged, disk } = (self.status)()?;
-        Some(NodeNews {
-            copies: self.copies.changes(copies, whole),
-            diverged: self.diverged.changes(diverged, whole),
+        Some(NodeReport {
+            copies: self.copies.changes(copies, full),
+            diverged: self.diverged.changes(diverged, full),
             disk,
         })
     }
@@ -147,8 +147,8 @@ impl Role for Node {
         self.diverged.confirm();
     }
 
-    fn obey(&mut self, orders: Vec<NodeOrder>) {
-        (self.obey)(orders);
+    fn apply_orders(&mut self, orders: Vec<NodeOrder>) {
+        (self.apply_orders)(orders);
     }
 }
 
@@ -160,16 +160,16 @@ struct Gateway {
 impl Role for Gateway {
     const PATH: &str = wire::GATEWAY_PATH;
     type Id = GatewayId;
-    type News = ();
+    type Body = ();
     type Order = GatewayOrder;
 
-    fn news(&mut self, _whole: bool) -> Option<()> {
+    fn collect(&mut self, _whole: bool) -> Option<()> {
         Some(())
     }
 
     fn confirm(&mut self) {}
 
-    fn obey(&mut self, orders: Vec<GatewayOrder>) {
+    fn apply_orders(&mut self, orders: Vec<GatewayOrder>) {
         let mut changed = false;
         for order in orders {
             changed |= self.directory.apply(order);
@@ -181,8 +181,8 @@ impl Role for Gateway {
 }
 
 struct Witness {
-    status: Gather<Update<GroupStatus>>,
-    obey: Obey<WitnessOrder>,
+    status: CollectStatus<Update<GroupStatus>>,
+    apply_orders: ApplyOrders<WitnessOrder>,
     tracker: Tracker<GroupStatus>,
     outbox: Arc<Outbox>,
     sent_up_to: u64,
@@ -191,14 +191,14 @@ struct Witness {
 impl Role for Witness {
     const PATH: &str = wire::WITNESS_PATH;
     type Id = WitnessId;
-    type News = WitnessNews;
+    type Body = WitnessReport;
     type Order = WitnessOrder;
 
-    fn news(&mut self, whole: bool) -> Option<WitnessNews> {
-        let groups = self.tracker.changes((self.status)()?, whole);
+    fn collect(&mut self, full: bool) -> Option<WitnessReport> {
+        let groups = self.tracker.changes((self.status)()?, full);
         let notices = self.outbox.lock();
         self.sent_up_to = notices.last;
-        Some(WitnessNews { groups, notices: notices.queue.iter().cloned().collect() })
+        Some(WitnessReport { groups, notices: notices.queue.iter().cloned().collect() })
     }
 
     fn confirm(&mut self) {
@@ -206,7 +206,7 @@ impl Role for Witness {
         self.outbox.lock().queue.retain(|(number, _)| *number > self.sent_up_to);
     }
 
-    fn obey(&mut self, orders: Vec<WitnessOrder>) {
-        (self.obey)(orders);
+    fn apply_orders(&mut self, orders: Vec<WitnessOrder>) {
+        (self.apply_orders)(orders);
     }
 }

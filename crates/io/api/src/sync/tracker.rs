@@ -35,7 +35,7 @@ impl<Status: Clone + PartialEq> Tracker<Status> {
     pub(super) fn changes(
         &mut self,
         update: impl Into<Update<Status>>,
-        whole: bool,
+        full: bool,
     ) -> Changes<Status> {
         let Changes { changed, gone } = match update.into() {
             Update::Since(changes) => changes,
@@ -54,7 +54,7 @@ impl<Status: Clone + PartialEq> Tracker<Status> {
         }
         self.unconfirmed
             .extend(gone.into_iter().filter(|group| self.latest.swap_remove(group).is_some()));
-        if whole {
+        if full {
             self.unconfirmed.extend(self.latest.keys());
         }
 

@@ -10,44 +10,44 @@ pub use twinsite_protocol::types::status::Changes;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
-use super::{DivergedStatus, Errand, Listing, Parcel, Removals, Vitals};
+use super::{DivergedSetId, DivergedStatus, Listing, OrderId, ProcessMetrics, Removals};
 use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
 pub const NODE_PATH: &str = "/sync/8/node";
-pub const EXCERPT_PATH: &str = "/sync/2/excerpt";
+pub const EXPORT_CHUNK_PATH: &str = "/sync/2/excerpt";
 pub const GATEWAY_PATH: &str = "/sync/7/gateway";
 pub const WITNESS_PATH: &str = "/sync/5/witness";
 
 /// The longest that the manager holds a reply.
-pub const HOLD: Duration = Duration::from_millis(400);
+pub const LONG_POLL_MAX: Duration = Duration::from_millis(400);
 
 /// One run of a process, drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Run(pub u64);
+pub struct RunId(pub u64);
 
 /// A moment on the clock of one run of the manager.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
-    pub manager: Run,
+    pub manager: RunId,
     pub elapsed: Duration,
 }
 
 /// How far a role has got through the orders of one run of the manager.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
-    pub manager: Run,
+    pub manager: RunId,
     pub version: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Call<Id, News> {
+pub struct Call<Id, Body> {
     pub id: Id,
-    pub run: Run,
-    pub obeyed: Option<Cursor>,
+    pub run: RunId,
+    pub applied: Option<Cursor>,
     /// None in a greeting, which is answered at once.
-    pub report: Option<Report<News>>,
-    pub vitals: Option<Vitals>,
+    pub report: Option<Report<Body>>,
+    pub metrics: Option<ProcessMetrics>,
     /// Of the certificate that it would use now. The connection may be older than a renewal.
     pub certificate_expires: SystemTime,
     /// Those that the caller enforces and has made durable.
@@ -55,19 +55,19 @@ pub struct Call<Id, News> {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Report<News> {
+pub struct Report<Body> {
     /// From the last reply. It dates the report however long the network keeps it.
     pub gathered_after: Stamp,
     /// Whether it says everything, rather than what changed since the last one taken.
-    pub whole: bool,
-    pub news: News,
+    pub full: bool,
+    pub body: Body,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reply<Order> {
     pub stamp: Stamp,
     /// The report, if there was one, has been dropped, and the next must be whole.
-    pub wants_whole: bool,
+    pub wants_full: bool,
     pub orders: Vec<Order>,
     pub cursor: Cursor,
     /// The manager's whole list, if the caller lacks any of it.
@@ -75,7 +75,7 @@ pub struct Reply<Order> {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NodeNews {
+pub struct NodeReport {
     pub copies: Changes<ReplicaStatus>,
     pub diverged: Changes<DivergedStatus>,
     pub disk: Option<DiskUse>,
@@ -92,7 +92,7 @@ pub struct DiskUse {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct WitnessNews {
+pub struct WitnessReport {
     pub groups: Changes<GroupStatus>,
     /// Numbered from 1 within the witness's run, and repeated until a report is taken.
     pub notices: Vec<(u64, Notice)>,
@@ -110,10 +110,10 @@ pub enum NodeOrder {
     /// With the group's deleted volumes. A node that knows of any other volume refuses.
     DeleteGroup(GroupId, Vec<VolumeId>),
     ResyncLimit(ResyncLimit),
-    /// To be answered through a [`super::Porter`].
+    /// To be answered through a [`super::Uploader`].
     ReadDiverged {
-        errand: Errand,
-        parcel: Parcel,
+        order_id: OrderId,
+        set: DivergedSetId,
         from: u64,
     },
     DiscardDiverged(GroupId),

@@ -1,7 +1,7 @@
 //! `twinsite doctor`. It judges what the processes have measured anyway, so it disturbs nothing.
 
-mod equipment;
 mod network;
+mod resources;
 mod survival;
 
 use std::time::Duration;
@@ -14,7 +14,7 @@ use twinsite_api::admin::Client;
 use twinsite_protocol::types::ids::Site;
 
 use crate::output::{Format, count};
-use crate::sheet::Page;
+use crate::text_block::TermSize;
 
 /// One heartbeat may have waited for a busy machine, so round trips are the best of several.
 const SAMPLES: usize = 3;
@@ -53,8 +53,8 @@ impl Verdict {
 pub(crate) fn run(client: &Client, format: Format) -> anyhow::Result<()> {
     let checks = examine(client)?;
     format.print(&json!({"checks": checks}), |_| {
-        let page = Page::of_stdout();
-        Vec::from_iter(checks.iter().flat_map(|check| lines(check, page))).join("\n")
+        let term = TermSize::of_stdout();
+        Vec::from_iter(checks.iter().flat_map(|check| lines(check, term))).join("\n")
     })?;
     let failed = checks.iter().filter(|check| check.finding.verdict == Verdict::Failed).count();
     ensure!(
@@ -71,7 +71,7 @@ fn examine(client: &Client) -> anyhow::Result<Vec<Check>> {
         if sample > 0 {
             std::thread::sleep(SAMPLE_GAP);
         }
-        samples.push(client.vitals()?);
+        samples.push(client.metrics()?);
         samples[sample].retain(|process| process.reachable);
     }
     let (status, latest) = (client.status()?, &samples[SAMPLES - 1]);
@@ -80,9 +80,9 @@ fn examine(client: &Client) -> anyhow::Result<Vec<Check>> {
         ("reachability", network::reachability(latest)),
         ("link", network::link(&samples)),
         ("witness-path", network::witness_path(&samples)),
-        ("sync-latency", equipment::sync_latency(latest)),
-        ("staging-space", equipment::staging_space(&client.nodes()?.nodes, &status.groups)),
-        ("certificates", equipment::certificates(&client.certificates()?)),
+        ("sync-latency", resources::sync_latency(latest)),
+        ("staging-space", resources::staging_space(&client.nodes()?.nodes, &status.groups)),
+        ("certificates", resources::certificates(&client.certificates()?)),
         ("losing-a", survival::losing_site(Site::A, &status)),
         ("losing-b", survival::losing_site(Site::B, &status)),
         ("losing-witness", survival::losing_witness(&status.groups)),
@@ -90,14 +90,14 @@ fn examine(client: &Client) -> anyhow::Result<Vec<Check>> {
     Ok(checks.into_iter().map(|(name, finding)| Check { name, finding }).collect())
 }
 
-fn lines(Check { name, finding }: &Check, page: Page) -> Vec<String> {
+fn lines(Check { name, finding }: &Check, term: TermSize) -> Vec<String> {
     let verdict = match finding.verdict {
         Verdict::Ok => style("ok  ").green(),
         Verdict::Unknown => style("?   "),
         Verdict::Warning => style("WARN").yellow(),
         Verdict::Failed => style("FAIL").red(),
     };
-    page.wrap(&format!("{verdict}  {name:<14}  "), &finding.detail)
+    term.wrap(&format!("{verdict}  {name:<14}  "), &finding.detail)
 }
 
 fn milliseconds(seconds: f64) -> String {

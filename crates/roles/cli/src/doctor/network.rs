@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use twinsite_api::admin::{CatalogState, ReachView, RoleKind, Roles, VitalsView};
+use twinsite_api::admin::{CatalogState, ConnectivityView, MetricsView, RoleKind, Roles};
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::time::LEASE;
 
@@ -31,9 +31,9 @@ pub(super) fn reporting(roles: &Roles) -> Finding {
     }
 }
 
-pub(super) fn reachability(processes: &[VitalsView]) -> Finding {
+pub(super) fn reachability(processes: &[MetricsView]) -> Finding {
     let mut complaints = Vec::new();
-    let mut complain = |whom: &str, of: fn(&VitalsView) -> ReachView| {
+    let mut complain = |whom: &str, of: fn(&MetricsView) -> ConnectivityView| {
         let names = some_of(processes.iter().filter(|it| of(it).down > 0).map(|it| &*it.name));
         complaints.extend((!names.is_empty()).then(|| format!("{names} cannot reach {whom}.")));
     };
@@ -51,8 +51,9 @@ pub(super) fn reachability(processes: &[VitalsView]) -> Finding {
     }
 }
 
-pub(super) fn link(samples: &[Vec<VitalsView>]) -> Finding {
-    let across = |node: &VitalsView| if node.site == Some(Site::A) { node.to_b } else { node.to_a };
+pub(super) fn link(samples: &[Vec<MetricsView>]) -> Finding {
+    let across =
+        |node: &MetricsView| if node.site == Some(Site::A) { node.to_b } else { node.to_a };
     let Some((node, seconds)) = slowest(samples, across) else {
         return Unknown.because(UNMEASURED);
     };
@@ -64,7 +65,7 @@ pub(super) fn link(samples: &[Vec<VitalsView>]) -> Finding {
     }
 }
 
-pub(super) fn witness_path(samples: &[Vec<VitalsView>]) -> Finding {
+pub(super) fn witness_path(samples: &[Vec<MetricsView>]) -> Finding {
     let Some((node, seconds)) = slowest(samples, |node| node.to_witnesses) else {
         return Unknown.because(UNMEASURED);
     };
@@ -78,8 +79,8 @@ pub(super) fn witness_path(samples: &[Vec<VitalsView>]) -> Finding {
 
 /// The node whose best round trip is the worst.
 fn slowest(
-    samples: &[Vec<VitalsView>],
-    towards: impl Fn(&VitalsView) -> ReachView,
+    samples: &[Vec<MetricsView>],
+    towards: impl Fn(&MetricsView) -> ConnectivityView,
 ) -> Option<(&str, f64)> {
     let mut best = BTreeMap::new();
     for node in samples.iter().flatten().filter(|it| it.role == RoleKind::Node) {

@@ -15,7 +15,7 @@ pub(super) fn losing_site(lost: Site, status: &Status) -> Finding {
         let mut members = group.copies.iter().filter(|copy| copy.site == left && copy.in_sync);
         group.witness_ready && members.all(|copy| copy.heard_by_witness)
     };
-    let unjudged: Vec<_> = current.into_iter().filter(|group| !could_win(group)).collect();
+    let without_witness: Vec<_> = current.into_iter().filter(|group| !could_win(group)).collect();
     let holdings = behind.iter().filter_map(|group| group.at_risk_at(lost));
     let writes: u64 = holdings.map(|risk| risk.writes).sum();
     let has_gateway = status.roles.gateways.iter().any(|it| it.site == Some(left) && it.reachable);
@@ -23,7 +23,7 @@ pub(super) fn losing_site(lost: Site, status: &Status) -> Finding {
     let complaints = [
         stop(&behind).map(|groups| format!("{groups}, which site {left} does not serve.")),
         (writes > 0).then(|| format!("At least {} would be lost with it.", count(writes, "write"))),
-        stop(&unjudged)
+        stop(&without_witness)
             .map(|groups| format!("{groups}, for want of a witness that hears site {left}.")),
         (!has_gateway).then(|| format!("No gateway reports from site {left}.")),
     ];

@@ -10,7 +10,7 @@ use twinsite_api::Name;
 use twinsite_api::admin::{Client, Diverged, DivergedVolume, ReadDiverged};
 use twinsite_extents::{Place, Writer, sync_folder};
 
-use crate::confirm::Consent;
+use crate::confirm::Confirmation;
 use crate::output::{Format, table};
 use crate::progress::{self, BAR};
 use crate::size;
@@ -26,7 +26,7 @@ pub(crate) struct Args {
     #[arg(long, conflicts_with = "export")]
     discard: bool,
     #[command(flatten)]
-    consent: Consent,
+    confirmation: Confirmation,
 }
 
 #[derive(Serialize)]
@@ -37,7 +37,7 @@ struct Discarded {
 pub(crate) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result<()> {
     let name = &args.name;
     if args.discard {
-        args.consent.ask(name, || {
+        args.confirmation.ask(name, || {
             let bytes = size::show(client.diverged(name)?.bytes);
             Ok(format!("The {bytes} that group {name} gave up will be erased from the nodes."))
         })?;
@@ -78,11 +78,11 @@ fn export(
     let before = bar.position();
     let mut position = Some(0);
     while let Some(from) = position {
-        let excerpt = client.read_diverged(ReadDiverged { handle: volume.handle, from });
-        let excerpt = excerpt.with_context(|| format!("{} is incomplete", dir.display()))?;
-        writer.add(&excerpt.pieces).with_context(cannot_write)?;
+        let chunk = client.read_diverged(ReadDiverged { handle: volume.handle, from });
+        let chunk = chunk.with_context(|| format!("{} is incomplete", dir.display()))?;
+        writer.add(&chunk.pieces).with_context(cannot_write)?;
         bar.set_position(before + writer.totals().bytes);
-        position = excerpt.next;
+        position = chunk.next;
     }
     volume.path = writer.place().list().display().to_string();
     let totals = writer.finish().with_context(cannot_write)?;

@@ -15,7 +15,7 @@ use twinsite_api::admin::{Client, CreateGroup, GroupState, GroupView, SetGroup};
 use twinsite_protocol::types::ids::Site;
 
 pub(crate) use self::options::Options;
-use crate::confirm::Consent;
+use crate::confirm::Confirmation;
 use crate::output::{Format, sites, table};
 use crate::{resync, size};
 
@@ -66,7 +66,7 @@ enum Command {
     Delete {
         name: Name,
         #[command(flatten)]
-        consent: Consent,
+        confirmation: Confirmation,
     },
     /// Carry on from a site's old copy after the survivor has been lost.
     Promote(promote::Args),
@@ -105,7 +105,7 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
             set(client, &name, request, format)
         }
         Command::Diverged(args) => diverged::run(client, args, format),
-        Command::Delete { name, consent } => delete(client, &name, consent, format),
+        Command::Delete { name, confirmation } => delete(client, &name, confirmation, format),
         Command::Promote(args) => promote::run(client, args, format),
         Command::Resume { name, site } => format.print(&client.resume(&name, site)?, |group| {
             format!("Site {site} is no longer held for group {name}, which is {}.", group.state)
@@ -134,8 +134,13 @@ fn set(client: &Client, name: &Name, request: SetGroup, format: Format) -> anyho
     })
 }
 
-fn delete(client: &Client, name: &Name, consent: Consent, format: Format) -> anyhow::Result<()> {
-    consent.ask(name, || {
+fn delete(
+    client: &Client,
+    name: &Name,
+    confirmation: Confirmation,
+    format: Format,
+) -> anyhow::Result<()> {
+    confirmation.ask(name, || {
         let bytes = size::show(client.group(name)?.diverged_bytes);
         Ok(format!("Group {name} will be deleted, with {bytes} of diverged extents."))
     })?;

@@ -32,14 +32,14 @@ pub(super) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result
     let mut loss = client.loss(&name)?;
     loss.promotions.retain(|plan| plan.site == site);
     if !accept_data_loss {
-        format.print(&loss, |loss| stakes(&name, loss, site))?;
+        format.print(&loss, |loss| describe_loss(&name, loss, site))?;
         bail!(
             "nothing was changed; make sure that the nodes that do not report are off, then repeat \
              this with --accept-data-loss{}",
             loss.plan(site).map(further_flags).unwrap_or_default()
         );
     }
-    format.remark(&stakes(&name, &loss, site))?;
+    format.remark(&describe_loss(&name, &loss, site))?;
     let request = Promote { site, accept_data_loss, accept_older_image, give_up_lost_volumes };
     format.print(&client.promote(&name, request)?, |group| {
         if group.held_sites.contains(&site) {
@@ -61,7 +61,7 @@ fn further_flags(plan: &PromotionPlan) -> String {
     older.into_iter().chain(lost).collect()
 }
 
-fn stakes(name: &Name, loss: &Loss, site: Site) -> String {
+fn describe_loss(name: &Name, loss: &Loss, site: Site) -> String {
     let Some(plan) = loss.plan(site) else { return exposure(name, loss) };
     let summary = if plan.loses_nothing() {
         format!(

@@ -9,8 +9,8 @@ use twinsite_protocol::types::layout::WhenStale;
 
 use crate::output::{Format, count, moment, sites, table};
 use crate::resync::words;
-use crate::sheet::{Page, Sheet};
 use crate::status;
+use crate::text_block::{TermSize, TextBlock};
 use crate::{events, size};
 
 const EVENTS_SHOWN: usize = 5;
@@ -32,27 +32,29 @@ pub(super) fn run(client: &Client, name: &Name, format: Format) -> anyhow::Resul
 }
 
 fn describe(Report { group, advice, events }: &Report, status: &Status) -> String {
-    let mut sheet = Sheet::new(Page::of_stdout());
-    sheet.field("group", [group.name.to_string()]);
-    sheet.field("state", [format!("{}: {}", group.state, meaning(group))]);
-    sheet.field("reason", group.reason.clone());
-    sheet.field("serving", [sites(&group.serving_sites)]);
+    let mut text_block = TextBlock::new(TermSize::of_stdout());
+    text_block.field("group", [group.name.to_string()]);
+    text_block.field("state", [format!("{}: {}", group.state, meaning(group))]);
+    text_block.field("reason", group.reason.clone());
+    text_block.field("serving", [sites(&group.serving_sites)]);
     let at_risk = group.at_risk_by_site.iter().map(|it| {
         let (writes, bytes) = (count(it.writes, "write"), size::show(it.bytes));
         format!("{writes} ({bytes}) or more only at {}, since {}", it.place(), moment(&it.since))
     });
-    sheet.field("at risk", at_risk);
+    text_block.field("at risk", at_risk);
     let resync = group.resync.as_ref();
-    sheet.field("resync", resync.map(|it| words::describe(&group.name, it, status.resync.paused)));
-    sheet.field("warning", group.warnings.clone());
-    sheet.list("to do", advice);
+    text_block
+        .field("resync", resync.map(|it| words::describe(&group.name, it, status.resync.paused)));
+    text_block.field("warning", group.warnings.clone());
+    text_block.list("to do", advice);
     let witness = if group.witness_ready { "ready" } else { "none could arbitrate now" };
-    sheet.field("witness", [witness.to_owned()]);
-    sheet.field("volumes", [format!("{}, of {}", group.volumes, size::show(group.size_bytes))]);
-    sheet.field("scrub", [scrub(group)]);
-    sheet.field("policy", [policy(group)]);
+    text_block.field("witness", [witness.to_owned()]);
+    text_block
+        .field("volumes", [format!("{}, of {}", group.volumes, size::show(group.size_bytes))]);
+    text_block.field("scrub", [scrub(group)]);
+    text_block.field("policy", [policy(group)]);
     let copies = table(["NODE", "SITE", "SHARD", "CONDITION"], group.copies.iter().map(row));
-    [sheet.lines().join("\n"), copies, events::listing(events)].join("\n\n")
+    [text_block.lines().join("\n"), copies, events::listing(events)].join("\n\n")
 }
 
 fn meaning(group: &GroupView) -> &'static str {
@@ -108,7 +110,7 @@ fn row(copy: &CopyView) -> [String; 4] {
     };
     let mut notes = vec![condition.to_owned()];
     notes.extend(copy.leaving.then(|| "being replaced".to_owned()));
-    let mended = copy.repaired_bytes;
-    notes.extend((mended > 0).then(|| format!("{} of rot mended", size::show(mended))));
+    let repaired = copy.repaired_bytes;
+    notes.extend((repaired > 0).then(|| format!("{} of rot mended", size::show(repaired))));
     [copy.node.clone(), copy.site.to_string(), copy.shard.to_string(), notes.join("; ")]
 }

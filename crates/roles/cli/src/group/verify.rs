@@ -9,11 +9,11 @@ use crate::output::{Format, count};
 use crate::progress::{self, SPINNER};
 
 pub(super) fn run(client: &Client, name: &Name, format: Format) -> anyhow::Result<()> {
-    let look = |bar: &ProgressBar| {
+    let refresh = |bar: &ProgressBar| {
         client.verified_so_far(name).iter().for_each(|it| bar.set_message(so_far(it)));
     };
     let spinner = progress::bar(format, SPINNER, 0);
-    let verification = progress::during(spinner, look, || client.verify(name))?;
+    let verification = progress::during(spinner, refresh, || client.verify(name))?;
     format.print(&verification, findings)?;
     judge(name, &verification)
 }

@@ -4,7 +4,7 @@ pub(crate) mod progress;
 pub(crate) mod words;
 
 use twinsite_api::Name;
-use twinsite_api::admin::{Client, ControlResync, Ordered, SetGroup};
+use twinsite_api::admin::{Client, ControlResync, OrderReceipt, SetGroup};
 
 use crate::output::Format;
 use crate::size;
@@ -90,7 +90,7 @@ fn set_paused(
 }
 
 /// A sentence to append, if some nodes have yet to hear of an order.
-pub(crate) fn unheard(ordered: &Ordered) -> String {
+pub(crate) fn unheard(ordered: &OrderReceipt) -> String {
     match ordered.unheard_by.as_slice() {
         [] => String::new(),
         nodes => format!(" Out of reach, and to be told later: {}.", nodes.join(", ")),

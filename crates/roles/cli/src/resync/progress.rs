@@ -4,7 +4,7 @@ use indicatif::ProgressBar;
 use twinsite_api::admin::{Client, Resyncs};
 use twinsite_protocol::types::ids::Site;
 
-use super::words::{self, Direction};
+use super::words::{self, ResyncTotals};
 use crate::output::{Format, count};
 use crate::progress::{self, BAR, REFRESH};
 
@@ -29,13 +29,13 @@ pub(crate) fn watch(client: &Client, format: Format) -> anyhow::Result<()> {
 
 /// Shows the bar, on a terminal, for as long as `work` takes.
 pub(crate) fn during<T>(client: &Client, format: Format, work: impl FnOnce() -> T) -> T {
-    let look = |bar: &ProgressBar| client.resyncs().iter().for_each(|it| show(bar, it));
-    progress::during(progress::bar(format, BAR, 1), look, work)
+    let refresh = |bar: &ProgressBar| client.resyncs().iter().for_each(|it| show(bar, it));
+    progress::during(progress::bar(format, BAR, 1), refresh, work)
 }
 
 fn show(bar: &ProgressBar, resyncs: &Resyncs) {
-    let copied: u64 = directions(resyncs).map(|it| it.copied_bytes).sum();
-    let remaining: u64 = directions(resyncs).map(|it| it.remaining_bytes).sum();
+    let copied: u64 = totals_by_site(resyncs).map(|it| it.copied_bytes).sum();
+    let remaining: u64 = totals_by_site(resyncs).map(|it| it.remaining_bytes).sum();
     // The most that has been seen. A group that finishes takes its counts with it.
     let total = bar.length().unwrap_or_default().max(copied + remaining);
     if !resyncs.groups.is_empty() || resyncs.groups_behind == 0 {
@@ -47,13 +47,13 @@ fn show(bar: &ProgressBar, resyncs: &Resyncs) {
     bar.set_message(lines(resyncs).join("\n"));
 }
 
-fn directions(resyncs: &Resyncs) -> impl Iterator<Item = Direction> {
+fn totals_by_site(resyncs: &Resyncs) -> impl Iterator<Item = ResyncTotals> {
     let all = || resyncs.groups.iter().map(|group| &group.resync);
-    Site::BOTH.into_iter().filter_map(move |site| Direction::of(site, all()))
+    Site::BOTH.into_iter().filter_map(move |site| ResyncTotals::of(site, all()))
 }
 
 fn lines(resyncs: &Resyncs) -> Vec<String> {
-    let mut lines: Vec<_> = directions(resyncs).map(|it| format!("{it}.")).collect();
+    let mut lines: Vec<_> = totals_by_site(resyncs).map(|it| format!("{it}.")).collect();
     lines.extend(words::control(resyncs.control));
     let waiting = resyncs.groups.iter().filter(|group| group.resync.state.needs_the_operator());
     if let Some(group) =

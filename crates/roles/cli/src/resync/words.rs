@@ -22,8 +22,8 @@ pub(crate) fn describe(group: &Name, resync: &Resync, all_paused: bool) -> Strin
             resync.short_of_space.iter().map(shortage).collect::<Vec<_>>().join("; ")
         }
     };
-    let pace = pace(resync.bytes_per_second, resync.seconds_left);
-    format!("{state}: {copied} copied, {bound}{left} left{pace}")
+    let describe_rate = describe_rate(resync.bytes_per_second, resync.seconds_left);
+    format!("{state}: {copied} copied, {bound}{left} left{describe_rate}")
 }
 
 pub(crate) fn control(control: ResyncControl) -> Option<String> {
@@ -34,7 +34,7 @@ pub(crate) fn control(control: ResyncControl) -> Option<String> {
 }
 
 /// All the resyncs towards one site.
-pub(crate) struct Direction {
+pub(crate) struct ResyncTotals {
     pub to: Site,
     pub groups: u64,
     pub copied_bytes: u64,
@@ -44,14 +44,14 @@ pub(crate) struct Direction {
     gain_per_second: f64,
 }
 
-impl Direction {
-    pub(crate) fn of<'a>(to: Site, all: impl Iterator<Item = &'a Resync>) -> Option<Direction> {
+impl ResyncTotals {
+    pub(crate) fn of<'a>(to: Site, all: impl Iterator<Item = &'a Resync>) -> Option<ResyncTotals> {
         let resyncs: Vec<_> = all.filter(|resync| resync.to_site == to).collect();
         let sum = |of: fn(&Resync) -> Option<u64>| {
             resyncs.iter().filter_map(|resync| of(resync)).reduce(u64::saturating_add)
         };
         let gain = |it: &&Resync| Some(it.remaining_bytes as f64 / it.seconds_left?.max(1) as f64);
-        Some(Direction {
+        Some(ResyncTotals {
             to,
             groups: resyncs.len() as u64,
             copied_bytes: sum(|resync| Some(resync.copied_bytes))?,
@@ -62,7 +62,7 @@ impl Direction {
     }
 }
 
-impl std::fmt::Display for Direction {
+impl std::fmt::Display for ResyncTotals {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let seconds = (self.gain_per_second > 0.0)
             .then(|| (self.remaining_bytes as f64 / self.gain_per_second).round() as u64);
@@ -71,12 +71,12 @@ impl std::fmt::Display for Direction {
             f,
             "{groups} to site {}: {left} left{}",
             self.to,
-            pace(self.bytes_per_second, seconds)
+            describe_rate(self.bytes_per_second, seconds)
         )
     }
 }
 
-fn pace(bytes_per_second: Option<u64>, seconds_left: Option<u64>) -> String {
+fn describe_rate(bytes_per_second: Option<u64>, seconds_left: Option<u64>) -> String {
     let rate = bytes_per_second.map(|rate| format!(", {}/s", show(rate)));
     let time = seconds_left.map(|seconds| format!(", about {} to go", roughly(seconds)));
     rate.into_iter().chain(time).collect()
@@ -105,9 +105,9 @@ mod tests {
         let queued = Resync { bytes_per_second: None, seconds_left: None, ..copying.clone() };
         let both = [copying, queued];
         assert_eq!(
-            Direction::of(Site::B, both.iter()).unwrap().to_string(),
+            ResyncTotals::of(Site::B, both.iter()).unwrap().to_string(),
             "2 groups to site b: 2.0 GiB left, 1.0 MiB/s, about 1h 8m to go"
         );
-        assert!(Direction::of(Site::A, both.iter()).is_none());
+        assert!(ResyncTotals::of(Site::A, both.iter()).is_none());
     }
 }

@@ -11,11 +11,11 @@ use serde::Serialize;
 use serde_json::json;
 use twinsite_api::Name;
 use twinsite_api::admin::{Client, GroupView, Status};
-use twinsite_api::advice::Surroundings;
+use twinsite_api::advice::ClusterContext;
 
 use self::summary::Summary;
-use crate::output::{Format, offer};
-use crate::sheet::Page;
+use crate::output::{Format, write_stdout};
+use crate::text_block::TermSize;
 
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 
@@ -46,40 +46,40 @@ impl Report {
     }
 
     fn new(mut status: Status, only: Option<GroupView>) -> Report {
-        let surroundings = Surroundings::of(&status);
+        let context = ClusterContext::of(&status);
         status.groups = only.map_or(status.groups, |group| vec![group]);
-        Report { summary: Summary::of(&status, surroundings), status }
+        Report { summary: Summary::of(&status, context), status }
     }
 }
 
 pub(crate) fn run(client: &Client, Args { group, watch, format }: Args) -> anyhow::Result<()> {
-    let look = || Report::fetch(client, group.as_ref());
+    let refresh = || Report::fetch(client, group.as_ref());
     if !watch {
-        return format.print(&look()?, |report| screen::draw(report, Page::of_stdout()));
+        return format.print(&refresh()?, |report| screen::draw(report, TermSize::of_stdout()));
     }
     // A mistake in the command ends it. A manager that goes away later does not.
-    let mut latest = Ok(look()?);
-    while offer(&frame(&latest, format)?)? {
+    let mut latest = Ok(refresh()?);
+    while write_stdout(&frame(&latest, format)?)? {
         std::thread::sleep(WATCH_PERIOD);
-        latest = look();
+        latest = refresh();
     }
     Ok(())
 }
 
 /// An error takes the place of the last answer, which must not pass for the present.
 fn frame(latest: &anyhow::Result<Report>, format: Format) -> anyhow::Result<String> {
-    let page = Page::of_stdout();
+    let term = TermSize::of_stdout();
     let body = match latest {
         Ok(report) if format.is_json() => return Ok(serde_json::to_string(report)? + "\n"),
         Err(error) if format.is_json() => {
             return Ok(format!("{}\n", json!({"error": error.to_string()})));
         }
-        Ok(report) => screen::draw(report, Page { rows: page.rows.saturating_sub(1), ..page }),
-        Err(error) => page.wrap(" health: ", &format!("UNKNOWN: {error}")).join("\n"),
+        Ok(report) => screen::draw(report, TermSize { rows: term.rows.saturating_sub(1), ..term }),
+        Err(error) => term.wrap(" health: ", &format!("UNKNOWN: {error}")).join("\n"),
     };
     let text =
         format!("  as of: {}\n{body}\n", humantime::format_rfc3339_seconds(SystemTime::now()));
     // Drawing over the old lines, and erasing only what is left of them, does not flicker.
     let in_place = || format!("\x1b[H{}\x1b[J", text.replace('\n', "\x1b[K\n"));
-    Ok(if page.columns.is_some() { in_place() } else { format!("{text}\n") })
+    Ok(if term.columns.is_some() { in_place() } else { format!("{text}\n") })
 }

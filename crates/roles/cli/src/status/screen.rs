@@ -10,30 +10,30 @@ use super::Report;
 use super::summary::{Health, Serving, Summary};
 use crate::group::NO_GROUPS;
 use crate::output::{count, moment, sites, table};
-use crate::resync::words::{self, Direction};
-use crate::sheet::{Page, Sheet};
+use crate::resync::words::{self, ResyncTotals};
 use crate::size;
+use crate::text_block::{TermSize, TextBlock};
 
-pub(super) fn draw(Report { summary, status }: &Report, page: Page) -> String {
-    let mut sheet = Sheet::new(page);
-    sheet.field("health", [health(summary)]);
+pub(super) fn draw(Report { summary, status }: &Report, term: TermSize) -> String {
+    let mut text_block = TextBlock::new(term);
+    text_block.field("health", [health(summary)]);
     if summary.health != Health::Unknown {
-        sheet.field("serving", serving(&summary.serving));
+        text_block.field("serving", serving(&summary.serving));
     }
-    sheet.field("at risk", at_risk(summary));
-    sheet.field("up", [attendance(&status.roles)]);
-    sheet.field("resync", resync(status));
-    sheet.list("to do", &summary.advice);
-    let mut lines = sheet.lines();
+    text_block.field("at risk", at_risk(summary));
+    text_block.field("up", [process_counts(&status.roles)]);
+    text_block.field("resync", resync(status));
+    text_block.list("to do", &summary.advice);
+    let mut lines = text_block.lines();
 
     // The last row is the prompt's.
-    let rows = page.rows.saturating_sub(1);
+    let rows = term.rows.saturating_sub(1);
     if lines.len() > rows {
         lines.truncate(rows.saturating_sub(1));
-        lines.push(page.clip("... and more, which `twinsite status | less` shows."));
+        lines.push(term.clip("... and more, which `twinsite status | less` shows."));
     }
     let groups = groups(status, rows.saturating_sub(lines.len()));
-    lines.extend(groups.iter().map(|line| page.clip(line)));
+    lines.extend(groups.iter().map(|line| term.clip(line)));
     lines.join("\n")
 }
 
@@ -90,7 +90,7 @@ fn writes(risk: &AtRisk) -> String {
     }
 }
 
-fn attendance(roles: &Roles) -> String {
+fn process_counts(roles: &Roles) -> String {
     let up = |all: &[RoleView], site| {
         let there = || all.iter().filter(|role| role.site == site);
         format!("{}/{}", there().filter(|role| role.reachable).count(), there().count())
@@ -102,8 +102,9 @@ fn attendance(roles: &Roles) -> String {
 
 fn resync(status: &Status) -> impl Iterator<Item = String> {
     let resyncs = || status.groups.iter().filter_map(|group| group.resync.as_ref());
-    let directions = Site::BOTH.into_iter().filter_map(move |site| Direction::of(site, resyncs()));
-    directions.map(|direction| direction.to_string()).chain(words::control(status.resync))
+    let totals_by_site =
+        Site::BOTH.into_iter().filter_map(move |site| ResyncTotals::of(site, resyncs()));
+    totals_by_site.map(|direction| direction.to_string()).chain(words::control(status.resync))
 }
 
 /// The worst groups, in at most `room` lines. Those with nothing to say are shown only if all fit.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use twinsite_api::admin::{AtRisk, GroupState, Status};
-use twinsite_api::advice::{self, Surroundings};
+use twinsite_api::advice::{self, ClusterContext};
 use twinsite_protocol::types::ids::Site;
 
 #[derive(Serialize)]
@@ -44,7 +44,7 @@ pub(crate) struct Serving {
 }
 
 impl Summary {
-    pub(super) fn of(status: &Status, surroundings: Surroundings) -> Summary {
+    pub(super) fn of(status: &Status, context: ClusterContext) -> Summary {
         let (mut states, mut serving) = (BTreeMap::new(), Serving::default());
         for group in &status.groups {
             *states.entry(group.state).or_default() += 1;
@@ -56,9 +56,9 @@ impl Summary {
                 _ => &mut serving.both,
             } += 1;
         }
-        let advice = Vec::from_iter(advice::of(status, surroundings).into_iter().map(|it| it.text));
+        let advice = Vec::from_iter(advice::of(status, context).into_iter().map(|it| it.text));
         let health = match states.keys().max() {
-            _ if advice::is_blind(status) => Health::Unknown,
+            _ if advice::hears_no_node(status) => Health::Unknown,
             Some(GroupState::Unavailable) => Health::Down,
             _ if serving.neither > 0 => Health::Down,
             Some(GroupState::SingleSite | GroupState::Resyncing) => Health::AtRisk,

@@ -83,7 +83,7 @@ fn split(number: usize) -> GroupView {
 fn a_split_of_every_group_is_summed_up_and_has_one_cause() {
     let report = deployment((0..12_000).map(split));
     assert_eq!(report.summary.advice.len(), 1);
-    let screen = screen::draw(&report, Page { rows: 24, columns: None });
+    let screen = screen::draw(&report, TermSize { rows: 24, columns: None });
     for words in [
         "12000 single-site",
         "site a alone for 8000 groups; site b alone for 4000 groups",
@@ -106,7 +106,7 @@ fn it_fits_any_screen_however_much_is_wrong_and_the_worst_comes_first() {
     groups[9999] = group(9999, Unavailable, [Silent, Behind]);
     let report = deployment(groups);
     for (rows, columns) in [(10, 40), (24, 80), (25, 80), (26, 80), (50, 132)] {
-        let screen = screen::draw(&report, Page { rows, columns: Some(columns) });
+        let screen = screen::draw(&report, TermSize { rows, columns: Some(columns) });
         assert!(screen.lines().count() < rows, "{screen}");
         assert!(
             screen.lines().all(|line| console::measure_text_width(line) <= columns),

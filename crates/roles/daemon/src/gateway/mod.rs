@@ -53,9 +53,9 @@ async fn serve(settings: GatewaySettings, file: PathBuf) -> anyhow::Result<Infal
     let listener = listen::listen(&settings).await?;
     let (tls, acl) = (listen::tls(&settings, &credential), ExportAcl::new(&settings, &credential));
     let monitor = Monitor::start(role, &settings.nodes, settings.metrics)?;
-    let (address, chart) = (settings.manager.clone(), monitor.chart());
+    let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
     let (removals, revocations) = removals::load(&settings.dir);
-    let manager = Contact { address, credential: credential.clone(), chart, removals };
+    let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
     let (volumes, _manager) = Volumes::follow(&settings, &manager);
     let network = Network::start(Options {
         credential,

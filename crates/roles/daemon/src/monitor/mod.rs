@@ -10,7 +10,7 @@ use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use twinsite_api::sync::{Chart, Reach, Vitals};
+use twinsite_api::sync::{Connectivity, MetricsCell, ProcessMetrics};
 use twinsite_identity::Role;
 use twinsite_net::Network;
 use twinsite_protocol::Machine;
@@ -26,8 +26,8 @@ const SYNCS_TIMED_MAX: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Monitor {
-    pub vitals: Vitals,
-    chart: Chart,
+    pub vitals: ProcessMetrics,
+    metrics_cell: MetricsCell,
     /// When the current turn began.
     now: Instant,
     /// Each node's site, from the settings or, for nodes added since, from their certificates.
@@ -44,18 +44,22 @@ impl Monitor {
         metrics: Option<SocketAddr>,
     ) -> std::io::Result<Monitor> {
         let monitor = Monitor {
-            vitals: Vitals { site: role.site(), ..Vitals::default() },
+            vitals: ProcessMetrics { site: role.site(), ..ProcessMetrics::default() },
             sites: nodes.iter().map(|node| (node.id, node.site)).collect(),
             ..Monitor::default()
         };
         if let Some(address) = metrics {
-            scrape::serve(address, role.peer().expect("only peers are daemons"), monitor.chart())?;
+            scrape::serve(
+                address,
+                role.peer().expect("only peers are daemons"),
+                monitor.metrics_cell(),
+            )?;
         }
         Ok(monitor)
     }
 
-    pub(crate) fn chart(&self) -> Chart {
-        self.chart.clone()
+    pub(crate) fn metrics_cell(&self) -> MetricsCell {
+        self.metrics_cell.clone()
     }
 
     pub(crate) fn begin_turn(
@@ -68,7 +72,7 @@ impl Monitor {
         if now >= self.vitals.taken_at + POST_PERIOD {
             self.survey(machine, network);
             self.vitals.taken_at = now;
-            self.chart.post(&self.vitals);
+            self.metrics_cell.post(&self.vitals);
         }
     }
 
@@ -101,7 +105,7 @@ impl Monitor {
     fn survey(&mut self, machine: &impl Machine, network: &mut Network<Message>) {
         let [at_a, at_b] = &mut self.vitals.nodes;
         let mut places = [at_a, at_b, &mut self.vitals.witnesses].map(|reach| {
-            *reach = Reach { sent_bytes: reach.sent_bytes, ..Reach::default() };
+            *reach = Connectivity { sent_bytes: reach.sent_bytes, ..Connectivity::default() };
             (reach, Vec::new())
         });
         network.survey(|peer, site, sent_bytes| {

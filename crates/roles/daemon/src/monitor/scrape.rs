@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use twinsite_api::sync::{Chart, Vitals};
+use twinsite_api::sync::{MetricsCell, ProcessMetrics};
 use twinsite_metrics::{Health, MetricsSource, Page};
 use twinsite_net::clock;
 use twinsite_protocol::types::ids::Peer;
@@ -14,21 +14,25 @@ const STUCK_AFTER: Duration = Duration::from_secs(10);
 
 struct Process {
     me: Peer,
-    chart: Chart,
+    metrics_cell: MetricsCell,
 }
 
-pub(super) fn serve(address: SocketAddr, me: Peer, chart: Chart) -> std::io::Result<()> {
+pub(super) fn serve(
+    address: SocketAddr,
+    me: Peer,
+    metrics_cell: MetricsCell,
+) -> std::io::Result<()> {
     let role = match me {
         Peer::Node(_) => "node",
         Peer::Gateway(_) => "gateway",
         Peer::Witness(_) => "witness",
     };
-    twinsite_metrics::serve(address, role, Process { me, chart })
+    twinsite_metrics::serve(address, role, Process { me, metrics_cell })
 }
 
 impl MetricsSource for Process {
     fn health(&self) -> Health {
-        match self.chart.latest() {
+        match self.metrics_cell.latest() {
             None => Health::Unready("it is starting"),
             Some(vitals) if clock::now().since(vitals.taken_at) > STUCK_AFTER => Health::Stuck,
             Some(vitals) if vitals.disk_stalled => Health::Unready("its disk is full or has hung"),
@@ -37,7 +41,7 @@ impl MetricsSource for Process {
     }
 
     fn describe(&self, page: &mut Page) {
-        let Some(vitals) = self.chart.latest() else { return };
+        let Some(vitals) = self.metrics_cell.latest() else { return };
         peers(page, &vitals);
         match self.me {
             Peer::Node(_) => disk(page, &vitals),
@@ -49,7 +53,7 @@ impl MetricsSource for Process {
     }
 }
 
-fn peers(page: &mut Page, vitals: &Vitals) {
+fn peers(page: &mut Page, vitals: &ProcessMetrics) {
     let from = vitals.site.map_or("witness".into(), |site| site.to_string());
     let [at_a, at_b] = vitals.nodes;
     for (to, reach) in [("a", at_a), ("b", at_b), ("witness", vitals.witnesses)] {
@@ -67,14 +71,14 @@ fn peers(page: &mut Page, vitals: &Vitals) {
     }
 }
 
-fn disk(page: &mut Page, vitals: &Vitals) {
+fn disk(page: &mut Page, vitals: &ProcessMetrics) {
     let help = "From handing a batch of records to the journal until it is durable.";
     page.histogram("journal_sync_seconds", help, &[], &vitals.syncs);
     page.gauge("disk_stalled", "Whether the node has withdrawn, as its disk is full or has hung.")
         .set(&[], vitals.disk_stalled.into());
 }
 
-fn requests(page: &mut Page, vitals: &Vitals) {
+fn requests(page: &mut Page, vitals: &ProcessMetrics) {
     let site = vitals.site.map(|site| site.to_string()).unwrap_or_default();
     for (op, requests) in [("read", &vitals.reads), ("write", &vitals.writes)] {
         let labels = [("site", site.as_str()), ("op", op)];

@@ -71,9 +71,9 @@ async fn serve(
     let recover = move || Engine::open(options, move |completion| drop(deliver.send(completion)));
     let (engine, durable_state, last) = tokio::task::spawn_blocking(recover).await??;
     let (engine, monitor) = (ManuallyDrop::new(engine), monitor?);
-    let (address, chart) = (settings.manager.clone(), monitor.chart());
+    let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
     let (removals, revocations) = removals::load(&settings.dir);
-    let manager = Contact { address, credential: credential.clone(), chart, removals };
+    let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
 
     let (sender, mailbox) = mailbox();
     let (for_space, for_saves) = (sender.clone(), sender.clone());
@@ -175,9 +175,7 @@ fn follow_manager(
             sender.order(NodeInput::DeleteGroup(group, volumes));
         }
         NodeOrder::ResyncLimit(limit) => sender.order(NodeInput::ResyncLimit(limit)),
-        NodeOrder::ReadDiverged { errand, parcel, from } => {
-            diverged_data.read(errand, parcel, from)
-        }
+        NodeOrder::ReadDiverged { order_id, set, from } => diverged_data.read(order_id, set, from),
         NodeOrder::DiscardDiverged(group) => diverged_data.discard(group),
     };
     sync::node(manager, id, status, move |orders| orders.into_iter().for_each(&apply))

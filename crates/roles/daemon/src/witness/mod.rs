@@ -33,9 +33,9 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
     let credential = Credential::load_as(&settings.credential, Role::Witness(settings.id))?;
     let _folder = Folder::claim(&settings.dir, Owner::Witness(settings.id))?;
     let monitor = Monitor::start(Role::Witness(settings.id), &[], settings.metrics)?;
-    let (address, chart) = (settings.manager, monitor.chart());
+    let (address, metrics_cell) = (settings.manager, monitor.metrics_cell());
     let (removals, revocations) = removals::load(&settings.dir);
-    let manager = Contact { address, credential: credential.clone(), chart, removals };
+    let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
     let (group_records, known) = GroupRecords::open(&settings.dir)
         .with_context(|| format!("cannot read the group records in {}", settings.dir.display()))?;
     // The database is never closed. redb verifies a file on opening only if it was not closed

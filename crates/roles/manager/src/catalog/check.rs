@@ -43,9 +43,9 @@ impl Group {
         let deleted_volumes = self.deleted_volumes.iter().map(|(id, _)| *id).collect();
         Layout { volumes, deleted_volumes, ..self.layout() }.check()?;
 
-        let is_seated = |shard| self.placements.iter().any(|placement| placement.shard.0 == shard);
+        let is_placed = |shard| self.placements.iter().any(|placement| placement.shard.0 == shard);
         let last_shard = self.options.shards.checked_sub(1);
-        if !(1..=2).contains(&self.options.copies_per_site) || !last_shard.is_some_and(is_seated) {
+        if !(1..=2).contains(&self.options.copies_per_site) || !last_shard.is_some_and(is_placed) {
             return Err(InvalidGroup::Shape);
         }
         let mut names = HashSet::new();

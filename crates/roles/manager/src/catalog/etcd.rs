@@ -17,7 +17,7 @@ use twinsite_etcd::{Client, Op};
 use super::{Catalog, CatalogError, Edit, Record};
 
 /// Names the active manager, and goes with its lease.
-pub(crate) const OFFICE: &str = "twinsite/office";
+pub(crate) const LEADER_KEY: &str = "twinsite/office";
 const HEAD: &str = "twinsite/head";
 const FORMAT: u32 = 1;
 const CHUNK_BYTES: usize = 512 << 10;
@@ -26,7 +26,7 @@ const CHUNKS_PER_READ: u32 = 64;
 const SLACK_BYTES: usize = 1 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// Outlasts the election that follows the loss of a site.
-const RETRY_PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Debug, thiserror::Error)]
@@ -34,7 +34,7 @@ enum Failure {
     #[error("{0}; a change that was under way may or may not have been made")]
     Etcd(#[from] twinsite_etcd::Error),
     #[error("this manager is no longer the active one; try again")]
-    Deposed,
+    NotLeader,
     #[error("etcd holds a catalog of format {0}, and this version knows only {FORMAT}")]
     Format(u32),
     #[error("the catalog in etcd is damaged; empty etcd and restore a backup")]
@@ -52,12 +52,12 @@ struct Head {
 
 /// Where this manager left the head. The election watches it from another thread.
 #[derive(Clone)]
-pub(crate) struct Bookmark(Arc<Mutex<Place>>);
+pub(crate) struct HeadTracker(Arc<Mutex<HeadState>>);
 
 #[derive(Clone, PartialEq, Eq)]
-struct Place {
+struct HeadState {
     head: Option<Vec<u8>>,
-    is_moving: bool,
+    is_writing: bool,
 }
 
 /// Each record's JSON, by key.
@@ -65,10 +65,10 @@ type Records = BTreeMap<String, String>;
 
 pub(crate) struct Etcd {
     etcd: Client,
-    /// What [`OFFICE`] says while this manager holds it.
+    /// What [`LEADER_KEY`] says while this manager holds it.
     holder: Vec<u8>,
     head: Head,
-    bookmark: Bookmark,
+    head_tracker: HeadTracker,
     records: Records,
     record_bytes: usize,
     log_bytes: usize,
@@ -78,13 +78,16 @@ impl Etcd {
     /// Reads the catalog, after shutting out whoever had it open.
     pub(crate) fn open(etcd: &Client, holder: &[u8]) -> Result<Etcd, CatalogError> {
         let etcd = etcd.with_timeout(CALL_TIMEOUT);
-        let found = persist(|| etcd.get(HEAD))?.map(|entry| entry.value);
+        let found = with_retries(|| etcd.get(HEAD))?.map(|entry| entry.value);
         let head = found.as_deref().map_or(Ok(Head::EMPTY), Head::parse)?;
         let mut catalog = Etcd {
             etcd,
             holder: holder.to_vec(),
             head,
-            bookmark: Bookmark(Arc::new(Mutex::new(Place { head: found, is_moving: false }))),
+            head_tracker: HeadTracker(Arc::new(Mutex::new(HeadState {
+                head: found,
+                is_writing: false,
+            }))),
             records: Records::new(),
             record_bytes: 0,
             log_bytes: 0,
@@ -95,14 +98,14 @@ impl Etcd {
         Ok(catalog)
     }
 
-    pub(crate) fn bookmark(&self) -> Bookmark {
-        self.bookmark.clone()
+    pub(crate) fn head_tracker(&self) -> HeadTracker {
+        self.head_tracker.clone()
     }
 
     fn read_log(&self) -> Result<String, Failure> {
         let (mut log, mut next, end) = (Vec::new(), self.head.first, chunk_key(self.head.end));
         while next < self.head.end {
-            let chunks = persist(|| self.etcd.range(&chunk_key(next), &end, CHUNKS_PER_READ))?;
+            let chunks = with_retries(|| self.etcd.range(&chunk_key(next), &end, CHUNKS_PER_READ))?;
             if chunks.is_empty() {
                 return Err(Failure::Damaged);
             }
@@ -151,21 +154,21 @@ impl Etcd {
     fn write(&mut self, head: Head, ops: &[Op]) -> Result<(), Failure> {
         let head = Head { nonce: rand::random(), ..head };
         let new = serde_json::to_vec(&head).expect("a head is plain data");
-        let old = self.bookmark.lock().head.clone();
-        self.bookmark.lock().is_moving = true;
+        let old = self.head_tracker.lock().head.clone();
+        self.head_tracker.lock().is_writing = true;
         let swapped = self.swap_head(old.as_deref(), &new, ops);
         let found = if swapped.is_ok() { Some(new) } else { old };
-        *self.bookmark.lock() = Place { head: found, is_moving: false };
+        *self.head_tracker.lock() = HeadState { head: found, is_writing: false };
         swapped.map(|()| self.head = head)
     }
 
     fn swap_head(&self, old: Option<&[u8]>, new: &[u8], ops: &[Op]) -> Result<(), Failure> {
-        let fence = [(OFFICE, Some(&self.holder[..])), (HEAD, old)];
+        let fence = [(LEADER_KEY, Some(&self.holder[..])), (HEAD, old)];
         let ops = [ops, &[Op::Put(HEAD, new)]].concat();
-        let swapped = persist(|| self.etcd.transact(&fence, &ops))?
+        let swapped = with_retries(|| self.etcd.transact(&fence, &ops))?
             // An attempt that got no answer may have gone through.
-            || persist(|| self.etcd.get(HEAD))?.is_some_and(|head| head.value == new);
-        if swapped { Ok(()) } else { Err(Failure::Deposed) }
+            || with_retries(|| self.etcd.get(HEAD))?.is_some_and(|head| head.value == new);
+        if swapped { Ok(()) } else { Err(Failure::NotLeader) }
     }
 }
 
@@ -200,17 +203,17 @@ impl Head {
     }
 }
 
-impl Bookmark {
+impl HeadTracker {
     /// Whether etcd holds just what this manager believes. It does not if another has opened the
     /// catalog, if etcd has lost its disks, or if a write that seemed to fail went through.
     pub(crate) fn is_current(&self, etcd: &Client) -> Result<bool, twinsite_etcd::Error> {
         let before = self.lock().clone();
         let found = etcd.get(HEAD)?.map(|entry| entry.value);
         // A write that overlaps the reading leaves the question for next time.
-        Ok(found == before.head || before.is_moving || *self.lock() != before)
+        Ok(found == before.head || before.is_writing || *self.lock() != before)
     }
 
-    fn lock(&self) -> MutexGuard<'_, Place> {
+    fn lock(&self) -> MutexGuard<'_, HeadState> {
         self.0.lock().expect("nothing panics while it holds the bookmark")
     }
 }
@@ -230,11 +233,11 @@ fn line(key: impl std::fmt::Display, json: &str) -> String {
     format!("{key} {json}\n")
 }
 
-fn persist<T>(call: impl Fn() -> Result<T, twinsite_etcd::Error>) -> Result<T, Failure> {
+fn with_retries<T>(call: impl Fn() -> Result<T, twinsite_etcd::Error>) -> Result<T, Failure> {
     let began = Instant::now();
     loop {
         match call() {
-            Err(_) if began.elapsed() < RETRY_PATIENCE => std::thread::sleep(RETRY_PAUSE),
+            Err(_) if began.elapsed() < RETRY_TIMEOUT => std::thread::sleep(RETRY_PAUSE),
             outcome => return Ok(outcome?),
         }
     }

@@ -128,7 +128,7 @@ impl Group {
     }
 
     /// With those that are still to be founded.
-    pub(crate) fn shards_seated(&self) -> u16 {
+    pub(crate) fn shards_placed(&self) -> u16 {
         self.placements
             .iter()
             .map(|placement| placement.shard.0 + 1)

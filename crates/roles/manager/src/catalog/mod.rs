@@ -4,15 +4,15 @@ mod check;
 mod embedded;
 mod etcd;
 mod group;
-mod memory;
+mod last_known;
 mod node;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use embedded::Embedded;
-pub(crate) use etcd::{Bookmark, Etcd, OFFICE};
+pub(crate) use etcd::{Etcd, HeadTracker, LEADER_KEY};
 pub(crate) use group::{Group, SCRUB_SECONDS, Tombstone, Volume};
-pub(crate) use memory::{Finding, Memory};
+pub(crate) use last_known::{Finding, LastKnown};
 pub(crate) use node::Node;
 use serde::{Deserialize, Serialize};
 use twinsite_api::admin::{Event, ResyncControl};
@@ -35,7 +35,8 @@ pub(crate) struct CatalogError(Box<dyn std::error::Error + Send + Sync>);
 pub(crate) enum Record {
     Group(Group),
     Tombstone(Tombstone),
-    Memory(GroupId, Memory),
+    #[serde(rename = "memory")]
+    LastKnown(GroupId, LastKnown),
     Event(u64, Event),
     ResyncControl(ResyncControl),
     Node(Node),
@@ -45,7 +46,7 @@ pub(crate) enum Record {
 pub(crate) enum Key {
     /// A group, and later its tombstone.
     Group(GroupId),
-    Memory(GroupId),
+    LastKnown(GroupId),
     Event(u64),
     ResyncControl,
     Node(NodeId),
@@ -62,7 +63,7 @@ impl Record {
         match self {
             Record::Group(group) => Key::Group(group.id),
             Record::Tombstone(tombstone) => Key::Group(tombstone.id),
-            Record::Memory(group, _) => Key::Memory(*group),
+            Record::LastKnown(group, _) => Key::LastKnown(*group),
             Record::Event(number, _) => Key::Event(*number),
             Record::ResyncControl(_) => Key::ResyncControl,
             Record::Node(node) => Key::Node(node.id),
@@ -74,7 +75,7 @@ impl std::fmt::Display for Key {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Key::Group(group) => write!(f, "group/{:016x}", group.0),
-            Key::Memory(group) => write!(f, "memory/{:016x}", group.0),
+            Key::LastKnown(group) => write!(f, "memory/{:016x}", group.0),
             Key::Event(number) => write!(f, "event/{number:016x}"),
             Key::ResyncControl => f.write_str("resync"),
             Key::Node(node) => write!(f, "node/{:08x}", node.0),

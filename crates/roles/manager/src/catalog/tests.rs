@@ -5,7 +5,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
-use twinsite_api::admin::Duty;
+use twinsite_api::admin::AdminState;
 use twinsite_etcd::{Client, Op};
 use twinsite_protocol::types::ids::Site;
 
@@ -33,7 +33,7 @@ impl Member {
         let agent = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build();
         let client = Client::new(agent.into(), vec![url(2379)], Duration::from_secs(10));
         let (member, began) = (Member { client, process, _folder: folder }, Instant::now());
-        while let Err(error) = member.client.get(OFFICE) {
+        while let Err(error) = member.client.get(LEADER_KEY) {
             assert!(began.elapsed() < Duration::from_secs(60), "{error}");
             std::thread::sleep(Duration::from_millis(20));
         }
@@ -41,7 +41,7 @@ impl Member {
     }
 
     fn elect(&self, holder: &str) {
-        assert!(self.client.transact(&[], &[Op::Put(OFFICE, holder.as_bytes())]).unwrap());
+        assert!(self.client.transact(&[], &[Op::Put(LEADER_KEY, holder.as_bytes())]).unwrap());
     }
 
     fn open_as(&self, holder: &str) -> Etcd {
@@ -58,7 +58,7 @@ impl Drop for Member {
 }
 
 fn put(id: u32, name: &str) -> Edit {
-    let (id, name, duty) = (NodeId(id), name.to_owned(), Duty::InService);
+    let (id, name, duty) = (NodeId(id), name.to_owned(), AdminState::InService);
     Edit::Put(Record::Node(Node {
         id,
         name,
@@ -113,17 +113,17 @@ fn etcd_keeps_what_is_committed_and_drops_what_is_superseded() {
 }
 
 #[test]
-fn a_deposed_manager_changes_nothing_even_if_it_is_elected_again() {
+fn a_former_leader_changes_nothing_even_if_it_is_elected_again() {
     let etcd = Member::start();
     let mut first = etcd.open_as("first");
     first.commit(&[put(1, "kept")]).unwrap();
     etcd.elect("second");
     first.commit(&[put(2, "out of office")]).unwrap_err();
-    assert!(first.bookmark().is_current(&etcd.client).unwrap());
+    assert!(first.head_tracker().is_current(&etcd.client).unwrap());
 
     etcd.open_as("second").commit(&[put(3, "unknown to the first")]).unwrap();
     etcd.elect("first");
-    assert!(!first.bookmark().is_current(&etcd.client).unwrap());
+    assert!(!first.head_tracker().is_current(&etcd.client).unwrap());
     first.commit(&[put(4, "planned on an old state")]).unwrap_err();
     assert_eq!(Vec::from_iter(contents(&mut etcd.open_as("third")).into_keys()), [1, 3]);
 }

@@ -11,8 +11,8 @@ use axum::{Json, Router};
 use twinsite_api::Name;
 use twinsite_api::admin::*;
 
+use super::auth::Acting;
 use super::openapi::{described_routes, document};
-use super::operator::Acting;
 use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
@@ -22,18 +22,18 @@ use crate::ops::{
 
 // Rejections reach the handlers, so that they are answered as every other error is.
 type Body<T> = Result<Json<T>, JsonRejection>;
-type Named = Result<Path<Name>, PathRejection>;
-type TwiceNamed = Result<Path<(Name, Name)>, PathRejection>;
+type NamePath = Result<Path<Name>, PathRejection>;
+type TwoNamePath = Result<Path<(Name, Name)>, PathRejection>;
 type Filter = Result<Query<GroupFilter>, QueryRejection>;
 type Answer<T> = Result<Json<T>, Error>;
 
 pub(super) fn routes(manager: &Manager) -> Router<Manager> {
-    let patient = map_request_with_state(manager.clone(), once_introduced);
-    patient_routes().route_layer(patient).merge(prompt_routes()).into()
+    let wait = map_request_with_state(manager.clone(), after_first_reports);
+    routes_that_need_reports().route_layer(wait).merge(immediate_routes()).into()
 }
 
 /// Those that wait until a manager that has just started knows who is there.
-pub(super) fn patient_routes() -> ApiRouter<Manager> {
+pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
     described_routes! {
         get_with "/status" status: "How every group is doing, and who is reporting",
         get_with "/vitals" vitals: "What each process has measured of its disk and its peers",
@@ -75,20 +75,20 @@ pub(super) fn patient_routes() -> ApiRouter<Manager> {
     }
 }
 
-pub(super) fn prompt_routes() -> ApiRouter<Manager> {
+pub(super) fn immediate_routes() -> ApiRouter<Manager> {
     described_routes! {
         get_with "/roles" roles: "Who is reporting",
         get_with "/openapi.json" document: "This document",
     }
 }
 
-async fn once_introduced(State(manager): State<Manager>, request: Request) -> Request {
-    inspect::await_introductions(&manager).await;
+async fn after_first_reports(State(manager): State<Manager>, request: Request) -> Request {
+    inspect::await_first_reports(&manager).await;
     request
 }
 
 /// Runs a change to its end, or to its undoing, even if the operator hangs up.
-async fn to_the_end<T: Send + 'static>(
+async fn run_detached<T: Send + 'static>(
     change: impl Future<Output = Result<T, Error>> + Send + 'static,
 ) -> Answer<T> {
     joined(tokio::spawn(change)).await.map(Json)
@@ -106,8 +106,8 @@ async fn certificates(State(manager): State<Manager>) -> Json<Vec<CertificateVie
     Json(inspect::certificates(&manager.state(), manager.credential()))
 }
 
-async fn vitals(State(manager): State<Manager>) -> Json<Vec<VitalsView>> {
-    Json(inspect::vitals(&manager.state()))
+async fn vitals(State(manager): State<Manager>) -> Json<Vec<MetricsView>> {
+    Json(inspect::metrics(&manager.state()))
 }
 
 async fn events(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<Event>> {
@@ -118,40 +118,52 @@ async fn wait_in_sync(State(manager): State<Manager>, body: Body<WaitInSync>) ->
     inspect::wait_in_sync(manager, Duration::from_millis(body?.timeout_ms)).await.map(Json)
 }
 
-async fn group(State(manager): State<Manager>, name: Named) -> Answer<GroupView> {
+async fn group(State(manager): State<Manager>, name: NamePath) -> Answer<GroupView> {
     inspect::group(&manager.state(), &name?.0).map(Json)
 }
 
 async fn create_group(Acting(manager): Acting, body: Body<CreateGroup>) -> Answer<GroupView> {
-    to_the_end(groups::create(manager, body?.0)).await
+    run_detached(groups::create(manager, body?.0)).await
 }
 
-async fn delete_group(Acting(manager): Acting, name: Named) -> Answer<()> {
-    to_the_end(groups::delete(manager, name?.0)).await
+async fn delete_group(Acting(manager): Acting, name: NamePath) -> Answer<()> {
+    run_detached(groups::delete(manager, name?.0)).await
 }
 
-async fn loss(State(manager): State<Manager>, name: Named) -> Answer<Loss> {
+async fn loss(State(manager): State<Manager>, name: NamePath) -> Answer<Loss> {
     inspect::loss(&manager.state(), &name?.0).map(Json)
 }
 
-async fn promote(Acting(manager): Acting, name: Named, body: Body<Promote>) -> Answer<GroupView> {
-    to_the_end(recovery::promote(manager, name?.0, body?.0)).await
+async fn promote(
+    Acting(manager): Acting,
+    name: NamePath,
+    body: Body<Promote>,
+) -> Answer<GroupView> {
+    run_detached(recovery::promote(manager, name?.0, body?.0)).await
 }
 
-async fn resume(Acting(manager): Acting, name: Named, body: Body<ResumeSite>) -> Answer<GroupView> {
-    to_the_end(recovery::resume(manager, name?.0, body?.site)).await
+async fn resume(
+    Acting(manager): Acting,
+    name: NamePath,
+    body: Body<ResumeSite>,
+) -> Answer<GroupView> {
+    run_detached(recovery::resume(manager, name?.0, body?.site)).await
 }
 
-async fn verified_so_far(State(manager): State<Manager>, name: Named) -> Answer<Verification> {
+async fn verified_so_far(State(manager): State<Manager>, name: NamePath) -> Answer<Verification> {
     verify::so_far(&manager.state(), &name?.0).map(Json)
 }
 
-async fn verify(Acting(manager): Acting, name: Named) -> Answer<Verification> {
-    to_the_end(verify::verify(manager, name?.0)).await
+async fn verify(Acting(manager): Acting, name: NamePath) -> Answer<Verification> {
+    run_detached(verify::verify(manager, name?.0)).await
 }
 
-async fn set_group(Acting(manager): Acting, name: Named, body: Body<SetGroup>) -> Answer<Ordered> {
-    to_the_end(resync::set_group(manager, name?.0, body?.0)).await
+async fn set_group(
+    Acting(manager): Acting,
+    name: NamePath,
+    body: Body<SetGroup>,
+) -> Answer<OrderReceipt> {
+    run_detached(resync::set_group(manager, name?.0, body?.0)).await
 }
 
 async fn list_nodes(State(manager): State<Manager>) -> Json<Nodes> {
@@ -159,19 +171,19 @@ async fn list_nodes(State(manager): State<Manager>) -> Json<Nodes> {
 }
 
 async fn add_node(Acting(manager): Acting, body: Body<AddNode>) -> Answer<Nodes> {
-    to_the_end(nodes::add(manager, body?.0)).await
+    run_detached(nodes::add(manager, body?.0)).await
 }
 
-async fn drain_node(Acting(manager): Acting, name: Named) -> Answer<Nodes> {
-    to_the_end(nodes::drain(manager, name?.0)).await
+async fn drain_node(Acting(manager): Acting, name: NamePath) -> Answer<Nodes> {
+    run_detached(nodes::drain(manager, name?.0)).await
 }
 
-async fn undrain_node(Acting(manager): Acting, name: Named) -> Answer<Nodes> {
-    to_the_end(nodes::undrain(manager, name?.0)).await
+async fn undrain_node(Acting(manager): Acting, name: NamePath) -> Answer<Nodes> {
+    run_detached(nodes::undrain(manager, name?.0)).await
 }
 
-async fn remove_node(Acting(manager): Acting, name: Named) -> Answer<Nodes> {
-    to_the_end(nodes::remove(manager, name?.0)).await
+async fn remove_node(Acting(manager): Acting, name: NamePath) -> Answer<Nodes> {
+    run_detached(nodes::remove(manager, name?.0)).await
 }
 
 async fn rebalance(Acting(manager): Acting) -> Json<Nodes> {
@@ -182,11 +194,14 @@ async fn resyncs(State(manager): State<Manager>) -> Json<Resyncs> {
     Json(resync::overview(&manager.state()))
 }
 
-async fn control_resync(Acting(manager): Acting, body: Body<ControlResync>) -> Answer<Ordered> {
-    to_the_end(resync::control(manager, body?.0)).await
+async fn control_resync(
+    Acting(manager): Acting,
+    body: Body<ControlResync>,
+) -> Answer<OrderReceipt> {
+    run_detached(resync::control(manager, body?.0)).await
 }
 
-async fn list_diverged(State(manager): State<Manager>, name: Named) -> Answer<Diverged> {
+async fn list_diverged(State(manager): State<Manager>, name: NamePath) -> Answer<Diverged> {
     diverged::list(&manager.state(), &name?.0).map(Json)
 }
 
@@ -194,62 +209,62 @@ async fn read_diverged(
     Acting(manager): Acting,
     body: Body<ReadDiverged>,
 ) -> Result<Vec<u8>, Error> {
-    let Json(excerpt) = to_the_end(diverged::read(manager, body?.0)).await?;
-    Ok(postcard::to_stdvec(&excerpt).expect("replies are plain data"))
+    let Json(chunk) = run_detached(diverged::read(manager, body?.0)).await?;
+    Ok(postcard::to_stdvec(&chunk).expect("replies are plain data"))
 }
 
-async fn discard_diverged(Acting(manager): Acting, name: Named) -> Answer<Diverged> {
-    to_the_end(diverged::discard(manager, name?.0)).await
+async fn discard_diverged(Acting(manager): Acting, name: NamePath) -> Answer<Diverged> {
+    run_detached(diverged::discard(manager, name?.0)).await
 }
 
 async fn volumes(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<VolumeView>> {
     inspect::volumes(&manager.state(), filter?.group.as_ref()).map(Json)
 }
 
-async fn volume(State(manager): State<Manager>, name: Named) -> Answer<VolumeView> {
+async fn volume(State(manager): State<Manager>, name: NamePath) -> Answer<VolumeView> {
     inspect::volume(&manager.state(), &name?.0).map(Json)
 }
 
 async fn create_volume(Acting(manager): Acting, body: Body<CreateVolume>) -> Answer<VolumeView> {
-    to_the_end(volumes::create(manager, body?.0)).await
+    run_detached(volumes::create(manager, body?.0)).await
 }
 
 async fn grow_volume(
     Acting(manager): Acting,
-    name: Named,
+    name: NamePath,
     body: Body<GrowVolume>,
 ) -> Answer<VolumeView> {
-    to_the_end(volumes::grow(manager, name?.0, body?.size_bytes)).await
+    run_detached(volumes::grow(manager, name?.0, body?.size_bytes)).await
 }
 
 async fn set_volume(
     Acting(manager): Acting,
-    name: Named,
+    name: NamePath,
     body: Body<SetVolume>,
 ) -> Answer<VolumeView> {
-    to_the_end(hosts::set(manager, name?.0, body?.access)).await
+    run_detached(hosts::set(manager, name?.0, body?.access)).await
 }
 
-async fn unfence(Acting(manager): Acting, name: Named) -> Answer<VolumeView> {
-    to_the_end(hosts::unfence(manager, name?.0)).await
+async fn unfence(Acting(manager): Acting, name: NamePath) -> Answer<VolumeView> {
+    run_detached(hosts::unfence(manager, name?.0)).await
 }
 
-async fn attach(Acting(manager): Acting, names: TwiceNamed) -> Answer<VolumeView> {
+async fn attach(Acting(manager): Acting, names: TwoNamePath) -> Answer<VolumeView> {
     let (volume, host) = names?.0;
-    to_the_end(hosts::attach(manager, volume, host)).await
+    run_detached(hosts::attach(manager, volume, host)).await
 }
 
-async fn detach(Acting(manager): Acting, names: TwiceNamed) -> Answer<VolumeView> {
+async fn detach(Acting(manager): Acting, names: TwoNamePath) -> Answer<VolumeView> {
     let (volume, host) = names?.0;
-    to_the_end(hosts::detach(manager, volume, host)).await
+    run_detached(hosts::detach(manager, volume, host)).await
 }
 
-async fn delete_volume(Acting(manager): Acting, name: Named) -> Answer<()> {
-    to_the_end(volumes::delete(manager, name?.0)).await
+async fn delete_volume(Acting(manager): Acting, name: NamePath) -> Answer<()> {
+    run_detached(volumes::delete(manager, name?.0)).await
 }
 
 async fn import(Acting(manager): Acting, body: Body<Import>) -> Answer<Imported> {
-    to_the_end(import::import(manager, body?.0)).await
+    run_detached(import::import(manager, body?.0)).await
 }
 
 async fn back_up(State(manager): State<Manager>) -> Answer<Backup> {
@@ -257,7 +272,7 @@ async fn back_up(State(manager): State<Manager>) -> Answer<Backup> {
 }
 
 async fn restore(Acting(manager): Acting, file: Bytes) -> Answer<Restored> {
-    to_the_end(backup::restore(manager, file.into())).await
+    run_detached(backup::restore(manager, file.into())).await
 }
 
 impl From<JsonRejection> for Error {

@@ -15,8 +15,8 @@ use twinsite_api::admin::{Client, ErrorBody, OVERVIEW_PATH};
 
 use crate::error::Error;
 use crate::manager::{Manager, joined};
+use crate::monitoring::{Overview, OverviewQuery, SnapshotCache};
 use crate::ops::inspect;
-use crate::watch::{Overview, Watcher, Wish};
 
 /// The browser itself then refuses any outside request, inline script or framing.
 const POLICY: &str =
@@ -55,8 +55,8 @@ pub(super) fn files() -> Router {
     })
 }
 
-pub(super) fn routes(watcher: Arc<Watcher>) -> Router<Manager> {
-    Router::new().route(OVERVIEW_PATH, get(overview)).with_state(watcher)
+pub(super) fn routes(snapshots: Arc<SnapshotCache>) -> Router<Manager> {
+    Router::new().route(OVERVIEW_PATH, get(overview)).with_state(snapshots)
 }
 
 /// Passes on that one route, and so lends the operator's credential to nothing else.
@@ -75,15 +75,15 @@ pub(super) fn relayed_routes(manager: Client) -> Router {
 }
 
 async fn overview(
-    State(watcher): State<Arc<Watcher>>,
-    wish: Result<Query<Wish>, QueryRejection>,
+    State(snapshots): State<Arc<SnapshotCache>>,
+    query: Result<Query<OverviewQuery>, QueryRejection>,
 ) -> Result<Response, Error> {
-    let Query(wish) = wish?;
-    inspect::await_introductions(&watcher.manager).await;
+    let Query(query) = query?;
+    inspect::await_first_reports(&snapshots.manager).await;
     // A census takes a while, and the roles' reports must not wait for a thread.
     let look = move || {
-        let points = watcher.manager.state().vitals.traffic_history.after(wish.after);
-        Json(Overview::new(&watcher.census(), points, &wish)).into_response()
+        let points = snapshots.manager.state().metrics.traffic_history.after(query.after);
+        Json(Overview::new(&snapshots.snapshot(), points, &query)).into_response()
     };
     Ok(joined(tokio::task::spawn_blocking(look)).await)
 }

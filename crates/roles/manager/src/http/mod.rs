@@ -1,54 +1,53 @@
 //! The routes, and how errors look on the wire.
 
 mod admin;
+mod auth;
 mod console;
-mod door;
-mod lobby;
+mod dispatch;
 mod openapi;
-mod operator;
 mod plain;
 mod sync;
 
 use std::sync::Arc;
 
+pub(crate) use auth::{Caller, TlsListener, Tokens};
 use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
 use axum::http::header::CONNECTION;
 use axum::middleware::{map_request, map_request_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
-pub(crate) use door::{Caller, TlsListener, Tokens};
 pub(crate) use plain::serve_plain;
 use twinsite_api::admin::{Client, ErrorBody};
 
 use crate::error::Error;
+use crate::leadership::Leadership;
 use crate::manager::Manager;
-use crate::office::Office;
-use crate::watch::Watcher;
+use crate::monitoring::SnapshotCache;
 
 /// For a [`TlsListener`], which says who the [`Caller`] is.
-pub(crate) fn entrance(office: Office) -> Router {
-    lobby::routes(office, |incumbent| &incumbent.routes)
+pub(crate) fn tls_service(leadership: Leadership) -> Router {
+    dispatch::routes(leadership, |leader| &leader.routes)
 }
 
 /// For the plain listener on loopback, which serves operators only.
-pub(crate) fn local_entrance(office: Office, tokens: Tokens) -> Router {
-    lobby::routes(office, |incumbent| &incumbent.local_routes)
-        .layer(map_request_with_state(tokens, door::token_holders_only))
+pub(crate) fn local_service(leadership: Leadership, tokens: Tokens) -> Router {
+    dispatch::routes(leadership, |leader| &leader.local_routes)
+        .layer(map_request_with_state(tokens, auth::token_holders_only))
         .merge(console::files())
 }
 
-pub(crate) fn router(manager: Manager, watcher: Arc<Watcher>) -> Router {
-    console::routes(watcher)
+pub(crate) fn router(manager: Manager, snapshots: Arc<SnapshotCache>) -> Router {
+    console::routes(snapshots)
         .nest("/v1", admin::routes(&manager))
-        .layer(map_request(door::operators_only))
-        .merge(sync::routes().route_layer(map_request(door::peers_only)))
+        .layer(map_request(auth::operators_only))
+        .merge(sync::routes().route_layer(map_request(auth::peers_only)))
         .layer(DefaultBodyLimit::max(twinsite_api::BODY_BYTES_MAX))
         .with_state(manager)
 }
 
-pub(crate) fn local_router(manager: Manager, watcher: Arc<Watcher>) -> Router {
-    console::routes(watcher)
+pub(crate) fn local_router(manager: Manager, snapshots: Arc<SnapshotCache>) -> Router {
+    console::routes(snapshots)
         .nest("/v1", admin::routes(&manager))
         .layer(DefaultBodyLimit::max(twinsite_api::BODY_BYTES_MAX))
         .with_state(manager)
@@ -58,7 +57,7 @@ pub(crate) fn local_router(manager: Manager, watcher: Arc<Watcher>) -> Router {
 pub(crate) fn relay(manager: Client, token: &str) -> Router {
     let tokens = Tokens { admin: token.into(), viewer: None };
     console::relayed_routes(manager)
-        .layer(map_request_with_state(tokens, door::token_holders_only))
+        .layer(map_request_with_state(tokens, auth::token_holders_only))
         .merge(console::files())
 }
 
@@ -73,7 +72,7 @@ fn status_of(error: &Error) -> StatusCode {
     use Error::*;
     match error {
         NoToken => StatusCode::UNAUTHORIZED,
-        Forbidden { .. } | OnlyAViewer | NodeRemoved(_) => StatusCode::FORBIDDEN,
+        Forbidden { .. } | AdminRequired | NodeRemoved(_) => StatusCode::FORBIDDEN,
         Malformed(_)
         | BadSize { .. }
         | BadShape
@@ -88,7 +87,7 @@ fn status_of(error: &Error) -> StatusCode {
         GroupExists(_)
         | VolumeExists { .. }
         | NameTaken { .. }
-        | StillFounding(_)
+        | StillBeingCreated(_)
         | BeingDeleted(_)
         | GroupNotEmpty { .. }
         | UnlistedVolumes(_)
@@ -101,26 +100,26 @@ fn status_of(error: &Error) -> StatusCode {
         | NodeKeepsDiverged { .. }
         | ResumesByItself(_)
         | PromotionUnderWay(_)
-        | StillGivingUp(_)
+        | StillSavingDiverged(_)
         | OlderImageNotAccepted { .. }
-        | LostVolumesNotDiverged { .. }
+        | LostVolumesNotGivenUp { .. }
         | PromotionNeedsLink { .. }
         | NoEmptyCopy(_)
         | ImageTurnedUp(_)
         | RefusedAfterDeletion { .. }
         | PromotionRefused { .. } => StatusCode::CONFLICT,
         Standby | Superseded => StatusCode::MISDIRECTED_REQUEST,
-        CannotFound { .. }
+        CannotCreate { .. }
         | Unavailable { .. }
         | Uncommitted { .. }
         | MembersUnheard(_)
         | DetachUncommitted { .. }
         | FencesUnheard { .. }
-        | Stranded
+        | Isolated
         | CatalogDown
         | NoWitness(_)
         | EmptyCopyUnheard(_)
-        | KeeperSilent(_)
+        | DivergedNodeSilent(_)
         | PromotionUnfinished { .. }
         | ResumeUnheard(_)
         | PreferencePending { .. }

@@ -11,10 +11,10 @@ use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde_json::{Value, json};
 use twinsite_api::admin::ErrorBody;
 
-use super::operator::{Acting, is_open_to_viewers};
-use super::{admin, lobby};
+use super::auth::{Acting, is_open_to_viewers};
+use super::{admin, dispatch};
 use crate::error::Error;
-use crate::office::Office;
+use crate::leadership::Leadership;
 use crate::ops::backup::Backup;
 
 /// A router from rows of `method "/path" handler: "summary"`. The handler names the operation.
@@ -32,8 +32,8 @@ pub(super) use described_routes;
 
 pub(super) async fn document() -> Json<Value> {
     aide::generate::reset_context();
-    let routes = admin::patient_routes().merge(admin::prompt_routes());
-    let routes = routes.merge(lobby::own_routes().with_state(Office::vacant()));
+    let routes = admin::routes_that_need_reports().merge(admin::immediate_routes());
+    let routes = routes.merge(dispatch::own_routes().with_state(Leadership::without_leader()));
     let mut api = OpenApi::default();
     let _ = ApiRouter::new().nest("/v1", routes).finish_api_with(&mut api, |api| {
         api.title("twinsite")

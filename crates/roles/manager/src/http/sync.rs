@@ -9,7 +9,7 @@ use axum::routing::post;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 use twinsite_api::sync::Removals;
-use twinsite_api::sync::wire::{self, Call, Cursor, HOLD, Reply, Stamp};
+use twinsite_api::sync::wire::{self, Call, Cursor, LONG_POLL_MAX, Reply, Stamp};
 
 use super::Caller;
 use crate::error::Error;
@@ -17,28 +17,28 @@ use crate::manager::Manager;
 use crate::state::{Certificate, Gateways, Nodes, Role, Witnesses};
 
 /// The least time that a reply is held while a command waits for reports.
-const HURRIED_HOLD_MIN: Duration = Duration::from_millis(10);
+const FAST_POLL_MIN: Duration = Duration::from_millis(10);
 
 /// The time between two hurried calls, from all nodes together.
-const HURRIED_SPACING: Duration = Duration::from_micros(200);
+const FAST_POLL_SPACING: Duration = Duration::from_micros(200);
 
 pub(super) fn routes() -> Router<Manager> {
     Router::new()
         .route(wire::NODE_PATH, post(exchange::<Nodes>))
         .route(wire::GATEWAY_PATH, post(exchange::<Gateways>))
         .route(wire::WITNESS_PATH, post(exchange::<Witnesses>))
-        .route(wire::EXCERPT_PATH, post(take_delivery))
+        .route(wire::EXPORT_CHUNK_PATH, post(receive_upload))
 }
 
-async fn take_delivery(
+async fn receive_upload(
     State(manager): State<Manager>,
     ConnectInfo(caller): ConnectInfo<Caller>,
     body: Bytes,
 ) -> Result<(), Error> {
     let node = caller.must_be_a_node()?;
     manager.state().check_not_removed(node)?;
-    let delivery = decode(&body)?;
-    manager.state().orders.take_delivery(delivery);
+    let upload = decode(&body)?;
+    manager.state().orders.receive_upload(upload);
     Ok(())
 }
 
@@ -52,11 +52,11 @@ async fn exchange<R: Role>(
     ConnectInfo(caller): ConnectInfo<Caller>,
     body: Bytes,
 ) -> Result<Vec<u8>, Error> {
-    let mut call: Call<R::Id, R::News> = decode(&body)?;
+    let mut call: Call<R::Id, R::Body> = decode(&body)?;
     caller.must_be(R::PEER(call.id))?;
     let arrived = Instant::now();
-    let (id, obeyed, is_greeting) = (call.id, call.obeyed, call.report.is_none());
-    let (run, vitals, enforced) = (call.run, call.vitals.take(), call.removals.clone());
+    let (id, applied, is_greeting) = (call.id, call.applied, call.report.is_none());
+    let (run, metrics, enforced) = (call.run, call.metrics.take(), call.removals.clone());
     let heard = {
         let mut state = manager.state();
         let (expires, shown_at) = (call.certificate_expires, state.now);
@@ -64,44 +64,44 @@ async fn exchange<R: Role>(
         state.reports.certificates.insert(R::PEER(id), certificate);
         let (heard, now) = (R::hear(&mut state, call)?, state.now);
         state.reports.removals.insert(R::PEER(id), (now, enforced.clone()));
-        if let Some(vitals) = vitals {
-            state.vitals.hear(now, R::PEER(id), run, vitals);
+        if let Some(metrics) = metrics {
+            state.metrics.hear(now, R::PEER(id), run, metrics);
         }
         heard
     };
-    if heard.had_news {
+    if heard.had_changes {
         manager.reconcile_soon();
     }
 
-    let hurried_hold = hurried_hold(manager.state().fleet.nodes().len());
-    let mut hurries = manager.watch_hurries();
+    let fast_poll_time = fast_poll_time(manager.state().fleet.nodes().len());
+    let mut fast_report_requests = manager.watch_fast_report_requests();
     loop {
-        let hurried = *hurries.borrow_and_update() > 0 && R::HAS_NEWS;
-        let due = arrived + if hurried { hurried_hold } else { HOLD };
-        let reply = reply::<R>(&manager, id, obeyed, &enforced, heard.wants_whole);
-        if is_greeting || reply.wants_whole || !reply.orders.is_empty() || Instant::now() >= due {
+        let is_fast = *fast_report_requests.borrow_and_update() > 0 && R::HAS_STATUS;
+        let due = arrived + if is_fast { fast_poll_time } else { LONG_POLL_MAX };
+        let reply = reply::<R>(&manager, id, applied, &enforced, heard.wants_full);
+        if is_greeting || reply.wants_full || !reply.orders.is_empty() || Instant::now() >= due {
             return Ok(postcard::to_stdvec(&reply).expect("replies are plain data"));
         }
         // Either way it is time to look again.
-        let _ = timeout_at(due, hurries.changed()).await;
+        let _ = timeout_at(due, fast_report_requests.changed()).await;
     }
 }
 
 /// A large fleet that called as often as a small one would swamp the manager, and slow the command.
-fn hurried_hold(nodes: usize) -> Duration {
-    HURRIED_SPACING.mul_f64(nodes as f64).clamp(HURRIED_HOLD_MIN, HOLD)
+fn fast_poll_time(nodes: usize) -> Duration {
+    FAST_POLL_SPACING.mul_f64(nodes as f64).clamp(FAST_POLL_MIN, LONG_POLL_MAX)
 }
 
 fn reply<R: Role>(
     manager: &Manager,
     id: R::Id,
-    obeyed: Option<Cursor>,
+    applied: Option<Cursor>,
     enforced: &Removals,
-    wants_whole: bool,
+    wants_full: bool,
 ) -> Reply<R::Order> {
     let state = manager.state();
-    let (orders, version) = R::orders(&state, id, state.version_of(obeyed));
+    let (orders, version) = R::orders(&state, id, state.version_of(applied));
     let stamp = Stamp { manager: state.run, elapsed: state.now };
     let removals = (!enforced.includes(&state.removals)).then(|| state.removals.clone());
-    Reply { stamp, wants_whole, orders, cursor: Cursor { manager: state.run, version }, removals }
+    Reply { stamp, wants_full, orders, cursor: Cursor { manager: state.run, version }, removals }
 }

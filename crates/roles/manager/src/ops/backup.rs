@@ -8,16 +8,16 @@ use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
-use twinsite_api::admin::{Duty, Restored, ResyncControl};
+use twinsite_api::admin::{AdminState, Restored, ResyncControl};
 use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::ids::{GroupId, ShardIndex};
 
 use super::record;
 use super::resync::CAP_MIN;
-use crate::catalog::{Edit, Group, Memory, Node, Record, Volume};
+use crate::catalog::{Edit, Group, LastKnown, Node, Record, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::state::{SILENCE, State};
+use crate::state::{REPORT_TTL, State};
 
 const FORMAT: u32 = 2;
 
@@ -37,10 +37,15 @@ pub(crate) async fn back_up(manager: Manager) -> Result<Backup, Error> {
 pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored, Error> {
     let records = parse(&file)?;
     check(&records).map_err(refusal)?;
-    let _hurry = manager.hurry();
+    let _fast_reports = manager.request_fast_reports();
     let present = manager.records().await?.iter().map(|it| it.key().to_string()).collect();
-    let (restored, memories) = manager.edit(move |state| plan(state, records, &present)).await?;
-    manager.update(|state| memories.into_iter().for_each(|(id, memory)| state.recall(id, memory)));
+    let (restored, last_known_states) =
+        manager.edit(move |state| plan(state, records, &present)).await?;
+    manager.update(|state| {
+        last_known_states
+            .into_iter()
+            .for_each(|(id, last_known)| state.restore_last_known(id, last_known))
+    });
     let Restored { groups, volumes } = restored;
     record(&manager, None, format!("restored {groups} group(s) and {volumes} volume(s)"));
 
@@ -50,10 +55,12 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
             |it: &Group| !it.is_restored() && it.volumes.iter().all(|it| !it.unconfirmed);
         state.wanted.groups().all(is_confirmed).then_some(())
     };
-    manager.until(SILENCE, all_confirmed).await;
+    manager.wait_until(REPORT_TTL, all_confirmed).await;
     let version = manager.state().orders.directory_version();
     manager
-        .until(SILENCE, |state| state.reports.gateways_have(version, state.now).then_some(()))
+        .wait_until(REPORT_TTL, |state| {
+            state.reports.gateways_have(version, state.now).then_some(())
+        })
         .await;
     Ok(restored)
 }
@@ -90,7 +97,7 @@ fn check(records: &[Record]) -> Result<(), String> {
                     }
                 }
             }
-            Record::Memory(group, Memory { config, .. }) => {
+            Record::LastKnown(group, LastKnown { config, .. }) => {
                 if config.members.is_empty() || config.placements().any(|it| it.shard.0 == u16::MAX)
                 {
                     return Err(format!("the members of group {:016x} are invalid", group.0));
@@ -128,15 +135,15 @@ fn refusal(reason: String) -> Error {
     Error::Malformed(format!("nothing was restored: {reason}"))
 }
 
-type Recalled = HashMap<GroupId, Option<Memory>>;
+type RestoredStates = HashMap<GroupId, Option<LastKnown>>;
 
 fn plan(
     state: &State,
     records: Vec<Record>,
     present: &HashSet<String>,
-) -> Result<(Vec<Edit>, (Restored, Recalled)), Error> {
+) -> Result<(Vec<Edit>, (Restored, RestoredStates)), Error> {
     let (mut edits, mut restored) = (Vec::new(), Restored::default());
-    let (mut recalled, mut memories) = (Recalled::new(), HashMap::new());
+    let (mut restored_states, mut last_known_states) = (RestoredStates::new(), HashMap::new());
     for record in records {
         match record {
             Record::Group(saved) if !saved.founded || state.is_deleted(saved.id) => {}
@@ -156,12 +163,14 @@ fn plan(
                     }
                     None => {
                         restored.groups += 1;
-                        recalled.insert(saved.id, None);
+                        restored_states.insert(saved.id, None);
                         edits.push(saved.into());
                     }
                 }
             }
-            Record::Memory(group, memory) => drop(memories.insert(group, memory)),
+            Record::LastKnown(group, last_known) => {
+                drop(last_known_states.insert(group, last_known))
+            }
             Record::Event(..) => {}
             other if present.contains(&other.key().to_string()) => {}
             Record::Tombstone(tombstone) => {
@@ -181,8 +190,10 @@ fn plan(
             Record::Node(saved) => edits.push(Edit::Put(Record::Node(node(state, saved)?))),
         }
     }
-    recalled.iter_mut().for_each(|(group, memory)| *memory = memories.remove(group));
-    Ok((edits, (restored, recalled)))
+    restored_states
+        .iter_mut()
+        .for_each(|(group, last_known)| *last_known = last_known_states.remove(group));
+    Ok((edits, (restored, restored_states)))
 }
 
 fn lost_volumes(
@@ -218,8 +229,11 @@ fn node(state: &State, saved: Node) -> Result<Node, Error> {
             )));
         }
     }
-    let stays_removed = saved.duty == Duty::Removed
+    let stays_removed = saved.duty == AdminState::Removed
         && !state.reports.is_a_member(saved.id)
         && !state.reports.knows_of_return(saved.id, saved.removal_revision);
-    Ok(Node { duty: if stays_removed { Duty::Removed } else { Duty::InService }, ..saved })
+    Ok(Node {
+        duty: if stays_removed { AdminState::Removed } else { AdminState::InService },
+        ..saved
+    })
 }

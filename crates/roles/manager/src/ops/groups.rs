@@ -3,33 +3,33 @@
 use twinsite_api::Name;
 use twinsite_api::admin::{CreateGroup, GroupView};
 
-use super::founding::{self, Newcomer};
+use super::group_creation::{self, NewGroup};
 use super::{await_service, inspect, record};
 use crate::catalog::{Edit, Group, Key};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::health::Evidence;
-use crate::rules::placement::shape::Bulk;
+use crate::rules::health::GroupHealth;
+use crate::rules::placement::shape::VolumeTotals;
 use crate::rules::revisions;
-use crate::state::{SILENCE, State};
+use crate::state::{REPORT_TTL, State};
 
 pub(crate) async fn create(manager: Manager, request: CreateGroup) -> Result<GroupView, Error> {
     let CreateGroup { name, prefer, options } = request;
-    founding::found(
+    group_creation::create_groups(
         &manager,
-        vec![Newcomer { name: name.clone(), prefer, bulk: Bulk::default() }],
+        vec![NewGroup { name: name.clone(), prefer, totals: VolumeTotals::default() }],
         options,
     )
     .await?;
     record(&manager, Some(&name), format!("created, preferring site {prefer}"));
 
     // The group exists whatever happens now. The wait only spares the reply a passing state.
-    let _hurry = manager.hurry();
+    let _fast_reports = manager.request_fast_reports();
     let serves = |state: &State| {
         let group = state.wanted.find(&name)?;
-        Evidence::of(state, group).is_whole().then_some(())
+        GroupHealth::of(state, group).is_fully_in_sync().then_some(())
     };
-    manager.until(SILENCE, serves).await;
+    manager.wait_until(REPORT_TTL, serves).await;
     inspect::group(&manager.state(), &name)
 }
 
@@ -41,13 +41,13 @@ pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
     }
     // A group that is known not to be empty is refused without waiting.
     require_no_listed_volume(manager.state().wanted.founded_group(&name)?)?;
-    let _hurry = manager.hurry();
+    let _fast_reports = manager.request_fast_reports();
     await_service(&manager, &name).await?;
     let planned = name.clone();
     let plan = move |state: &State| {
         let group = revisions::current(state, state.wanted.founded_group(&planned)?)?;
         require_no_listed_volume(&group)?;
-        let evidence = Evidence::of(state, &group);
+        let evidence = GroupHealth::of(state, &group);
         if !evidence.serves() {
             return Err(Error::Unavailable { group: planned, reason: evidence.reason() });
         }

@@ -7,15 +7,18 @@ use twinsite_protocol::types::ids::{GroupId, ShardIndex};
 use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::health::Evidence;
+use crate::rules::health::GroupHealth;
 use crate::rules::placement::Placer;
-use crate::rules::placement::shape::Bulk;
-use crate::rules::{revisions, seating};
+use crate::rules::placement::shape::VolumeTotals;
+use crate::rules::{relocation, revisions};
 use crate::state::State;
 
 /// Takes what is about to be added to each group. Shards that are slow to come into force hold
 /// nothing up for long: the volumes then go to the shards that there are.
-pub(super) async fn make_room(manager: &Manager, more: Vec<(Name, Bulk)>) -> Result<(), Error> {
+pub(super) async fn add_shards_for(
+    manager: &Manager,
+    more: Vec<(Name, VolumeTotals)>,
+) -> Result<(), Error> {
     let grown = manager.edit(move |state| Ok(plan(state, &more))).await?;
     for (_, name, shards) in &grown {
         let message = format!("it has outgrown its shards, and is spread over {shards}");
@@ -23,35 +26,41 @@ pub(super) async fn make_room(manager: &Manager, more: Vec<(Name, Bulk)>) -> Res
     }
     let in_service = |state: &State| {
         let mut groups = grown.iter().filter_map(|(id, ..)| state.wanted.get(*id));
-        groups.all(|group| group.options.shards == group.shards_seated()).then_some(())
+        groups.all(|group| group.options.shards == group.shards_placed()).then_some(())
     };
-    manager.until(manager.patience() / 2, in_service).await;
+    manager.wait_until(manager.command_timeout() / 2, in_service).await;
     Ok(())
 }
 
-fn plan(state: &State, more: &[(Name, Bulk)]) -> (Vec<Edit>, Vec<(GroupId, Name, u16)>) {
+fn plan(state: &State, more: &[(Name, VolumeTotals)]) -> (Vec<Edit>, Vec<(GroupId, Name, u16)>) {
     let mut placer = None;
     let grown = more.iter().filter_map(|(name, more)| {
         let group = grow(state, state.wanted.founded_group(name).ok()?, *more, &mut placer)?;
-        let summary = (group.id, name.clone(), group.shards_seated());
+        let summary = (group.id, name.clone(), group.shards_placed());
         Some((Edit::from(group), summary))
     });
     grown.unzip()
 }
 
-fn grow(state: &State, group: &Group, more: Bulk, placer: &mut Option<Placer>) -> Option<Group> {
-    let (bulk, copies) = (Bulk::of(group).and(more), group.options.copies_per_site);
-    let (had, wanted) = (group.shards_seated(), bulk.shards(copies, state.open_nodes()));
+fn grow(
+    state: &State,
+    group: &Group,
+    more: VolumeTotals,
+    placer: &mut Option<Placer>,
+) -> Option<Group> {
+    let (totals, copies) = (VolumeTotals::of(group).and(more), group.options.copies_per_site);
+    let (had, wanted) = (group.shards_placed(), totals.shards(copies, state.open_nodes()));
     // A shard is founded only while both sites are in.
-    let is_twinned = state.config(group.id).is_some_and(|config| config.exposed.is_empty());
-    if wanted <= had || !is_twinned || !Evidence::of(state, group).serves() {
+    let is_mirrored = state.config(group.id).is_some_and(|config| config.exposed.is_empty());
+    if wanted <= had || !is_mirrored || !GroupHealth::of(state, group).serves() {
         return None;
     }
     let group =
         revisions::next(state, group).ok().filter(|next| next.placements == group.placements)?;
     let holders = group.holders().map(|placement| placement.node);
     let taken: Vec<_> = holders.chain(state.reports.former(&group)).collect();
-    let placer = placer.get_or_insert_with(|| seating::placer(state));
-    let new = placer.place((had..wanted).map(ShardIndex), copies, bulk.weight_per(wanted), &taken);
+    let placer = placer.get_or_insert_with(|| relocation::placer(state));
+    let new =
+        placer.place((had..wanted).map(ShardIndex), copies, totals.weight_per(wanted), &taken);
     (!new.is_empty()).then(|| Group { placements: [&group.placements[..], &new].concat(), ..group })
 }

@@ -21,7 +21,7 @@ pub(crate) async fn attach(manager: Manager, name: Name, host: Name) -> Result<V
         volume.attach(host);
         Ok(())
     };
-    let _hurry = manager.hurry();
+    let _fast_reports = manager.request_fast_reports();
     change(&manager, &name, attach, event).await?;
     await_gateways(&manager).await;
     inspect::volume(&manager.state(), &name)
@@ -70,7 +70,7 @@ async fn commit(
     edit: impl FnOnce(&mut Volume) -> Result<(), Error> + Send + 'static,
     event: String,
 ) -> Result<VolumeView, Error> {
-    let _hurry = manager.hurry();
+    let _fast_reports = manager.request_fast_reports();
     let group = change(manager, name, edit, event).await?;
     await_commit(manager, &[group.id], |volume| volume == name).await?;
     inspect::volume(&manager.state(), name)

@@ -8,31 +8,31 @@ use twinsite_api::Name;
 use twinsite_api::admin::{Import, ImportRow, Imported};
 use twinsite_protocol::types::ids::GroupId;
 
-use super::founding::{self, Newcomer};
+use super::group_creation::{self, NewGroup};
 use super::{await_service, growth, record, volumes};
 use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::placement::shape::{Bulk, lightest_shard};
+use crate::rules::placement::shape::{VolumeTotals, lightest_shard};
 use crate::rules::revisions;
 use crate::state::State;
 
 pub(crate) async fn import(manager: Manager, request: Import) -> Result<Imported, Error> {
     let rows: Arc<[ImportRow]> = request.rows.into();
-    let Survey { missing, existing } = survey(&manager.state(), &rows)?;
-    let _hurry = manager.hurry();
+    let ImportGroups { missing, existing } = validate_rows(&manager.state(), &rows)?;
+    let _fast_reports = manager.request_fast_reports();
     for (group, _) in &existing {
         await_service(&manager, group).await?;
     }
-    growth::make_room(&manager, existing).await?;
-    let founded = founding::found(&manager, missing, request.options).await?;
+    growth::add_shards_for(&manager, existing).await?;
+    let founded = group_creation::create_groups(&manager, missing, request.options).await?;
     let imported = Imported { groups: founded.len(), volumes: rows.len() };
 
     let planned = rows.clone();
     let groups = match manager.edit(move |state| plan(state, &planned)).await {
         Ok(groups) => groups,
         Err(error) => {
-            founding::undo(&manager, founded).await?;
+            group_creation::undo(&manager, founded).await?;
             return Err(error);
         }
     };
@@ -44,12 +44,12 @@ pub(crate) async fn import(manager: Manager, request: Import) -> Result<Imported
 }
 
 /// The groups that valid rows name, with what the rows add to each.
-struct Survey {
-    missing: Vec<Newcomer>,
-    existing: Vec<(Name, Bulk)>,
+struct ImportGroups {
+    missing: Vec<NewGroup>,
+    existing: Vec<(Name, VolumeTotals)>,
 }
 
-fn survey(state: &State, rows: &[ImportRow]) -> Result<Survey, Error> {
+fn validate_rows(state: &State, rows: &[ImportRow]) -> Result<ImportGroups, Error> {
     let mut groups = BTreeMap::new();
     let mut listed = HashSet::new();
     for row in rows {
@@ -57,19 +57,22 @@ fn survey(state: &State, rows: &[ImportRow]) -> Result<Survey, Error> {
         if !listed.insert(&row.volume) {
             return Err(Error::RepeatedRow(row.volume.clone()));
         }
-        let group = groups.entry(&row.group).or_insert_with(|| Newcomer {
+        let group = groups.entry(&row.group).or_insert_with(|| NewGroup {
             name: row.group.clone(),
             prefer: state.wanted.find(&row.group).map_or(row.prefer_site, |group| group.prefer),
-            bulk: Bulk::default(),
+            totals: VolumeTotals::default(),
         });
         if group.prefer != row.prefer_site {
             return Err(Error::MixedPreference { group: row.group.clone(), prefer: group.prefer });
         }
-        group.bulk = group.bulk.with(row.size_bytes);
+        group.totals = group.totals.with(row.size_bytes);
     }
     let (missing, existing): (Vec<_>, Vec<_>) =
         groups.into_values().partition(|group| state.wanted.find(&group.name).is_none());
-    Ok(Survey { missing, existing: existing.into_iter().map(|it| (it.name, it.bulk)).collect() })
+    Ok(ImportGroups {
+        missing,
+        existing: existing.into_iter().map(|it| (it.name, it.totals)).collect(),
+    })
 }
 
 fn plan(state: &State, rows: &[ImportRow]) -> Result<(Vec<Edit>, Vec<GroupId>), Error> {

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{
-    CertificateView, Duty, Event, GroupView, Loss, ReachView, RoleKind, RoleView, Roles, Status,
-    VitalsView, VolumeView,
+    AdminState, CertificateView, ConnectivityView, Event, GroupView, Loss, MetricsView, RoleKind,
+    RoleView, Roles, Status, VolumeView,
 };
-use twinsite_api::sync::Reach;
+use twinsite_api::sync::Connectivity;
 use twinsite_identity::{Credential, Identity, Role};
 use twinsite_protocol::types::fence::FenceStatus;
 use twinsite_protocol::types::ids::{Peer, Site, VolumeId};
@@ -19,21 +19,21 @@ use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::fences;
-use crate::rules::health::{self, Evidence};
-use crate::state::{Measured, SILENCE, State};
+use crate::rules::health::{self, GroupHealth};
+use crate::state::{Measured, REPORT_TTL, State};
 
 /// Enough for a role that is up to notice that the manager is.
 const REDIAL: Duration = Duration::from_millis(300);
 
 /// A manager that has just started would take everybody for dead. This waits until it knows better.
-pub(crate) async fn await_introductions(manager: &Manager) {
-    let introduced = |state: &State| {
+pub(crate) async fn await_first_reports(manager: &Manager) {
+    let has_first_reports = |state: &State| {
         let mut nodes = state.fleet.present();
         let all_met = nodes.all(|node| state.reports.hears(node.id, state.now))
             && state.reports.hears_a_witness(state.now);
-        (state.now >= SILENCE || all_met && state.now >= REDIAL).then_some(())
+        (state.now >= REPORT_TTL || all_met && state.now >= REDIAL).then_some(())
     };
-    manager.until(SILENCE, introduced).await;
+    manager.wait_until(REPORT_TTL, has_first_reports).await;
 }
 
 pub(crate) fn status(state: &State) -> Status {
@@ -74,17 +74,18 @@ pub(crate) fn certificates(state: &State, own: &Credential) -> Vec<CertificateVi
         }
         .map(|error| error.to_string()),
     };
-    let is_removed = |peer| matches!(peer, Peer::Node(id) if state.fleet.duty(id) == Duty::Removed);
+    let is_removed =
+        |peer| matches!(peer, Peer::Node(id) if state.fleet.duty(id) == AdminState::Removed);
     let others = state.reports.certificates.iter().filter(|(peer, _)| !is_removed(**peer));
     let others = others.map(|(_, it)| view(&it.holder, it.expires));
     others.chain([view(own.identity(), own.expires())]).collect()
 }
 
-pub(crate) fn vitals(state: &State) -> Vec<VitalsView> {
-    let reach = |reach: Reach| ReachView {
-        up: reach.up,
-        down: reach.down,
-        round_trip_seconds: reach.round_trip.map(|it| it.as_secs_f64()),
+pub(crate) fn metrics(state: &State) -> Vec<MetricsView> {
+    let connectivity = |connectivity: Connectivity| ConnectivityView {
+        up: connectivity.up,
+        down: connectivity.down,
+        round_trip_seconds: connectivity.round_trip.map(|it| it.as_secs_f64()),
     };
     let view = |(peer, process): (Peer, &Measured)| {
         let role = match peer {
@@ -92,21 +93,21 @@ pub(crate) fn vitals(state: &State) -> Vec<VitalsView> {
             Peer::Gateway(_) => RoleKind::Gateway,
             Peer::Witness(_) => RoleKind::Witness,
         };
-        let (vitals, syncs) = (&process.latest, process.recent_syncs());
-        VitalsView {
+        let (metrics, syncs) = (&process.latest, process.recent_syncs());
+        MetricsView {
             name: state.name_of(peer),
             role,
-            site: vitals.site,
+            site: metrics.site,
             reachable: process.is_fresh(state.now),
-            to_a: reach(vitals.nodes[Site::A.index()]),
-            to_b: reach(vitals.nodes[Site::B.index()]),
-            to_witnesses: reach(vitals.witnesses),
+            to_a: connectivity(metrics.nodes[Site::A.index()]),
+            to_b: connectivity(metrics.nodes[Site::B.index()]),
+            to_witnesses: connectivity(metrics.witnesses),
             sync_p50_seconds: syncs.quantile(0.5).map(|it| it.as_secs_f64()),
             sync_p99_seconds: syncs.quantile(0.99).map(|it| it.as_secs_f64()),
-            disk_stalled: vitals.disk_stalled,
+            disk_stalled: metrics.disk_stalled,
         }
     };
-    state.vitals.processes().map(view).collect()
+    state.metrics.processes().map(view).collect()
 }
 
 pub(crate) fn group(state: &State, name: &Name) -> Result<GroupView, Error> {
@@ -116,8 +117,8 @@ pub(crate) fn group(state: &State, name: &Name) -> Result<GroupView, Error> {
 pub(crate) fn loss(state: &State, name: &Name) -> Result<Loss, Error> {
     let group = state.wanted.group(name)?;
     Ok(Loss {
-        exposure: state.memories.get(&group.id).and_then(health::exposure),
-        promotions: Evidence::of(state, group).promotions(),
+        exposure: state.last_known_states.get(&group.id).and_then(health::exposure),
+        promotions: GroupHealth::of(state, group).promotions(),
     })
 }
 
@@ -159,22 +160,23 @@ pub(crate) fn events(state: &State, group: Option<&Name>) -> Result<Vec<Event>, 
 pub(crate) async fn wait_in_sync(manager: Manager, timeout: Duration) -> Result<(), Error> {
     let lease = with_drift(LEASE);
     let after = manager.now() + lease;
-    let is_whole =
-        |state: &State, group: &Group| Evidence::gathered_after(state, group, after).is_whole();
-    let all_whole =
-        |state: &State| state.wanted.groups().all(|it| is_whole(state, it)).then_some(());
+    let is_fully_in_sync = |state: &State, group: &Group| {
+        GroupHealth::gathered_after(state, group, after).is_fully_in_sync()
+    };
+    let all_in_sync =
+        |state: &State| state.wanted.groups().all(|it| is_fully_in_sync(state, it)).then_some(());
     // However short the timeout, the nodes get the time to answer once.
-    if manager.until(timeout.max(lease + SILENCE), all_whole).await.is_some() {
+    if manager.wait_until(timeout.max(lease + REPORT_TTL), all_in_sync).await.is_some() {
         return Ok(());
     }
     let state = manager.state();
-    let mut behind = state.wanted.groups().filter(|group| !is_whole(&state, group));
+    let mut behind = state.wanted.groups().filter(|group| !is_fully_in_sync(&state, group));
     let Some(group) = behind.next() else { return Ok(()) };
     Err(Error::NotInSync {
         count: 1 + behind.count(),
         total: state.wanted.groups().len(),
         group: group.name.clone(),
-        reason: Evidence::gathered_after(&state, group, after).reason(),
+        reason: GroupHealth::gathered_after(&state, group, after).reason(),
     })
 }
 

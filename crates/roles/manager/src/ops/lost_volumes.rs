@@ -11,8 +11,8 @@ use super::record;
 use crate::catalog::Edit;
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::health::Evidence;
-use crate::rules::{revisions, seating};
+use crate::rules::health::GroupHealth;
+use crate::rules::{relocation, revisions};
 use crate::state::State;
 
 /// Deletes the volumes of `shards`, and returns the copies on which the shards may start again.
@@ -25,7 +25,7 @@ pub(super) async fn give_up(
 ) -> Result<Vec<NodeId>, Error> {
     let id = manager.state().wanted.founded_group(name)?.id;
     let (planned, lost) = (name.clone(), shards.to_vec());
-    manager.edit(move |state| placement_empty_copies(state, &planned, &lost, site)).await?;
+    manager.edit(move |state| place_empty_copies(state, &planned, &lost, site)).await?;
     let no_copy = || Error::NoEmptyCopy(name.clone());
     await_copies(manager, id, shards, 0).await.ok_or_else(no_copy)?;
 
@@ -33,7 +33,7 @@ pub(super) async fn give_up(
     let delete = move |state: &State| {
         let old = state.wanted.founded_group(&planned)?;
         // An image may have turned up since the witness answered.
-        let evidence = Evidence::of(state, old);
+        let evidence = GroupHealth::of(state, old);
         let plan = evidence.promotions().into_iter().find(|it| it.site == site);
         let without = plan.iter().flat_map(|plan| plan.shards_without_image());
         if !without.map(|it| ShardIndex(it.shard)).eq(lost.iter().copied())
@@ -60,7 +60,7 @@ pub(super) async fn give_up(
 }
 
 /// Moves a placement of each shard that has no copy on a running node.
-fn placement_empty_copies(
+fn place_empty_copies(
     state: &State,
     name: &Name,
     shards: &[ShardIndex],
@@ -71,7 +71,7 @@ fn placement_empty_copies(
     for shard in shards {
         let mut placements = old.placements.iter().filter(|placement| placement.shard == *shard);
         if !placements.any(|placement| state.reports.hears(placement.node, state.now)) {
-            group = seating::reseat_lost_shard(state, group, *shard, site)
+            group = relocation::relocate_lost_shard(state, group, *shard, site)
                 .ok_or_else(|| Error::NoEmptyCopy(name.clone()))?;
         }
     }
@@ -87,10 +87,10 @@ async fn await_copies(
     revision: u64,
 ) -> Option<Vec<NodeId>> {
     let ready = |state: &State| {
-        let evidence = Evidence::of(state, state.wanted.get(id)?);
+        let evidence = GroupHealth::of(state, state.wanted.get(id)?);
         let copies = shards.iter().map(|shard| evidence.copies_to_restart(*shard, revision));
         let copies: Vec<_> = copies.collect();
         copies.iter().all(|nodes| !nodes.is_empty()).then(|| copies.concat())
     };
-    manager.until(manager.patience(), ready).await
+    manager.wait_until(manager.command_timeout(), ready).await
 }

@@ -2,17 +2,17 @@
 
 pub(crate) mod backup;
 pub(crate) mod diverged;
-pub(crate) mod founding;
+pub(crate) mod group_creation;
 pub(crate) mod groups;
 mod growth;
 pub(crate) mod hosts;
 pub(crate) mod import;
 pub(crate) mod inspect;
 mod lost_volumes;
+pub(crate) mod mover;
 pub(crate) mod nodes;
 pub(crate) mod recovery;
 pub(crate) mod resync;
-pub(crate) mod upkeep;
 pub(crate) mod verify;
 pub(crate) mod volumes;
 
@@ -20,17 +20,17 @@ use twinsite_api::Name;
 
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::health::Evidence;
+use crate::rules::health::GroupHealth;
 use crate::rules::revisions;
 use crate::state::State;
 
 /// Waits out an arbitration, so that a command for a group that stays down changes nothing.
 async fn await_service(manager: &Manager, name: &Name) -> Result<(), Error> {
     let serves = |state: &State| match state.wanted.founded_group(name) {
-        Ok(group) => Evidence::of(state, group).serves().then_some(Ok(())),
+        Ok(group) => GroupHealth::of(state, group).serves().then_some(Ok(())),
         Err(error) => Some(Err(error)),
     };
-    manager.until(manager.patience() / 2, serves).await.unwrap_or_else(|| {
+    manager.wait_until(manager.command_timeout() / 2, serves).await.unwrap_or_else(|| {
         Err(Error::Unavailable { group: name.clone(), reason: reason(manager, name) })
     })
 }
@@ -41,13 +41,13 @@ async fn await_members(manager: &Manager, name: &Name) {
         let group = state.wanted.founded_group(name).and_then(|it| revisions::current(state, it));
         (!matches!(group, Err(Error::MembersUnheard(_)))).then_some(())
     };
-    manager.until(manager.patience() / 2, heard).await;
+    manager.wait_until(manager.command_timeout() / 2, heard).await;
 }
 
 /// How a group is doing, in words.
 fn reason(manager: &Manager, name: &Name) -> String {
     let state = manager.state();
-    let reason = state.wanted.find(name).map(|group| Evidence::of(&state, group).reason());
+    let reason = state.wanted.find(name).map(|group| GroupHealth::of(&state, group).reason());
     reason.unwrap_or_else(|| "it has been deleted".to_owned())
 }
 

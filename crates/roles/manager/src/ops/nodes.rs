@@ -1,9 +1,9 @@
-//! Lists, adds, drains and removes nodes. The moves that follow are `upkeep`'s.
+//! Lists, adds, drains and removes nodes. The moves that follow are `mover`'s.
 
 use std::collections::HashMap;
 
 use twinsite_api::Name;
-use twinsite_api::admin::{AddNode, Duty, NodeView, Nodes, Presence};
+use twinsite_api::admin::{AddNode, AdminState, Liveness, NodeView, Nodes};
 use twinsite_api::sync::Removal;
 use twinsite_protocol::types::ids::NodeId;
 
@@ -12,8 +12,8 @@ use crate::catalog::{Edit, Node, Record};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::seating;
-use crate::state::{SILENCE, State};
+use crate::rules::relocation;
+use crate::state::{REPORT_TTL, State};
 
 /// What one node has.
 #[derive(Clone, Copy, Default)]
@@ -43,7 +43,7 @@ pub(crate) fn list(state: &State) -> Nodes {
             free_bytes: disk.map(|disk| disk.free_bytes),
         }
     };
-    let shown = |node: &&Node| node.duty != Duty::Removed || holdings.contains_key(&node.id);
+    let shown = |node: &&Node| node.duty != AdminState::Removed || holdings.contains_key(&node.id);
     Nodes {
         nodes: state.fleet.nodes().iter().filter(shown).map(view).collect(),
         rebalancing: state.rebalancing,
@@ -69,13 +69,13 @@ fn holdings(state: &State) -> HashMap<NodeId, Holding> {
     holdings
 }
 
-fn presence(state: &State, node: NodeId) -> Presence {
+fn presence(state: &State, node: NodeId) -> Liveness {
     if state.reports.hears(node, state.now) {
-        Presence::Up
-    } else if state.absences.is_lost(node) {
-        Presence::Lost
+        Liveness::Up
+    } else if state.failure_detector.is_lost(node) {
+        Liveness::Lost
     } else {
-        Presence::Away
+        Liveness::Away
     }
 }
 
@@ -83,18 +83,18 @@ fn presence(state: &State, node: NodeId) -> Presence {
 /// change only while it has no placement.
 pub(crate) async fn add(manager: Manager, request: AddNode) -> Result<Nodes, Error> {
     let AddNode { name, id, site, rack, host } = request;
-    let (duty, removal_revision) = (Duty::InService, 0);
+    let (duty, removal_revision) = (AdminState::InService, 0);
     let node = Node { id, name: name.to_string(), site, rack, host, duty, removal_revision };
     change(&manager, format!("{name} added to site {site}"), move |state| {
         let alike = state.fleet.nodes().iter().filter(|it| it.id == id || it.name == node.name);
-        let mut duty = Duty::InService;
+        let mut duty = AdminState::InService;
         for known in alike {
             let misplaces_a_copy = known.site != site && holdings(state).contains_key(&id);
             if (known.id, &known.name) != (id, &node.name) || misplaces_a_copy {
                 let (name, id, site) = (known.name.clone(), known.id.0, known.site);
                 return Err(Error::NodeExists { name, id, site });
             }
-            duty = if known.duty == Duty::Draining { known.duty } else { duty };
+            duty = if known.duty == AdminState::Draining { known.duty } else { duty };
         }
         state.check_site(&node)?;
         let removal_revision = match state.removals.get(id) {
@@ -111,7 +111,7 @@ pub(crate) async fn drain(manager: Manager, name: Name) -> Result<Nodes, Error> 
     change(&manager, format!("{name} is being drained"), move |state| {
         let node = find(state, &name)?;
         let others = state.fleet.in_service(node.site).filter(|other| other.id != node.id);
-        let others = others.filter(|other| !state.absences.is_lost(other.id)).count();
+        let others = others.filter(|other| !state.failure_detector.is_lost(other.id)).count();
         for group in state.wanted.groups().filter(|group| group.wants(node.id)) {
             let needed =
                 group.placements.iter().filter(|placement| placement.site == node.site).count();
@@ -120,7 +120,7 @@ pub(crate) async fn drain(manager: Manager, name: Name) -> Result<Nodes, Error> 
                 return Err(Error::NowhereToGo { node: name, group, site, needed });
             }
         }
-        Ok(Node { duty: Duty::Draining, ..node })
+        Ok(Node { duty: AdminState::Draining, ..node })
     })
     .await
 }
@@ -129,9 +129,9 @@ pub(crate) async fn drain(manager: Manager, name: Name) -> Result<Nodes, Error> 
 pub(crate) async fn undrain(manager: Manager, name: Name) -> Result<Nodes, Error> {
     let planned = name.clone();
     let plan = move |state: &State| {
-        let node = Node { duty: Duty::InService, ..find(state, &planned)? };
+        let node = Node { duty: AdminState::InService, ..find(state, &planned)? };
         let groups = state.wanted.groups();
-        let cancelled = groups.filter_map(|group| seating::cancel_move(state, group, node.id));
+        let cancelled = groups.filter_map(|group| relocation::cancel_move(state, group, node.id));
         let mut edits: Vec<_> = cancelled.map(Edit::from).collect();
         let moves = edits.len();
         edits.push(Edit::Put(Record::Node(node)));
@@ -146,7 +146,7 @@ pub(crate) async fn undrain(manager: Manager, name: Name) -> Result<Nodes, Error
 pub(crate) async fn remove(manager: Manager, name: Name) -> Result<Nodes, Error> {
     change(&manager, format!("{name} removed"), move |state| {
         let node = find(state, &name)?;
-        if !state.absences.is_lost(node.id) {
+        if !state.failure_detector.is_lost(node.id) {
             require_empty(state, node.id, name)?;
         }
         let revision = next_removal_revision(state, node.id);
@@ -166,7 +166,7 @@ fn require_empty(state: &State, id: NodeId, node: Name) -> Result<(), Error> {
         return Err(Error::NodeNotEmpty { node, copies: holding.copies + holding.leaving });
     }
     let keeps = |group: &&_| {
-        state.reports.diverged(group).any(|(at, kept)| at == id && !kept.parcels.is_empty())
+        state.reports.diverged(group).any(|(at, kept)| at == id && !kept.sets.is_empty())
     };
     match state.wanted.groups().find(keeps) {
         Some(group) => Err(Error::NodeKeepsDiverged { node, group: group.name.clone() }),
@@ -194,6 +194,6 @@ async fn change(
     record(manager, None, event);
     // A role that is out of reach, or cannot save the list, gets it with a later call.
     let enforced = |state: &State| state.reports.all_enforce(&state.removals, state.now);
-    manager.until(SILENCE * 2, |state| enforced(state).then_some(())).await;
+    manager.wait_until(REPORT_TTL * 2, |state| enforced(state).then_some(())).await;
     Ok(list(&manager.state()))
 }

@@ -11,7 +11,7 @@ use super::{await_members, inspect, lost_volumes, reason, record};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::fences;
-use crate::rules::health::Evidence;
+use crate::rules::health::GroupHealth;
 use crate::rules::revisions;
 use crate::state::{Moment, State};
 
@@ -30,8 +30,8 @@ pub(crate) async fn promote(
     if !request.accept_data_loss {
         return Err(Error::LossNotAccepted);
     }
-    let _hurry = manager.hurry();
-    let loss = obtain_grant(&manager, &name, id, request).await?;
+    let _fast_reports = manager.request_fast_reports();
+    let loss = request_promotion(&manager, &name, id, request).await?;
     let plan = loss.plan(site);
     let lost = match loss.exposure.as_ref().filter(|_| plan.is_none_or(PromotionPlan::goes_back)) {
         Some(AtRisk { since, writes, .. }) => format!("at least {writes} write(s) since {since}"),
@@ -48,13 +48,11 @@ pub(crate) async fn promote(
 
     let granted = manager.now();
     let serves = |state: &State| {
-        let evidence = Evidence::gathered_after(state, state.wanted.get(id)?, granted);
+        let evidence = GroupHealth::gathered_after(state, state.wanted.get(id)?, granted);
         evidence.serves_at(site).then(|| evidence.view())
     };
-    manager.until(manager.patience(), serves).await.ok_or_else(|| Error::PromotionUnfinished {
-        reason: reason(&manager, &name),
-        group: name,
-        site,
+    manager.wait_until(manager.command_timeout(), serves).await.ok_or_else(|| {
+        Error::PromotionUnfinished { reason: reason(&manager, &name), group: name, site }
     })
 }
 
@@ -62,7 +60,7 @@ pub(crate) async fn promote(
 ///
 /// The request's further consents are passed on only after a refusal has stood for some time, so
 /// that every witness has been able to hear of better images.
-async fn obtain_grant(
+async fn request_promotion(
     manager: &Manager,
     name: &Name,
     group: GroupId,
@@ -95,7 +93,7 @@ async fn obtain_grant(
                 if emptied.is_empty() =>
             {
                 if !request.give_up_lost_volumes {
-                    Error::LostVolumesNotDiverged { group, consequences }
+                    Error::LostVolumesNotGivenUp { group, consequences }
                 } else if takes_older && !request.accept_older_image {
                     Error::OlderImageNotAccepted { group, site, consequences }
                 } else {
@@ -138,7 +136,7 @@ async fn await_fences(
     let orders = |state: &State| {
         let Some(group) = state.wanted.get(id) else { return Some(Vec::new()) };
         let has_fences = group.volumes.iter().any(|volume| !volume.fence.is_default());
-        let plans = Evidence::of(state, group).promotions();
+        let plans = GroupHealth::of(state, group).promotions();
         let is_borrowed = |node| {
             let mut images = plans.iter().filter(|it| it.site == site).flat_map(|it| it.images());
             images.any(|image| image.node == state.fleet.name(node))
@@ -154,21 +152,23 @@ async fn await_fences(
         (!is_unsent && !fences::is_unsaved(state, group)).then(|| Vec::from_iter(versions))
     };
     let unheard = || Error::FencesUnheard { group: name.clone(), site };
-    let orders = manager.until(manager.patience() / 2, orders).await.ok_or_else(unheard)?;
-    let obeyed = |state: &State| {
-        let behind = orders.iter().filter(|(node, due)| state.reports.obeyed_by(*node) < *due);
+    let orders =
+        manager.wait_until(manager.command_timeout() / 2, orders).await.ok_or_else(unheard)?;
+    let applied = |state: &State| {
+        let behind =
+            orders.iter().filter(|(node, due)| state.reports.version_applied_by(*node) < *due);
         let behind = Vec::from_iter(behind.map(|(node, _)| *node));
         let are_down = behind.len() < orders.len()
             && state.now - began >= REFUSAL_GRACE
             && !behind.iter().any(|node| state.reports.hears(*node, state.now));
         (behind.is_empty() || are_down).then_some(())
     };
-    manager.until(manager.patience() / 2, obeyed).await.ok_or_else(unheard)
+    manager.wait_until(manager.command_timeout() / 2, applied).await.ok_or_else(unheard)
 }
 
 /// Whether the promoted group would need both sites while they are cut apart, and so still not serve.
 fn is_futile(state: &State, group: GroupId, plan: &PromotionPlan) -> bool {
-    let waits_for_link = |group| Evidence::of(state, group).waits_for_link();
+    let waits_for_link = |group| GroupHealth::of(state, group).waits_for_link();
     plan.needs_link() && state.wanted.get(group).is_some_and(waits_for_link)
 }
 
@@ -181,16 +181,16 @@ async fn ask_witnesses(
     promotion: Promotion,
 ) -> Result<Result<(), PromotionRefused>, Error> {
     // The witness that is asked may be a standby, which does not hear the survivor although we do.
-    let server = |state: &State| Evidence::of(state, state.wanted.get(group)?).server();
+    let server = |state: &State| GroupHealth::of(state, state.wanted.get(group)?).server();
     if let Some(node) = server(&manager.state()) {
         return Ok(Err(PromotionRefused::CurrentCopyReachable(node)));
     }
     let heard = |state: &State| {
-        let heard = state.reports.witnesses_by_standing(group, state.now).into_iter();
+        let heard = state.reports.witnesses_by_rank(group, state.now).into_iter();
         let knowing = heard.enumerate().filter(|(rank, (_, known))| *rank == 0 || known.is_some());
         Some(knowing.map(|(_, (id, _))| id).collect::<Vec<_>>()).filter(|ids| !ids.is_empty())
     };
-    let witnesses = manager.until(manager.patience() / 2, heard).await;
+    let witnesses = manager.wait_until(manager.command_timeout() / 2, heard).await;
     let mut refusal = PromotionRefused::NoImage;
     for witness in witnesses.ok_or_else(|| Error::NoWitness(name.clone()))? {
         if let Some(node) = server_unheard_by(&manager.state(), witness, group) {
@@ -218,9 +218,9 @@ async fn ask_witnesses(
 /// A shard may serve although its group does not. A witness that does not hear that copy could not
 /// stop it, so after a promotion by that witness both sites would take writes.
 fn server_unheard_by(state: &State, witness: WitnessId, group: GroupId) -> Option<NodeId> {
-    let witnesses = state.reports.witnesses_by_standing(group, state.now);
+    let witnesses = state.reports.witnesses_by_rank(group, state.now);
     let status = witnesses.into_iter().find(|(id, _)| *id == witness).and_then(|(_, it)| it);
-    Evidence::of(state, state.wanted.get(group)?).server_unheard_by(status)
+    GroupHealth::of(state, state.wanted.get(group)?).server_unheard_by(status)
 }
 
 async fn ask_witness(
@@ -235,7 +235,8 @@ async fn ask_witness(
     if !begun {
         return Err(Error::PromotionUnderWay(name.clone()));
     }
-    let answer = manager.until(manager.patience(), |state| state.orders.promotion_answer(group));
+    let answer =
+        manager.wait_until(manager.command_timeout(), |state| state.orders.promotion_answer(group));
     let answer = answer.await;
     manager.update(|state| state.orders.end_promotion(group));
     answer.ok_or_else(|| Error::NoWitness(name.clone()))
@@ -243,7 +244,7 @@ async fn ask_witness(
 
 /// Lets a site's hosts back in, after the losses so far but not after the next.
 pub(crate) async fn resume(manager: Manager, name: Name, site: Site) -> Result<GroupView, Error> {
-    let _hurry = manager.hurry();
+    let _fast_reports = manager.request_fast_reports();
     await_members(&manager, &name).await;
     let planned = name.clone();
     let acknowledge = move |state: &State| {
@@ -251,8 +252,8 @@ pub(crate) async fn resume(manager: Manager, name: Name, site: Site) -> Result<G
         if group.options.resume == ResumeMode::Auto {
             return Err(Error::ResumesByItself(planned));
         }
-        if let Some(memory) = state.memories.get(&group.id) {
-            group.acknowledged[site.index()] = memory.config.losses[site.index()];
+        if let Some(last_known) = state.last_known_states.get(&group.id) {
+            group.acknowledged[site.index()] = last_known.config.losses[site.index()];
         }
         let (id, revision) = (group.id, group.revision);
         Ok((vec![group.into()], (id, revision)))
@@ -266,7 +267,7 @@ pub(crate) async fn resume(manager: Manager, name: Name, site: Site) -> Result<G
         let oldest = in_reach.map(|copy| copy.status.layout_revision).min()?;
         (oldest >= revision).then_some(())
     };
-    match manager.until(manager.patience(), heard).await {
+    match manager.wait_until(manager.command_timeout(), heard).await {
         Some(()) => inspect::group(&manager.state(), &name),
         None => Err(Error::ResumeUnheard(name)),
     }

@@ -1,14 +1,16 @@
 //! Pauses, caps and orders resyncs.
 
 use twinsite_api::Name;
-use twinsite_api::admin::{ControlResync, GroupResync, GroupState, Ordered, Resyncs, SetGroup};
+use twinsite_api::admin::{
+    ControlResync, GroupResync, GroupState, OrderReceipt, Resyncs, SetGroup,
+};
 use twinsite_protocol::types::ids::NodeId;
 
 use super::{await_members, reason, record};
 use crate::catalog::{Edit, Record, SCRUB_SECONDS};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::health::Evidence;
+use crate::rules::health::GroupHealth;
 use crate::rules::revisions;
 use crate::state::State;
 
@@ -19,7 +21,7 @@ pub(crate) fn overview(state: &State) -> Resyncs {
     let mut overview =
         Resyncs { control: state.resync_control, groups_behind: 0, groups: Vec::new() };
     for group in state.wanted.groups() {
-        let evidence = Evidence::of(state, group);
+        let evidence = GroupHealth::of(state, group);
         overview.groups_behind += usize::from(evidence.state() != GroupState::InSync);
         let named = |resync| GroupResync { name: group.name.clone(), resync };
         overview.groups.extend(evidence.resync().map(named));
@@ -27,7 +29,10 @@ pub(crate) fn overview(state: &State) -> Resyncs {
     overview
 }
 
-pub(crate) async fn control(manager: Manager, request: ControlResync) -> Result<Ordered, Error> {
+pub(crate) async fn control(
+    manager: Manager,
+    request: ControlResync,
+) -> Result<OrderReceipt, Error> {
     let message = match request {
         ControlResync::Paused(paused) => pause_message(paused),
         ControlResync::CapBytesPerSecond(None) => "resync is no longer capped".to_owned(),
@@ -47,14 +52,14 @@ pub(crate) async fn control(manager: Manager, request: ControlResync) -> Result<
     };
     let nodes = manager.edit(change).await?;
     record(&manager, None, message);
-    Ok(await_obedience(&manager, nodes).await)
+    Ok(await_orders_applied(&manager, nodes).await)
 }
 
 pub(crate) async fn set_group(
     manager: Manager,
     name: Name,
     request: SetGroup,
-) -> Result<Ordered, Error> {
+) -> Result<OrderReceipt, Error> {
     if request.scrub_period_seconds.is_some_and(|seconds| !SCRUB_SECONDS.contains(&seconds)) {
         return Err(Error::BadScrubPeriod);
     }
@@ -81,16 +86,16 @@ pub(crate) async fn set_group(
     if request.prefer.is_some() {
         await_preference(&manager, name).await?;
     }
-    Ok(await_obedience(&manager, nodes).await)
+    Ok(await_orders_applied(&manager, nodes).await)
 }
 
 /// A cut that follows the command must find the new preference in force.
 async fn await_preference(manager: &Manager, name: Name) -> Result<(), Error> {
-    let _hurry = manager.hurry();
+    let _fast_reports = manager.request_fast_reports();
     let in_force = |state: &State| {
-        Evidence::of(state, state.wanted.find(&name)?).has_wanted_preference().then_some(())
+        GroupHealth::of(state, state.wanted.find(&name)?).has_wanted_preference().then_some(())
     };
-    let done = manager.until(manager.patience(), in_force).await;
+    let done = manager.wait_until(manager.command_timeout(), in_force).await;
     done.ok_or_else(|| Error::PreferencePending { reason: reason(manager, &name), group: name })
 }
 
@@ -99,24 +104,25 @@ fn pause_message(paused: bool) -> String {
 }
 
 /// Waits until those of the nodes that are in reach have taken all their orders so far.
-async fn await_obedience(manager: &Manager, nodes: Vec<NodeId>) -> Ordered {
-    let _hurry = manager.hurry();
+async fn await_orders_applied(manager: &Manager, nodes: Vec<NodeId>) -> OrderReceipt {
+    let _fast_reports = manager.request_fast_reports();
     let goals: Vec<_> = {
         let state = manager.state();
         nodes.into_iter().map(|node| (node, state.orders.version_for(node))).collect()
     };
     let lagging = |state: &State| -> Vec<NodeId> {
-        let lagging = goals.iter().filter(|(node, goal)| state.reports.obeyed_by(*node) < *goal);
+        let lagging =
+            goals.iter().filter(|(node, goal)| state.reports.version_applied_by(*node) < *goal);
         lagging.map(|(node, _)| *node).collect()
     };
     let only_the_silent = |state: &State| {
         lagging(state).iter().all(|node| !state.reports.hears(*node, state.now)).then_some(())
     };
-    manager.until(manager.patience(), only_the_silent).await;
+    manager.wait_until(manager.command_timeout(), only_the_silent).await;
 
     let state = manager.state();
     let paused = state.wanted.groups().filter(|group| group.resync_paused);
-    Ordered {
+    OrderReceipt {
         unheard_by: lagging(&state).into_iter().map(|node| state.fleet.name(node)).collect(),
         control: state.resync_control,
         paused_groups: paused.map(|group| group.name.clone()).collect(),

@@ -36,7 +36,7 @@ pub(crate) async fn verify(manager: Manager, name: Name) -> Result<Verification,
             Some(progress(state, state.wanted.get(id)?, request)).filter(|now| Some(*now) != last)
         };
         // A scan may go a long way without finding a block to count.
-        last = manager.until(manager.patience() * 3, moved).await;
+        last = manager.wait_until(manager.command_timeout() * 3, moved).await;
         match last {
             None => {
                 return Err(Error::NotCompared { reason: reason(&manager, &name), group: name });

@@ -9,7 +9,7 @@ use super::{await_service, growth, inspect, reason, record};
 use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::placement::shape::{Bulk, lightest_shard};
+use crate::rules::placement::shape::{VolumeTotals, lightest_shard};
 use crate::rules::revisions;
 use crate::state::State;
 
@@ -23,8 +23,9 @@ pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<Vo
         Ok(group)
     };
     check_new(&manager.state(), &name, size_bytes)?;
-    let _hurry = manager.hurry();
-    growth::make_room(&manager, vec![(group, Bulk::default().with(size_bytes))]).await?;
+    let _fast_reports = manager.request_fast_reports();
+    growth::add_shards_for(&manager, vec![(group, VolumeTotals::default().with(size_bytes))])
+        .await?;
     change(&manager, &name, plan, format!("volume {name} created with {size_bytes} bytes")).await?;
     inspect::volume(&manager.state(), &name)
 }
@@ -79,7 +80,7 @@ pub(super) async fn await_commit(
 ) -> Result<(), Error> {
     let is_awaited = |volume: &&Volume| volume.is_pending() && is_ours(&volume.name);
     let count = |state: &State| volumes_of(state, groups).filter(|(_, it)| is_awaited(it)).count();
-    if !manager.until_none(count).await {
+    if !manager.wait_until_zero(count).await {
         let stuck = volumes_of(&manager.state(), groups)
             .find(|(_, volume)| is_awaited(volume))
             .map(|(group, volume)| (group.name.clone(), volume.name.clone()));
@@ -95,7 +96,7 @@ pub(super) async fn await_gateways(manager: &Manager) {
     // A gateway either takes the directory or falls silent, and gets it when it returns.
     let version = manager.state().orders.directory_version();
     let told = |state: &State| state.reports.gateways_have(version, state.now).then_some(());
-    manager.until(manager.patience(), told).await;
+    manager.wait_until(manager.command_timeout(), told).await;
 }
 
 fn volumes_of<'a>(
@@ -141,7 +142,7 @@ async fn change(
         Ok(Group { name: group, .. }) | Err(Error::MembersUnheard(group)) => group,
         Err(error) => return Err(error),
     };
-    let _hurry = manager.hurry();
+    let _fast_reports = manager.request_fast_reports();
     await_service(manager, &group).await?;
     let edit = move |state: &State| {
         let group = plan(state)?;

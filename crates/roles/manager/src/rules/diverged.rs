@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use twinsite_api::Name;
-use twinsite_api::admin::{DivergedVolume, ParcelHandle};
-use twinsite_api::sync::ParcelStatus;
+use twinsite_api::admin::{DivergedSetHandle, DivergedVolume};
+use twinsite_api::sync::DivergedSetStatus;
 use twinsite_protocol::types::ids::{NodeId, VolumeId};
 
 use crate::catalog::Group;
@@ -12,29 +12,28 @@ use crate::state::State;
 
 /// As the nodes last said, however long ago.
 pub(crate) fn volumes(state: &State, group: &Group) -> Vec<DivergedVolume> {
-    let view = |node: NodeId, status: &ParcelStatus| DivergedVolume {
-        volume: volume_name(group, status.parcel.volume),
+    let view = |node: NodeId, status: &DivergedSetStatus| DivergedVolume {
+        volume: volume_name(group, status.set.volume),
         node: state.fleet.name(node),
-        timeline: status.parcel.timeline_name(),
+        timeline: status.set.timeline_name(),
         bytes: status.bytes,
         extents: status.extents,
         path: status.path.clone(),
-        handle: ParcelHandle { node, parcel: status.parcel },
+        handle: DivergedSetHandle { node, set: status.set },
     };
     let mut volumes = Vec::new();
     for (node, status) in state.reports.diverged(group) {
-        volumes.extend(status.parcels.iter().map(|parcel| view(node, parcel)));
+        volumes.extend(status.sets.iter().map(|set| view(node, set)));
     }
-    volumes
-        .sort_by_cached_key(|it| (it.handle.parcel.timeline, it.volume.clone(), it.node.clone()));
+    volumes.sort_by_cached_key(|it| (it.handle.set.timeline, it.volume.clone(), it.node.clone()));
     volumes
 }
 
 /// Two copies in one site give up the same blocks, which count once.
-pub(crate) fn bytes<'a>(parcels: impl Iterator<Item = &'a ParcelStatus>) -> u64 {
+pub(crate) fn bytes<'a>(sets: impl Iterator<Item = &'a DivergedSetStatus>) -> u64 {
     let mut most = BTreeMap::new();
-    for status in parcels {
-        let bytes = most.entry(status.parcel).or_default();
+    for status in sets {
+        let bytes = most.entry(status.set).or_default();
         *bytes = status.bytes.max(*bytes);
     }
     most.into_values().fold(0, u64::saturating_add)

@@ -28,13 +28,13 @@ fn members<'a>(state: &'a State, group: &'a Group) -> impl Iterator<Item = &'a R
 /// The group as it should be recorded, if the reports change that.
 pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
     let mut changed: Option<Group> = None;
-    let mut places: Option<HashMap<VolumeId, usize>> = None;
+    let mut indexes: Option<HashMap<VolumeId, usize>> = None;
     for copy in members(state, group) {
         for (id, FenceStatus { policy, .. }) in &copy.fences {
-            let places = places.get_or_insert_with(|| {
+            let indexes = indexes.get_or_insert_with(|| {
                 group.volumes.iter().enumerate().map(|(at, it)| (it.spec.id, at)).collect()
             });
-            let Some(&at) = places.get(id) else { continue };
+            let Some(&at) = indexes.get(id) else { continue };
             let volume = &changed.as_ref().unwrap_or(group).volumes[at];
             let confirms = volume.fence_pending
                 && copy.state == ReplicaState::Serving
@@ -59,8 +59,8 @@ pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
 /// be current keeps its revision: nodes that have that one still take the fences, and nodes that
 /// have a newer layout are not overridden.
 pub(crate) fn revised(state: &State, before: &Group, changed: Group) -> Group {
-    let is_news = changed.layout().fences != before.layout().fences;
-    if is_news && revisions::is_current(state, before) {
+    let has_changed = changed.layout().fences != before.layout().fences;
+    if has_changed && revisions::is_current(state, before) {
         revisions::raised(&changed)
     } else {
         changed
@@ -85,10 +85,11 @@ pub(crate) fn statuses<'a>(
 }
 
 /// The volumes that keep out a client which may be reconnecting, according to `copies`.
-pub(crate) fn barring(group: &Group, copies: &[&ReplicaStatus]) -> Vec<Name> {
+pub(crate) fn with_fenced_clients(group: &Group, copies: &[&ReplicaStatus]) -> Vec<Name> {
     let serving = copies.iter().filter(|copy| copy.state == ReplicaState::Serving);
-    let barring = serving.flat_map(|copy| &copy.fences).filter(|(_, status)| status.bars_a_client);
-    let ids = Vec::from_iter(barring.map(|(volume, _)| *volume));
+    let with_fenced_clients =
+        serving.flat_map(|copy| &copy.fences).filter(|(_, status)| status.bars_a_client);
+    let ids = Vec::from_iter(with_fenced_clients.map(|(volume, _)| *volume));
     let volumes = group.volumes.iter().filter(|volume| ids.contains(&volume.spec.id));
     volumes.map(|volume| volume.name.clone()).collect()
 }

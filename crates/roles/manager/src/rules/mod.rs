@@ -5,7 +5,7 @@ pub(crate) mod fences;
 pub(crate) mod health;
 pub(crate) mod placement;
 pub(crate) mod reconcile;
+pub(crate) mod relocation;
 pub(crate) mod revisions;
-pub(crate) mod seating;
 mod volumes;
 pub(crate) mod warnings;

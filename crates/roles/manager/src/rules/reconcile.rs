@@ -3,17 +3,17 @@
 //! Commands only write down what is wanted. Everything that follows from a report happens here, so
 //! it happens even if the command timed out or the manager restarted meanwhile.
 
-use super::{fences, revisions, seating, volumes};
+use super::{fences, relocation, revisions, volumes};
 use crate::catalog::{Edit, Group, Key, Record};
 use crate::state::State;
 
 pub(crate) fn edits(state: &State) -> Vec<Edit> {
     let groups = state.wanted.groups().filter_map(|group| advance(state, group)).map(Edit::from);
-    let abandoned = state.wanted.abandoned().filter_map(|group| clear_up(state, group));
+    let abandoned = state.wanted.abandoned().filter_map(|group| clean_up_abandoned(state, group));
     groups
         .chain(abandoned)
         .chain(removals(state))
-        .chain(memories(state))
+        .chain(last_known_states(state))
         .chain(state.history.edits())
         .collect()
 }
@@ -25,18 +25,18 @@ fn advance(state: &State, group: &Group) -> Option<Group> {
         return is_founded.then(|| Group { founded: true, ..revisions::raised(group) });
     }
     if let Some(refreshed) = revisions::refreshed(state, group) {
-        return Some(volumes::settle(state, &refreshed).unwrap_or(refreshed));
+        return Some(volumes::confirm_pending(state, &refreshed).unwrap_or(refreshed));
     }
-    let followed = state.config(group.id).and_then(|config| seating::follow(group, config));
+    let followed = state.config(group.id).and_then(|config| relocation::follow(group, config));
     (followed.filter(|_| revisions::is_current(state, group)))
-        .or_else(|| volumes::settle(state, group))
+        .or_else(|| volumes::confirm_pending(state, group))
         .or_else(|| fences::follow(state, group))
 }
 
 /// A group that the catalog shows as half founded is deleted only if its nodes bear that out: all
 /// are heard, one still has that layout, and none has a later one. Otherwise the catalog may be
 /// old and the group may hold data, perhaps on other nodes by now, so it is merely forgotten.
-fn clear_up(state: &State, group: &Group) -> Option<Edit> {
+fn clean_up_abandoned(state: &State, group: &Group) -> Option<Edit> {
     let newest = state.reports.all_copies(group.id).map(|(_, copy)| copy.layout_revision).max();
     let all_heard =
         group.placements.iter().all(|placement| state.reports.hears(placement.node, state.now));
@@ -54,11 +54,12 @@ fn removals(state: &State) -> impl Iterator<Item = Edit> {
     })
 }
 
-fn memories(state: &State) -> impl Iterator<Item = Edit> {
-    let (current, saved) = (&state.memories, &state.saved_memories);
-    let changed = current.iter().filter(|(group, memory)| saved.get(*group) != Some(memory));
+fn last_known_states(state: &State) -> impl Iterator<Item = Edit> {
+    let (current, saved) = (&state.last_known_states, &state.saved_last_known_states);
+    let changed =
+        current.iter().filter(|(group, last_known)| saved.get(*group) != Some(last_known));
     let gone = saved.keys().filter(|group| state.wanted.get(**group).is_none());
     changed
-        .map(|(group, memory)| Edit::Put(Record::Memory(*group, memory.clone())))
-        .chain(gone.map(|group| Edit::Remove(Key::Memory(*group))))
+        .map(|(group, last_known)| Edit::Put(Record::LastKnown(*group, last_known.clone())))
+        .chain(gone.map(|group| Edit::Remove(Key::LastKnown(*group))))
 }

@@ -26,7 +26,7 @@ pub(crate) fn current(state: &State, group: &Group) -> Result<Group, Error> {
     if !is_current(state, &group) {
         return Err(Error::MembersUnheard(group.name));
     }
-    Ok(volumes::settle(state, &group).unwrap_or(group))
+    Ok(volumes::confirm_pending(state, &group).unwrap_or(group))
 }
 
 /// As [`next`], for a group that has no image of the `lost` shards. No member of those can report,

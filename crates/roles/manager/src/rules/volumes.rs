@@ -11,23 +11,23 @@ use crate::state::State;
 
 /// Notes the creations, growths and deletions that a serving copy shows to be committed, and
 /// confirms or forgets the volumes of an old record. None if that changes nothing.
-pub(super) fn settle(state: &State, group: &Group) -> Option<Group> {
+pub(super) fn confirm_pending(state: &State, group: &Group) -> Option<Group> {
     if group.is_restored() || !group.volumes.iter().any(Volume::is_pending) {
         return None;
     }
-    let (mut settled, mut shards_seen) = (group.clone(), HashSet::new());
+    let (mut confirmed, mut shards_seen) = (group.clone(), HashSet::new());
     let copies = state.reports.copies(group).map(|copy| copy.status);
     for copy in copies.filter(|copy| copy.state == ReplicaState::Serving) {
         let shard = copy.placement.shard;
         let table: HashMap<VolumeId, u64> = copy.volumes.iter().copied().collect();
         shards_seen.insert(shard);
-        let deleted = settled.volumes.extract_if(.., |volume| {
+        let deleted = confirmed.volumes.extract_if(.., |volume| {
             volume.spec.shard == shard
                 && volume.deleted_in.is_some_and(|revision| copy.layout_revision >= revision)
                 && !table.contains_key(&volume.spec.id)
         });
-        settled.deleted_volumes.extend(deleted.map(|volume| (volume.spec.id, volume.name)));
-        for volume in &mut settled.volumes {
+        confirmed.deleted_volumes.extend(deleted.map(|volume| (volume.spec.id, volume.name)));
+        for volume in &mut confirmed.volumes {
             let Some(&size) = table.get(&volume.spec.id) else { continue };
             if volume.unconfirmed && shard.0 < group.options.shards {
                 (volume.spec.shard, volume.spec.size, volume.unconfirmed) = (shard, size, false);
@@ -44,7 +44,7 @@ pub(super) fn settle(state: &State, group: &Group) -> Option<Group> {
     let is_accounted_for =
         |it: &Placement| shards_seen.contains(&it.shard) && it.shard.0 < group.options.shards;
     if members.iter().all(is_accounted_for) {
-        settled.volumes.retain(|volume| !volume.unconfirmed);
+        confirmed.volumes.retain(|volume| !volume.unconfirmed);
     }
-    (settled != *group).then_some(settled)
+    (confirmed != *group).then_some(confirmed)
 }

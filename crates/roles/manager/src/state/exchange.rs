@@ -4,41 +4,41 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_api::admin::{CatalogState, Event, EventKind};
 use twinsite_api::sync::wire::{
-    Call, Cursor, GatewayOrder, NodeNews, NodeOrder, Notice, Run, WitnessNews, WitnessOrder,
+    Call, Cursor, GatewayOrder, NodeOrder, NodeReport, Notice, RunId, WitnessOrder, WitnessReport,
 };
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::types::status::{Arbitration, Rule};
 
 use super::State;
-use super::reports::Visit;
+use super::reports::GatewayCall;
 use crate::catalog::Node;
 use crate::clock;
 use crate::error::Error;
 
 pub(crate) trait Role: 'static {
     type Id: Copy + DeserializeOwned + Send;
-    type News: DeserializeOwned + Send;
+    type Body: DeserializeOwned + Send;
     type Order: Serialize + Send;
     const PEER: fn(Self::Id) -> Peer;
     /// Whether commands wait for what it reports.
-    const HAS_NEWS: bool = true;
+    const HAS_STATUS: bool = true;
 
-    fn hear(state: &mut State, call: Call<Self::Id, Self::News>) -> Result<Heard, Error>;
+    fn hear(state: &mut State, call: Call<Self::Id, Self::Body>) -> Result<CallOutcome, Error>;
 
     /// The orders after `version`, and the version that they lead to.
     fn orders(state: &State, id: Self::Id, version: u64) -> (Vec<Self::Order>, u64);
 }
 
-pub(crate) struct Heard {
-    pub wants_whole: bool,
+pub(crate) struct CallOutcome {
+    pub wants_full: bool,
     /// Whether it said anything new that the catalog might have to follow.
-    pub had_news: bool,
+    pub had_changes: bool,
 }
 
-impl Heard {
-    fn nothing(wants_whole: bool) -> Heard {
-        Heard { wants_whole, had_news: false }
+impl CallOutcome {
+    fn nothing(wants_full: bool) -> CallOutcome {
+        CallOutcome { wants_full, had_changes: false }
     }
 }
 
@@ -48,11 +48,11 @@ pub(crate) struct Witnesses;
 
 impl Role for Nodes {
     type Id = NodeId;
-    type News = NodeNews;
+    type Body = NodeReport;
     type Order = NodeOrder;
     const PEER: fn(NodeId) -> Peer = Peer::Node;
 
-    fn hear(state: &mut State, call: Call<NodeId, Self::News>) -> Result<Heard, Error> {
+    fn hear(state: &mut State, call: Call<NodeId, Self::Body>) -> Result<CallOutcome, Error> {
         let Some(node) = state.fleet.get(call.id) else {
             let message = format!(
                 "node {} is not listed in the manager's settings, and `twinsite node add` has not added it",
@@ -63,24 +63,24 @@ impl Role for Nodes {
         state.check_not_removed(call.id)?;
         // Only a node that is heard is given placements, so no copy is ever placed in the wrong site.
         state.check_site(node)?;
-        let account = state.reports.nodes.entry(call.id).or_default();
+        let report_cache = state.reports.nodes.entry(call.id).or_default();
         let Some(report) = call.report else {
-            return Ok(Heard::nothing(!account.is_from(call.run)));
+            return Ok(CallOutcome::nothing(!report_cache.is_from(call.run)));
         };
-        let was_away = !account.is_fresh(state.now) || !account.is_from(call.run);
-        if !account.admit(state.run, call.run, &report) {
-            return Ok(Heard::nothing(true));
+        let was_away = !report_cache.is_fresh(state.now) || !report_cache.is_from(call.run);
+        if !report_cache.admit(state.run, call.run, &report) {
+            return Ok(CallOutcome::nothing(true));
         }
-        let NodeNews { mut copies, mut diverged, disk } = report.news;
+        let NodeReport { mut copies, mut diverged, disk } = report.body;
         // A node is believed only about groups in which it has been given a placement. The key shows
         // that even where the catalog is older than the placement, or has lost the group.
         copies.changed.retain(|it| group_id_of(it.key) == it.group && it.placement.node == call.id);
         diverged.changed.retain(|it| group_id_of(it.key) == it.group);
         let routine =
-            copies.changed.iter().filter(|copy| account.differs_only_in_scrub(copy)).count();
-        let mut changed = account.merge(copies, |copy| copy.group);
-        changed.extend(state.reports.merge_diverged(call.id, report.whole, diverged));
-        state.reports.obeyed.insert(call.id, state.version_of(call.obeyed));
+            copies.changed.iter().filter(|copy| report_cache.differs_only_in_scrub(copy)).count();
+        let mut changed = report_cache.merge(copies, |copy| copy.group);
+        changed.extend(state.reports.merge_diverged(call.id, report.full, diverged));
+        state.reports.applied.insert(call.id, state.version_of(call.applied));
         state.reports.disks.extend(disk.map(|disk| (call.id, disk)));
         for group in &changed {
             state.follow_copy(call.id, *group, was_away);
@@ -88,7 +88,7 @@ impl Role for Nodes {
         if !changed.is_empty() && state.resync_control.cap_bytes_per_second.is_some() {
             state.share_resync_cap();
         }
-        Ok(Heard { wants_whole: false, had_news: report.whole || changed.len() > routine })
+        Ok(CallOutcome { wants_full: false, had_changes: report.full || changed.len() > routine })
     }
 
     fn orders(state: &State, id: NodeId, version: u64) -> (Vec<NodeOrder>, u64) {
@@ -100,19 +100,20 @@ impl Role for Nodes {
 
 impl Role for Gateways {
     type Id = GatewayId;
-    type News = ();
+    type Body = ();
     type Order = GatewayOrder;
     const PEER: fn(GatewayId) -> Peer = Peer::Gateway;
-    const HAS_NEWS: bool = false;
+    const HAS_STATUS: bool = false;
 
-    fn hear(state: &mut State, call: Call<GatewayId, ()>) -> Result<Heard, Error> {
-        let visit = Visit { at: state.now, directory_version: state.version_of(call.obeyed) };
-        state.reports.gateways.insert(call.id, visit);
+    fn hear(state: &mut State, call: Call<GatewayId, ()>) -> Result<CallOutcome, Error> {
+        let last_call =
+            GatewayCall { at: state.now, directory_version: state.version_of(call.applied) };
+        state.reports.gateways.insert(call.id, last_call);
         // It may have heard from a successor, and nothing tells it whose attachments are newer.
-        if state.catalog == CatalogState::Down && state.version_of(call.obeyed) == 0 {
+        if state.catalog == CatalogState::Down && state.version_of(call.applied) == 0 {
             return Err(Error::CatalogDown);
         }
-        Ok(Heard::nothing(false))
+        Ok(CallOutcome::nothing(false))
     }
 
     fn orders(state: &State, _: GatewayId, version: u64) -> (Vec<GatewayOrder>, u64) {
@@ -123,33 +124,33 @@ impl Role for Gateways {
 
 impl Role for Witnesses {
     type Id = WitnessId;
-    type News = WitnessNews;
+    type Body = WitnessReport;
     type Order = WitnessOrder;
     const PEER: fn(WitnessId) -> Peer = Peer::Witness;
 
-    fn hear(state: &mut State, call: Call<WitnessId, WitnessNews>) -> Result<Heard, Error> {
+    fn hear(state: &mut State, call: Call<WitnessId, WitnessReport>) -> Result<CallOutcome, Error> {
         // The catalog may be older than a removal. Only witnesses are believed about that, because
         // a node or a gateway could otherwise have any node removed.
         state.removals.merge(&call.removals);
-        let account = state.reports.witnesses.entry(call.id).or_default();
+        let report_cache = state.reports.witnesses.entry(call.id).or_default();
         let Some(report) = call.report else {
-            return Ok(Heard::nothing(!account.is_from(call.run)));
+            return Ok(CallOutcome::nothing(!report_cache.is_from(call.run)));
         };
-        if !account.admit(state.run, call.run, &report) {
-            return Ok(Heard::nothing(true));
+        if !report_cache.admit(state.run, call.run, &report) {
+            return Ok(CallOutcome::nothing(true));
         }
-        let WitnessNews { groups, notices } = report.news;
-        let changed = account.merge(groups, |status| status.group);
+        let WitnessReport { groups, notices } = report.body;
+        let changed = report_cache.merge(groups, |status| status.group);
         for group in &changed {
-            state.remember(*group);
+            state.update_last_known(*group);
             state.watch_service(*group);
             if state.is_deleted(*group) {
-                state.orders.repeat_burial(*group);
+                state.orders.repeat_deletion(*group);
             }
         }
-        let had_news = report.whole || !changed.is_empty() || !notices.is_empty();
+        let had_changes = report.full || !changed.is_empty() || !notices.is_empty();
         state.take_notices(call.id, call.run, notices);
-        Ok(Heard { wants_whole: false, had_news })
+        Ok(CallOutcome { wants_full: false, had_changes })
     }
 
     fn orders(state: &State, id: WitnessId, version: u64) -> (Vec<WitnessOrder>, u64) {
@@ -186,18 +187,18 @@ impl State {
     /// Draws the conclusions from a node's news of one group.
     fn follow_copy(&mut self, node: NodeId, group: GroupId, was_away: bool) {
         self.reports.note_reporter(node, group);
-        self.brief_if_former(node, group);
-        self.remember(group);
+        self.notify_if_former(node, group);
+        self.update_last_known(group);
         // Its groups may have stopped long ago.
         if was_away {
-            self.interludes.forget(group);
+            self.reconfig_debounce.forget(group);
         }
         self.watch_service(group);
         self.record_findings(node, group);
         self.meter(group);
     }
 
-    fn take_notices(&mut self, witness: WitnessId, run: Run, notices: Vec<(u64, Notice)>) {
+    fn take_notices(&mut self, witness: WitnessId, run: RunId, notices: Vec<(u64, Notice)>) {
         let taken = self.reports.notices_taken.get(&witness).filter(|(of, _)| *of == run);
         let taken = taken.map_or(0, |(_, number)| *number);
         for (number, notice) in notices.into_iter().filter(|(number, _)| *number > taken) {

@@ -11,21 +11,23 @@ use crate::rules::warnings;
 
 impl State {
     pub(super) fn record_findings(&mut self, node: NodeId, id: GroupId) {
-        let (Some(group), Some(memory)) = (self.wanted.get(id), self.memories.get_mut(&id)) else {
+        let (Some(group), Some(last_known)) =
+            (self.wanted.get(id), self.last_known_states.get_mut(&id))
+        else {
             return;
         };
         let copy = self.reports.copies(group).find(|copy| copy.status.placement.node == node);
-        let kept = self.reports.diverged(group).filter(|(keeper, _)| *keeper == node);
-        let parcels = kept.flat_map(|(_, status)| &status.parcels);
+        let kept = self.reports.diverged(group).filter(|(holder, _)| *holder == node);
+        let sets = kept.flat_map(|(_, status)| &status.sets);
         let found: BTreeSet<_> = (copy.iter().flat_map(|copy| Finding::of(copy.status)))
-            .chain(parcels.map(|status| Finding::Diverged(status.parcel.timeline)))
+            .chain(sets.map(|status| Finding::Diverged(status.set.timeline)))
             .collect();
 
         // Other findings can pass and come back, but a timeline is given up only once.
-        memory.findings.retain(|(at, finding)| {
+        last_known.findings.retain(|(at, finding)| {
             *at != node || matches!(finding, Finding::Diverged(_)) || found.contains(finding)
         });
-        let new = found.into_iter().filter(|finding| memory.findings.insert((node, *finding)));
+        let new = found.into_iter().filter(|finding| last_known.findings.insert((node, *finding)));
         let (name, node) = (group.name.clone(), self.fleet.name(node));
         for finding in new.collect::<Vec<_>>() {
             let message = warnings::describe(&name, &node, finding);

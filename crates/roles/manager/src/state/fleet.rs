@@ -1,6 +1,6 @@
 //! The nodes: those in the settings, and those that the operator has added since.
 
-use twinsite_api::admin::Duty;
+use twinsite_api::admin::AdminState;
 use twinsite_protocol::types::ids::{NodeId, Site};
 use twinsite_settings::NodeEntry;
 
@@ -19,7 +19,7 @@ impl Fleet {
             site,
             rack,
             host,
-            duty: Duty::InService,
+            duty: AdminState::InService,
             removal_revision: 0,
         };
         Fleet(nodes.into_iter().map(listed).collect())
@@ -32,19 +32,19 @@ impl Fleet {
 
     /// All but those that have been removed.
     pub(crate) fn present(&self) -> impl Iterator<Item = &Node> {
-        self.0.iter().filter(|node| node.duty != Duty::Removed)
+        self.0.iter().filter(|node| node.duty != AdminState::Removed)
     }
 
     pub(crate) fn in_service(&self, site: Site) -> impl Iterator<Item = &Node> {
-        self.0.iter().filter(move |node| node.site == site && node.duty == Duty::InService)
+        self.0.iter().filter(move |node| node.site == site && node.duty == AdminState::InService)
     }
 
     pub(crate) fn get(&self, id: NodeId) -> Option<&Node> {
         self.position(id).ok().map(|index| &self.0[index])
     }
 
-    pub(crate) fn duty(&self, id: NodeId) -> Duty {
-        self.get(id).map_or(Duty::InService, |node| node.duty)
+    pub(crate) fn duty(&self, id: NodeId) -> AdminState {
+        self.get(id).map_or(AdminState::InService, |node| node.duty)
     }
 
     pub(crate) fn name(&self, id: NodeId) -> String {

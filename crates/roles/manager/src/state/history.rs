@@ -39,11 +39,11 @@ impl History {
 
     /// What operators have done that may not be in the catalog. A successor would learn of any other
     /// event from the reports.
-    pub(crate) fn unsaved_acts(&self) -> impl Iterator<Item = (u64, Event)> {
+    pub(crate) fn unsaved_admin_events(&self) -> impl Iterator<Item = (u64, Event)> {
         self.unsaved().filter(|(_, event)| event.kind == EventKind::Administration).cloned()
     }
 
-    /// Takes on a predecessor's [`History::unsaved_acts`], but for those that were saved after all.
+    /// Takes on a predecessor's [`History::unsaved_admin_events`], but for those that were saved after all.
     pub(crate) fn inherit(&mut self, mut acts: Vec<(u64, Event)>) {
         acts.retain(|act| {
             let place = self.events.partition_point(|(number, _)| *number < act.0);
@@ -94,7 +94,7 @@ mod tests {
         for went_through in 0..=2 {
             let records = state.history.unsaved().cloned().map(|(at, it)| Record::Event(at, it));
             let mut successor = State::new(Vec::new(), records.take(went_through).collect());
-            successor.history.inherit(state.history.unsaved_acts().collect());
+            successor.history.inherit(state.history.unsaved_admin_events().collect());
             assert!(successor.history.events().eq(state.history.events()));
             assert_eq!(successor.history.edits().count(), 2 - went_through);
         }

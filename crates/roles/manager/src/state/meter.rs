@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::{Moment, SILENCE};
+use super::{Moment, REPORT_TTL};
 
 /// The pace is that of about this long.
 const WINDOW: Duration = Duration::from_secs(5);
@@ -17,7 +17,7 @@ pub(crate) struct Reading {
 }
 
 #[derive(Default)]
-pub(crate) struct Meter {
+pub(crate) struct RateMeter {
     /// Oldest first.
     readings: VecDeque<(Moment, Reading)>,
     /// When the counts last changed.
@@ -25,12 +25,12 @@ pub(crate) struct Meter {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Pace {
+pub(crate) struct Rate {
     pub bytes_per_second: u64,
     pub seconds_left: Option<u64>,
 }
 
-impl Meter {
+impl RateMeter {
     pub(super) fn note(&mut self, now: Moment, reading: Reading) {
         self.noted = now;
         // A count that falls belongs to a resync that has started over.
@@ -44,9 +44,9 @@ impl Meter {
     }
 
     /// The time left counts what live writes add, so it follows what remains, not what is copied.
-    pub(crate) fn pace(&self, now: Moment, latest: Reading) -> Option<Pace> {
+    pub(crate) fn rate(&self, now: Moment, latest: Reading) -> Option<Rate> {
         // Between two reports the counts only seem to stand still.
-        let now = if now - self.noted <= SILENCE { self.noted } else { now };
+        let now = if now - self.noted <= REPORT_TTL { self.noted } else { now };
         let old = self.readings.iter().rfind(|(then, _)| now - *then >= WINDOW);
         let (then, earlier) =
             old.or(self.readings.front()).filter(|(then, _)| now - *then >= SPACING)?;
@@ -54,7 +54,7 @@ impl Meter {
         let copied = latest.copied_bytes.saturating_sub(earlier.copied_bytes) as f64;
         let gained = earlier.remaining_bytes.saturating_sub(latest.remaining_bytes) as f64;
         let left = (gained > 0.0).then(|| latest.remaining_bytes as f64 * seconds / gained);
-        Some(Pace {
+        Some(Rate {
             bytes_per_second: (copied / seconds) as u64,
             seconds_left: left.map(|left| left.ceil() as u64),
         })
@@ -66,28 +66,28 @@ mod tests {
     use super::*;
 
     /// The pace at `now`, after a reading of copied and remaining bytes in each second from 0 on.
-    fn pace(
+    fn rate(
         readings: impl IntoIterator<Item = (u64, u64)>,
         now: u64,
     ) -> Option<(u64, Option<u64>)> {
-        let (mut meter, mut latest) = (Meter::default(), Reading::default());
+        let (mut meter, mut latest) = (RateMeter::default(), Reading::default());
         for (second, (copied_bytes, remaining_bytes)) in (0..).zip(readings) {
             latest = Reading { copied_bytes, remaining_bytes };
             meter.note(Duration::from_secs(second), latest);
             assert!(meter.readings.len() <= 7);
         }
-        let pace = meter.pace(Duration::from_secs(now), latest)?;
-        Some((pace.bytes_per_second, pace.seconds_left))
+        let rate = meter.rate(Duration::from_secs(now), latest)?;
+        Some((rate.bytes_per_second, rate.seconds_left))
     }
 
     #[test]
-    fn the_pace_is_that_of_the_last_seconds() {
+    fn the_rate_is_that_of_the_last_seconds() {
         let steady = |dirtied: u64| (0..=20).map(move |t| (100 * t, 3000 - (100 - dirtied) * t));
-        assert_eq!(pace([(0, 3000)], 0), None, "too early to say");
-        assert_eq!(pace(steady(0), 20), Some((100, Some(10))));
-        assert_eq!(pace(steady(50), 20), Some((100, Some(40))), "live writes undo half");
-        assert_eq!(pace(steady(100), 20), Some((100, None)), "live writes undo all");
-        assert_eq!(pace(steady(0), 30), Some((0, None)), "it has stalled");
-        assert_eq!(pace([(500, 90), (0, 90), (10, 80)], 2), Some((10, Some(8))), "started over");
+        assert_eq!(rate([(0, 3000)], 0), None, "too early to say");
+        assert_eq!(rate(steady(0), 20), Some((100, Some(10))));
+        assert_eq!(rate(steady(50), 20), Some((100, Some(40))), "live writes undo half");
+        assert_eq!(rate(steady(100), 20), Some((100, None)), "live writes undo all");
+        assert_eq!(rate(steady(0), 30), Some((0, None)), "it has stalled");
+        assert_eq!(rate([(500, 90), (0, 90), (10, 80)], 2), Some((10, Some(8))), "started over");
     }
 }

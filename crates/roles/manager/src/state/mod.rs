@@ -1,47 +1,47 @@
 //! Everything that the manager has in memory. Nothing here does I/O.
 
-mod absences;
-mod account;
 mod exchange;
+mod failure_detector;
 mod feed;
 mod findings;
 mod fleet;
 mod history;
-mod interludes;
 mod meter;
+mod metrics;
 mod orders;
 mod placements;
+mod reconfig_debounce;
+mod report_cache;
 mod reports;
 mod resync;
 mod traffic_history;
-mod vitals;
 mod wanted;
 
 use std::time::Duration;
 
-pub(crate) use account::{Moment, SILENCE};
 pub(crate) use exchange::{Gateways, Nodes, Role, Witnesses};
 pub(crate) use fleet::Fleet;
-pub(crate) use meter::Meter;
+pub(crate) use meter::RateMeter;
+pub(crate) use metrics::Measured;
+pub(crate) use report_cache::{Moment, REPORT_TTL};
 pub(crate) use reports::{Certificate, Reports};
 pub(crate) use resync::{is_moving, reading};
 pub(crate) use traffic_history::Point;
 use twinsite_api::Name;
 use twinsite_api::admin::{CatalogState, Event, EventKind, ResyncControl};
 use twinsite_api::sync::Removals;
-use twinsite_api::sync::wire::Run;
+use twinsite_api::sync::wire::RunId;
 use twinsite_protocol::types::ids::{GroupId, Peer, Site};
 use twinsite_protocol::types::status::{Exposure, ReplicaState};
 use twinsite_protocol::util::tables::Map;
 use twinsite_settings::NodeEntry;
-pub(crate) use vitals::Measured;
 
-use crate::catalog::{Edit, Group, Key, Memory, Record};
+use crate::catalog::{Edit, Group, Key, LastKnown, Record};
 use crate::clock;
-use crate::rules::health::Evidence;
+use crate::rules::health::GroupHealth;
 
 pub(crate) struct State {
-    pub run: Run,
+    pub run: RunId,
     /// Set each time the state is locked.
     pub now: Moment,
     pub catalog: CatalogState,
@@ -53,13 +53,13 @@ pub(crate) struct State {
     pub orders: orders::Orders,
     pub history: history::History,
     /// Follows the reports at once, and the catalog follows it.
-    pub memories: Map<GroupId, Memory>,
-    pub saved_memories: Map<GroupId, Memory>,
+    pub last_known_states: Map<GroupId, LastKnown>,
+    pub saved_last_known_states: Map<GroupId, LastKnown>,
     pub resync_control: ResyncControl,
-    pub meters: Map<GroupId, Meter>,
-    pub absences: absences::Absences,
-    pub interludes: interludes::Interludes,
-    pub vitals: vitals::Measurements,
+    pub meters: Map<GroupId, RateMeter>,
+    pub failure_detector: failure_detector::FailureDetector,
+    pub reconfig_debounce: reconfig_debounce::ReconfigDebounce,
+    pub metrics: metrics::Measurements,
     /// From the operator's word until no move would be an improvement.
     pub rebalancing: bool,
 }
@@ -67,7 +67,7 @@ pub(crate) struct State {
 impl State {
     pub(crate) fn new(nodes: Vec<NodeEntry>, records: Vec<Record>) -> State {
         let mut state = State {
-            run: Run(rand::random()),
+            run: RunId(rand::random()),
             now: Duration::ZERO,
             catalog: CatalogState::Up,
             fleet: Fleet::new(nodes),
@@ -76,13 +76,13 @@ impl State {
             reports: Default::default(),
             orders: Default::default(),
             history: Default::default(),
-            memories: Map::default(),
-            saved_memories: Map::default(),
+            last_known_states: Map::default(),
+            saved_last_known_states: Map::default(),
             resync_control: ResyncControl::default(),
             meters: Map::default(),
-            absences: Default::default(),
-            interludes: Default::default(),
-            vitals: Default::default(),
+            failure_detector: Default::default(),
+            reconfig_debounce: Default::default(),
+            metrics: Default::default(),
             rebalancing: false,
         };
         for record in records {
@@ -93,7 +93,7 @@ impl State {
                 record => state.apply(Edit::Put(record)),
             }
         }
-        state.memories = state.saved_memories.clone();
+        state.last_known_states = state.saved_last_known_states.clone();
         state.share_resync_cap();
         state
     }
@@ -106,14 +106,14 @@ impl State {
                 self.wanted.put(group);
             }
             Edit::Put(Record::Tombstone(tombstone)) => {
-                self.orders.bury(&tombstone, self.reports.forget(tombstone.id));
+                self.orders.delete_group(&tombstone, self.reports.forget(tombstone.id));
                 self.wanted.remove(tombstone.id);
-                self.memories.swap_remove(&tombstone.id);
+                self.last_known_states.swap_remove(&tombstone.id);
                 self.meters.swap_remove(&tombstone.id);
-                self.interludes.forget(tombstone.id);
+                self.reconfig_debounce.forget(tombstone.id);
             }
-            Edit::Put(Record::Memory(group, memory)) => {
-                self.saved_memories.insert(group, memory);
+            Edit::Put(Record::LastKnown(group, last_known)) => {
+                self.saved_last_known_states.insert(group, last_known);
             }
             Edit::Put(Record::Event(number, _)) => self.history.mark_saved(number),
             Edit::Put(Record::ResyncControl(control)) => self.set_resync_control(control),
@@ -126,9 +126,9 @@ impl State {
             Edit::Remove(Key::Node(_)) => {}
             Edit::Remove(Key::ResyncControl) => self.set_resync_control(ResyncControl::default()),
             Edit::Remove(Key::Group(group)) => self.forget(group),
-            Edit::Remove(Key::Memory(group)) => {
-                self.saved_memories.swap_remove(&group);
-                self.memories.swap_remove(&group);
+            Edit::Remove(Key::LastKnown(group)) => {
+                self.saved_last_known_states.swap_remove(&group);
+                self.last_known_states.swap_remove(&group);
             }
             Edit::Remove(Key::Event(number)) => self.history.mark_removed(number),
         }
@@ -180,40 +180,41 @@ impl State {
     }
 
     /// Takes up a restored group, whose reports may have come while it was unknown.
-    pub(crate) fn recall(&mut self, id: GroupId, memory: Option<Memory>) {
+    pub(crate) fn restore_last_known(&mut self, id: GroupId, last_known: Option<LastKnown>) {
         // A copy in service knows the configuration better than any backup does.
-        let memory = memory.filter(|_| self.reports.serving_copies(id).next().is_none());
-        self.memories.extend(memory.map(|memory| (id, memory)));
-        self.remember(id);
+        let last_known = last_known.filter(|_| self.reports.serving_copies(id).next().is_none());
+        self.last_known_states.extend(last_known.map(|last_known| (id, last_known)));
+        self.update_last_known(id);
     }
 
     /// Notes where a group that has a copy to admit serves, or that it has ceased to.
     fn watch_service(&mut self, id: GroupId) {
         let Some(group) = self.wanted.get(id) else { return };
-        let evidence = Evidence::of(self, group);
-        if evidence.is_whole() {
-            return self.interludes.forget(id);
+        let evidence = GroupHealth::of(self, group);
+        if evidence.is_fully_in_sync() {
+            return self.reconfig_debounce.forget(id);
         }
         let sites = Site::BOTH.into_iter().filter(|site| evidence.serves_at(*site)).collect();
-        self.interludes.see(id, sites, self.now);
+        self.reconfig_debounce.see(id, sites, self.now);
     }
 
     /// Brings a group's memory up to date with the reports.
-    fn remember(&mut self, id: GroupId) {
+    fn update_last_known(&mut self, id: GroupId) {
         let Some(group) = self.wanted.get(id) else { return };
         let of_copies = self.reports.all_copies(id).filter_map(|(_, copy)| copy.config.as_ref());
         let of_witnesses =
-            self.reports.group_records(id).map(|group_record| &group_record.status.config);
+            self.reports.witness_statuses(id).map(|witness_status| &witness_status.status.config);
         let Some(newest) = of_copies.chain(of_witnesses).max_by_key(|config| config.id) else {
             return;
         };
-        let memory = self.memories.entry(id).or_insert_with(|| Memory::new(newest));
-        memory.see_config(newest);
-        let counts = Site::BOTH.map(|site| counted_by_copies(&self.reports, group, memory, site));
-        memory.see_counts_by_site(counts);
-        for group_record in self.reports.group_records(id) {
-            if memory.is_exposure_of(&group_record.status.config) {
-                memory.see_counts(group_record.status.at_risk);
+        let last_known = self.last_known_states.entry(id).or_insert_with(|| LastKnown::new(newest));
+        last_known.see_config(newest);
+        let counts =
+            Site::BOTH.map(|site| counted_by_copies(&self.reports, group, last_known, site));
+        last_known.see_counts_by_site(counts);
+        for witness_status in self.reports.witness_statuses(id) {
+            if last_known.is_exposure_of(&witness_status.status.config) {
+                last_known.see_counts(witness_status.status.at_risk);
             }
         }
         let copies = self.reports.copies(group).filter(|copy| copy.is_fresh(self.now));
@@ -221,8 +222,8 @@ impl State {
             copies.filter(|it| it.status.state == ReplicaState::Serving).collect();
         if !serving.is_empty() {
             let omitted = serving.iter().flat_map(|copy| &copy.status.omitted).copied().collect();
-            let known = std::mem::replace(&mut memory.omitted, omitted);
-            for node in &memory.omitted - &known {
+            let known = std::mem::replace(&mut last_known.omitted, omitted);
+            for node in &last_known.omitted - &known {
                 self.record_omission(id, node);
             }
         }
@@ -238,7 +239,12 @@ fn is_usable(group: &Group) -> bool {
 }
 
 /// The copies of one shard count the same writes, and those of different shards different ones.
-fn counted_by_copies(reports: &Reports, group: &Group, memory: &Memory, site: Site) -> Exposure {
+fn counted_by_copies(
+    reports: &Reports,
+    group: &Group,
+    last_known: &LastKnown,
+    site: Site,
+) -> Exposure {
     let shares = group.shards().filter_map(|shard| {
         let copies = reports.copies(group).map(|copy| copy.status);
         copies
@@ -247,7 +253,7 @@ fn counted_by_copies(reports: &Reports, group: &Group, memory: &Memory, site: Si
                 // An ex-survivor knows the new configuration, but its counts are of what it gave up.
                 let as_member =
                     copy.config.as_ref().filter(|config| config.has(copy.placement.node));
-                as_member.is_some_and(|config| memory.is_exposure_of(config))
+                as_member.is_some_and(|config| last_known.is_exposure_of(config))
             })
             .map(|copy| copy.at_risk)
             .max_by_key(|share| share.writes)

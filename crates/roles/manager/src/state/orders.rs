@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use twinsite_api::Name;
 use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, WitnessOrder};
-use twinsite_api::sync::{Delivery, Errand, Excerpt, Listing};
+use twinsite_api::sync::{ExportChunk, Listing, OrderId, Upload};
 use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId, WitnessId};
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
@@ -17,7 +17,7 @@ use crate::catalog::{Group, Tombstone};
 pub(super) enum Subject {
     Group(GroupId),
     ResyncLimit,
-    Errand(Errand),
+    OrderId(OrderId),
 }
 
 #[derive(Default)]
@@ -31,7 +31,7 @@ pub(crate) struct Orders {
     /// The promotions under way, each with the witness's answer once there is one.
     promotions: HashMap<GroupId, Option<Result<(), PromotionRefused>>>,
     /// The errands under way, each with the excerpt that it fetched once there is one.
-    errands: HashMap<Errand, Option<Result<Excerpt, String>>>,
+    transient_orders: HashMap<OrderId, Option<Result<ExportChunk, String>>>,
 }
 
 impl Orders {
@@ -72,7 +72,7 @@ impl Orders {
         group.volumes.iter().for_each(|volume| self.unlist(volume.spec.id));
     }
 
-    pub(super) fn bury(&mut self, tombstone: &Tombstone, others: Vec<NodeId>) {
+    pub(super) fn delete_group(&mut self, tombstone: &Tombstone, others: Vec<NodeId>) {
         let group = tombstone.id;
         let volumes = tombstone.volume_ids();
         for node in tombstone.placements.iter().map(|placement| placement.node).chain(others) {
@@ -85,7 +85,7 @@ impl Orders {
     }
 
     /// A node that was away can teach a witness a deleted group again, so the order is repeated.
-    pub(super) fn repeat_burial(&mut self, group: GroupId) {
+    pub(super) fn repeat_deletion(&mut self, group: GroupId) {
         self.witnesses.repeat(group);
     }
 
@@ -140,22 +140,27 @@ impl Orders {
     }
 
     /// An errand is an order that holds only until it is ended.
-    pub(crate) fn begin_errand(&mut self, node: NodeId, errand: Errand, order: NodeOrder) {
-        self.errands.insert(errand, None);
-        self.tell(node, Subject::Errand(errand), order);
+    pub(crate) fn begin_transient_order(
+        &mut self,
+        node: NodeId,
+        order_id: OrderId,
+        order: NodeOrder,
+    ) {
+        self.transient_orders.insert(order_id, None);
+        self.tell(node, Subject::OrderId(order_id), order);
     }
 
-    pub(crate) fn take_delivery(&mut self, (errand, excerpt): Delivery) {
-        self.errands.entry(errand).and_modify(|slot| *slot = Some(excerpt));
+    pub(crate) fn receive_upload(&mut self, (order_id, chunk): Upload) {
+        self.transient_orders.entry(order_id).and_modify(|slot| *slot = Some(chunk));
     }
 
-    pub(crate) fn excerpt(&self, errand: Errand) -> Option<Result<Excerpt, String>> {
-        self.errands.get(&errand)?.clone()
+    pub(crate) fn chunk(&self, order_id: OrderId) -> Option<Result<ExportChunk, String>> {
+        self.transient_orders.get(&order_id)?.clone()
     }
 
-    pub(crate) fn end_errand(&mut self, node: NodeId, errand: Errand) {
-        self.errands.remove(&errand);
-        self.nodes.entry(node).or_default().remove(&Subject::Errand(errand));
+    pub(crate) fn end_transient_order(&mut self, node: NodeId, order_id: OrderId) {
+        self.transient_orders.remove(&order_id);
+        self.nodes.entry(node).or_default().remove(&Subject::OrderId(order_id));
     }
 
     /// The version of the latest order to a node.

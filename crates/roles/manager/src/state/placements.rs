@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use twinsite_api::admin::{Duty, EventKind};
+use twinsite_api::admin::{AdminState, EventKind};
 use twinsite_api::sync::NodeOrder;
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
@@ -16,7 +16,7 @@ use crate::catalog::Group;
 impl State {
     /// The newest that anybody has reported.
     pub(crate) fn config(&self, group: GroupId) -> Option<&Config> {
-        self.memories.get(&group).map(|memory| &memory.config)
+        self.last_known_states.get(&group).map(|last_known| &last_known.config)
     }
 
     /// Whether the group has a tombstone, and its nodes do not contradict it.
@@ -28,7 +28,8 @@ impl State {
     /// Whether every node that might have data of the group has said that it has none. That is so if
     /// all its disks were lost, or if it comes from a backup and had been deleted since.
     pub(crate) fn is_held_nowhere(&self, group: &Group) -> bool {
-        let is_present = |node| self.fleet.get(node).is_some_and(|it| it.duty != Duty::Removed);
+        let is_present =
+            |node| self.fleet.get(node).is_some_and(|it| it.duty != AdminState::Removed);
         let is_empty =
             |copy: &ReplicaStatus| copy.state == ReplicaState::Out && copy.volumes.is_empty();
         let (mut copies, mut kept) =
@@ -37,7 +38,7 @@ impl State {
         let mut members = self.config(group.id).into_iter().flat_map(|config| &config.members);
         let is_known = |node| {
             self.reports.hears(node, self.now)
-                || self.fleet.duty(node) == Duty::Removed
+                || self.fleet.duty(node) == AdminState::Removed
                 || group.holders().any(|placement| placement.node == node)
         };
         group.founded
@@ -46,7 +47,7 @@ impl State {
                 .holders()
                 .all(|it| !is_present(it.node) || self.reports.hears(it.node, self.now))
             && copies.all(|(node, copy)| !is_present(node) || is_empty(copy))
-            && kept.all(|(node, kept)| !is_present(node) || kept.parcels.is_empty())
+            && kept.all(|(node, kept)| !is_present(node) || kept.sets.is_empty())
     }
 
     /// Takes a group out of memory, and orders nobody to delete anything.
@@ -54,12 +55,12 @@ impl State {
         self.wanted.get(id).into_iter().for_each(|group| self.orders.unpublish(group));
         self.wanted.remove(id);
         self.meters.swap_remove(&id);
-        self.interludes.forget(id);
+        self.reconfig_debounce.forget(id);
     }
 
     /// Only a node that is heard, so that it is known which copies it still holds.
     pub(crate) fn is_open(&self, node: NodeId) -> bool {
-        self.fleet.duty(node) == Duty::InService && self.reports.hears(node, self.now)
+        self.fleet.duty(node) == AdminState::InService && self.reports.hears(node, self.now)
     }
 
     /// In the site that has fewer.
@@ -68,10 +69,12 @@ impl State {
         open(Site::A).min(open(Site::B))
     }
 
-    pub(crate) fn call_roll(&mut self, patience: Duration) {
+    pub(crate) fn detect_lost_nodes(&mut self, repair_after: Duration) {
         let hears = |node| self.reports.hears(node, self.now);
-        for node in self.absences.call_roll(&self.fleet, hears, self.now, patience) {
-            let (name, away) = (self.fleet.name(node), humantime::format_duration(patience));
+        for node in
+            self.failure_detector.detect_lost_nodes(&self.fleet, hears, self.now, repair_after)
+        {
+            let (name, away) = (self.fleet.name(node), humantime::format_duration(repair_after));
             let message = format!("{name} has been away for {away}, and counts as lost");
             self.record_as(EventKind::Placement, None, message);
         }
@@ -92,7 +95,7 @@ impl State {
 
     /// The catalog does not list former copies: a node's own report shows that it has one, however
     /// long it was away and whatever disk it has come back on.
-    pub(super) fn brief_if_former(&mut self, node: NodeId, id: GroupId) {
+    pub(super) fn notify_if_former(&mut self, node: NodeId, id: GroupId) {
         let order = match self.wanted.get(id) {
             Some(group) if group.is_restored() => return,
             Some(group) if group.holders().any(|placement| placement.node == node) => return,

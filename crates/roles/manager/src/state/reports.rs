@@ -3,34 +3,34 @@
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use twinsite_api::sync::wire::{Changes, Run};
+use twinsite_api::sync::wire::{Changes, RunId};
 use twinsite_api::sync::{DiskUse, DivergedStatus, Removals};
 use twinsite_identity::Identity;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site, VolumeId, WitnessId};
 use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus};
 use twinsite_protocol::util::tables::{Map, SmallVec};
 
-use super::account::{Account, Dated, Moment, is_recent};
+use super::report_cache::{Moment, ReportCache, Timestamped, is_recent};
 use crate::catalog::Group;
 
 #[derive(Default)]
 pub(crate) struct Reports {
-    pub(super) nodes: Map<NodeId, Account<ReplicaStatus>>,
+    pub(super) nodes: Map<NodeId, ReportCache<ReplicaStatus>>,
     /// What each node keeps of each group from before a promotion.
     diverged: Map<NodeId, Map<GroupId, DivergedStatus>>,
     /// The nodes that have said anything of each group, in order of id.
     reporters: Map<GroupId, SmallVec<NodeId, 4>>,
     pub(super) disks: Map<NodeId, DiskUse>,
     /// The version of the orders that each node had obeyed before its latest report.
-    pub(super) obeyed: Map<NodeId, u64>,
-    pub(super) witnesses: BTreeMap<WitnessId, Account<GroupStatus>>,
-    pub(super) gateways: BTreeMap<GatewayId, Visit>,
+    pub(super) applied: Map<NodeId, u64>,
+    pub(super) witnesses: BTreeMap<WitnessId, ReportCache<GroupStatus>>,
+    pub(super) gateways: BTreeMap<GatewayId, GatewayCall>,
     /// As of each one's latest call.
     pub certificates: BTreeMap<Peer, Certificate>,
     /// What each one said that it enforces, in its latest call that was accepted.
     pub removals: BTreeMap<Peer, (Moment, Removals)>,
     /// For each witness, its run and the last notice taken from it.
-    pub(super) notices_taken: Map<WitnessId, (Run, u64)>,
+    pub(super) notices_taken: Map<WitnessId, (RunId, u64)>,
 }
 
 pub(crate) struct Certificate {
@@ -40,14 +40,14 @@ pub(crate) struct Certificate {
 }
 
 /// A gateway's latest call.
-pub(super) struct Visit {
+pub(super) struct GatewayCall {
     pub at: Moment,
     pub directory_version: u64,
 }
 
 impl Reports {
     pub(crate) fn hears(&self, node: NodeId, now: Moment) -> bool {
-        self.nodes.get(&node).is_some_and(|account| account.is_fresh(now))
+        self.nodes.get(&node).is_some_and(|report_cache| report_cache.is_fresh(now))
     }
 
     /// The site in the certificate of a node that is calling, whether or not its calls are accepted.
@@ -70,8 +70,8 @@ impl Reports {
         known.any(|removal| !removal.removed && removal.revision > revision)
     }
 
-    pub(crate) fn obeyed_by(&self, node: NodeId) -> u64 {
-        self.obeyed.get(&node).copied().unwrap_or_default()
+    pub(crate) fn version_applied_by(&self, node: NodeId) -> u64 {
+        self.applied.get(&node).copied().unwrap_or_default()
     }
 
     pub(crate) fn disk(&self, node: NodeId) -> Option<DiskUse> {
@@ -98,11 +98,11 @@ impl Reports {
     pub(super) fn merge_diverged(
         &mut self,
         node: NodeId,
-        whole: bool,
+        full: bool,
         changes: Changes<DivergedStatus>,
     ) -> Vec<GroupId> {
         let kept = self.diverged.entry(node).or_default();
-        kept.retain(|group, _| !whole && !changes.gone.contains(group));
+        kept.retain(|group, _| !full && !changes.gone.contains(group));
         let changed = changes.changed.iter().map(|status| status.group).collect();
         kept.extend(changes.changed.into_iter().map(|status| (status.group, status)));
         changed
@@ -123,21 +123,24 @@ impl Reports {
 
     /// Each witness that has called, and whether it is heard now.
     pub(crate) fn witnesses(&self, now: Moment) -> impl Iterator<Item = (WitnessId, bool)> {
-        self.witnesses.iter().map(move |(id, account)| (*id, account.is_fresh(now)))
+        self.witnesses.iter().map(move |(id, report_cache)| (*id, report_cache.is_fresh(now)))
     }
 
     pub(crate) fn gateways(&self, now: Moment) -> impl Iterator<Item = (GatewayId, bool)> {
-        self.gateways.iter().map(move |(id, visit)| (*id, is_recent(visit.at, now)))
+        self.gateways.iter().map(move |(id, last_call)| (*id, is_recent(last_call.at, now)))
     }
 
     /// Whether every gateway in reach has this version of the directory.
     pub(crate) fn gateways_have(&self, version: u64, now: Moment) -> bool {
-        let mut in_reach = self.gateways.values().filter(|visit| is_recent(visit.at, now));
-        in_reach.all(|visit| visit.directory_version >= version)
+        let mut in_reach = self.gateways.values().filter(|last_call| is_recent(last_call.at, now));
+        in_reach.all(|last_call| last_call.directory_version >= version)
     }
 
     /// What the group's nodes last said, however long ago.
-    pub(crate) fn copies(&self, group: &Group) -> impl Iterator<Item = Dated<'_, ReplicaStatus>> {
+    pub(crate) fn copies(
+        &self,
+        group: &Group,
+    ) -> impl Iterator<Item = Timestamped<'_, ReplicaStatus>> {
         group.holders().filter_map(|placement| self.nodes.get(&placement.node)?.of(group.id))
     }
 
@@ -164,7 +167,8 @@ impl Reports {
 
     /// Whether a witness has the node as a member of any group.
     pub(crate) fn is_a_member(&self, node: NodeId) -> bool {
-        let mut groups = self.witnesses.values().flat_map(|account| account.groups.values());
+        let mut groups =
+            self.witnesses.values().flat_map(|report_cache| report_cache.groups.values());
         groups.any(|status| status.config.has(node))
     }
 
@@ -175,11 +179,11 @@ impl Reports {
     }
 
     /// What the witnesses last said, however long ago.
-    pub(crate) fn group_records(
+    pub(crate) fn witness_statuses(
         &self,
         group: GroupId,
-    ) -> impl Iterator<Item = Dated<'_, GroupStatus>> {
-        self.witnesses.values().filter_map(move |account| account.of(group))
+    ) -> impl Iterator<Item = Timestamped<'_, GroupStatus>> {
+        self.witnesses.values().filter_map(move |report_cache| report_cache.of(group))
     }
 
     /// Of the witnesses heard now, the one that is best placed to decide for the group, with what
@@ -189,18 +193,18 @@ impl Reports {
         group: GroupId,
         now: Moment,
     ) -> Option<(WitnessId, Option<&GroupStatus>)> {
-        self.witnesses_by_standing(group, now).into_iter().next()
+        self.witnesses_by_rank(group, now).into_iter().next()
     }
 
     /// The witnesses heard now, the best placed first.
-    pub(crate) fn witnesses_by_standing(
+    pub(crate) fn witnesses_by_rank(
         &self,
         group: GroupId,
         now: Moment,
     ) -> Vec<(WitnessId, Option<&GroupStatus>)> {
-        let heard = self.witnesses.iter().filter(|(_, account)| account.is_fresh(now));
+        let heard = self.witnesses.iter().filter(|(_, report_cache)| report_cache.is_fresh(now));
         let mut heard: Vec<_> =
-            heard.map(|(id, account)| (*id, account.groups.get(&group))).collect();
+            heard.map(|(id, report_cache)| (*id, report_cache.groups.get(&group))).collect();
         heard.sort_by_key(|(_, status)| {
             std::cmp::Reverse(status.map(|status| {
                 (status.config.id, status.waiting_for.is_empty(), status.heard.len())

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use serde::Serialize;
-use twinsite_api::sync::Vitals;
+use twinsite_api::sync::ProcessMetrics;
 use twinsite_metrics::Histogram;
 use twinsite_protocol::types::time::WallTime;
 
@@ -39,13 +39,13 @@ impl TrafficHistory {
     pub(super) fn add<'a>(
         &mut self,
         at: WallTime,
-        steps: impl Iterator<Item = (&'a Vitals, &'a Vitals)>,
+        steps: impl Iterator<Item = (&'a ProcessMetrics, &'a ProcessMetrics)>,
     ) {
         let mut sites: [Option<(Traffic, Histogram)>; 2] = Default::default();
         for (earlier, later) in steps.filter(|(earlier, later)| earlier.taken_at < later.taken_at) {
             let Some(site) = later.site else { continue };
             let seconds = later.taken_at.since(earlier.taken_at).as_secs_f32();
-            let rate = |count: &dyn Fn(&Vitals) -> u64| {
+            let rate = |count: &dyn Fn(&ProcessMetrics) -> u64| {
                 count(later).saturating_sub(count(earlier)) as f32 / seconds
             };
             let (traffic, writes) = sites[site.index()].get_or_insert_default();
@@ -85,12 +85,15 @@ mod tests {
 
     use super::*;
 
-    fn gateway(millis: u64, writes: u64, errors: u64) -> Vitals {
-        let mut vitals =
-            Vitals { taken_at: Instant(millis * 1000), site: Some(Site::A), ..Vitals::default() };
-        (0..writes).for_each(|_| vitals.writes.latency.record(Duration::from_micros(2048)));
-        vitals.writes.errors = errors;
-        vitals
+    fn gateway(millis: u64, writes: u64, errors: u64) -> ProcessMetrics {
+        let mut metrics = ProcessMetrics {
+            taken_at: Instant(millis * 1000),
+            site: Some(Site::A),
+            ..ProcessMetrics::default()
+        };
+        (0..writes).for_each(|_| metrics.writes.latency.record(Duration::from_micros(2048)));
+        metrics.writes.errors = errors;
+        metrics
     }
 
     #[test]

@@ -43,7 +43,7 @@ impl Wanted {
 
     pub(crate) fn founded_group(&self, name: &Name) -> Result<&Group, Error> {
         let group = self.group(name)?;
-        if group.founded { Ok(group) } else { Err(Error::StillFounding(name.clone())) }
+        if group.founded { Ok(group) } else { Err(Error::StillBeingCreated(name.clone())) }
     }
 
     pub(crate) fn volume(&self, name: &Name) -> Result<(&Group, &Volume), Error> {

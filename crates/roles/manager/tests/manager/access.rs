@@ -53,25 +53,25 @@ fn a_node_is_not_believed_about_a_group_that_it_has_no_placement_in() {
     let mut lab = Deployment::new(2);
     lab.create_group("g", GroupOptions::default()).unwrap();
     let in_force = lab.world().only_group().config.clone();
-    let stranger = (0..4).map(NodeId).find(|node| !in_force.has(*node)).unwrap();
+    let unplanned = (0..4).map(NodeId).find(|node| !in_force.has(*node)).unwrap();
     let mut forged = lab.world().node_status(in_force.members[0].node).remove(0);
     let (group, key) = (forged.group, GroupKey::default());
-    forged.placement.node = stranger;
+    forged.placement.node = unplanned;
     let mut config = in_force.clone();
     config.id.timeline.promotions = u32::MAX;
     config.members = [forged.placement].into_iter().collect();
     let forged = ReplicaStatus { key, config: Some(config), ..forged };
-    let diverged = DivergedStatus { group, key, parcels: Vec::new(), trouble: Some("lies".into()) };
+    let diverged = DivergedStatus { group, key, sets: Vec::new(), trouble: Some("lies".into()) };
     let disk = DiskUse { capacity_bytes: 77, ..DiskUse::default() };
 
-    lab.nodes.remove(&stranger);
-    let (before, (obey, orders)) = (lab.group(), mpsc::channel());
+    lab.nodes.remove(&unplanned);
+    let (before, (apply_orders, orders)) = (lab.group(), mpsc::channel());
     let status = move || {
         let (copies, diverged) = (vec![forged.clone()].into(), vec![diverged.clone()]);
         Some(NodeStatus { copies, diverged, disk: Some(disk) })
     };
-    let contact = lab.contact(Role::Node(Site::BOTH[stranger.0 as usize % 2], stranger));
-    let _liar = sync::node(&contact, stranger, status, move |it| drop(obey.send(it)));
+    let contact = lab.contact(Role::Node(Site::BOTH[unplanned.0 as usize % 2], unplanned));
+    let _liar = sync::node(&contact, unplanned, status, move |it| drop(apply_orders.send(it)));
     eventually(true, || {
         lab.client.nodes().unwrap().nodes.iter().any(|node| node.capacity_bytes == Some(77))
     });

@@ -3,8 +3,8 @@
 use std::time::Instant;
 
 use serde_json::{Value, json};
-use twinsite_api::admin::{AddNode, Duty, GroupOptions, GroupState, ResumeMode, SetGroup};
-use twinsite_manager::{PATIENCE, Server};
+use twinsite_api::admin::{AddNode, AdminState, GroupOptions, GroupState, ResumeMode, SetGroup};
+use twinsite_manager::{COMMAND_TIMEOUT, Server};
 use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::ids::{NodeId, Site};
 use twinsite_protocol::types::status::Rule;
@@ -14,14 +14,14 @@ use crate::deployment::*;
 fn back_up(lab: &mut Deployment) -> Vec<u8> {
     lab.manager = None;
     let backup = std::fs::read(lab.catalog_file()).unwrap();
-    lab.restart_manager(PATIENCE);
+    lab.restart_manager(COMMAND_TIMEOUT);
     backup
 }
 
 fn restore(lab: &mut Deployment, backup: &[u8]) {
     lab.manager = None;
     std::fs::write(lab.catalog_file(), backup).unwrap();
-    lab.restart_manager(PATIENCE);
+    lab.restart_manager(COMMAND_TIMEOUT);
 }
 
 fn export(lab: &Deployment) -> Value {
@@ -56,7 +56,7 @@ fn an_empty_catalog_deletes_nothing() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.manager = None;
     std::fs::remove_dir_all(&lab.settings.dir).unwrap();
-    lab.restart_manager(PATIENCE);
+    lab.restart_manager(COMMAND_TIMEOUT);
     assert_eq!(lab.client.status().unwrap().groups, []);
 
     lab.create_group("g", GroupOptions::default()).unwrap();
@@ -100,16 +100,16 @@ fn an_old_catalog_does_not_give_a_name_back_to_a_deleted_volume() {
 }
 
 #[test]
-fn a_founding_cut_short_by_a_crash_is_cleared_up() {
+fn a_group_creation_cut_short_by_a_crash_is_cleared_up() {
     let mut lab = Deployment::new(1);
     crash_while_founding(&mut lab);
-    lab.restart_manager(PATIENCE);
+    lab.restart_manager(COMMAND_TIMEOUT);
     assert_eq!(lab.client.status().unwrap().groups, []);
     eventually(0, || lab.world().copies());
 }
 
 #[test]
-fn a_catalog_older_than_a_founding_leaves_the_group_alone() {
+fn a_catalog_older_than_a_group_creation_leaves_the_group_alone() {
     let mut lab = Deployment::new(1);
     let backup = crash_while_founding(&mut lab);
     // In the history that the backup has missed, the founding went through.
@@ -126,7 +126,7 @@ fn a_catalog_older_than_a_founding_leaves_the_group_alone() {
 }
 
 #[test]
-fn a_catalog_older_than_a_founding_leaves_a_group_that_has_moved_alone() {
+fn a_catalog_older_than_a_group_creation_leaves_a_group_that_has_moved_alone() {
     let mut lab = Deployment::new(1);
     let backup = crash_while_founding(&mut lab);
     // In the history that the backup has missed, the group moved to nodes that are not heard now.
@@ -166,7 +166,7 @@ fn a_restore_does_not_remove_a_node_that_has_been_added_again() {
     let request = AddNode { name: node, id, site: Site::A, rack: None, host: None };
     lab.client.add_node(&request).unwrap();
     lab.witness = None;
-    lab.lose_catalog(PATIENCE);
+    lab.lose_catalog(COMMAND_TIMEOUT);
     import(&lab, &backup).unwrap();
     assert_eq!(lab.client.nodes().unwrap().nodes.len(), 4);
 }
@@ -193,7 +193,7 @@ fn a_restored_group_that_no_node_holds_can_be_deleted_again() {
     lab.client.delete_group(&name("g")).unwrap();
     eventually(0, || lab.world().copies());
     lab.nodes.remove(&B0);
-    lab.lose_catalog(PATIENCE);
+    lab.lose_catalog(COMMAND_TIMEOUT);
     import(&lab, &backup).unwrap();
     assert_refused(lab.client.delete_group(&name("g")), "still has 1 volume");
 
@@ -268,7 +268,7 @@ fn a_catalog_that_is_rolled_back_undoes_nothing() {
 #[test]
 fn a_restore_undoes_nothing() {
     check_that_nothing_is_undone(|lab, _, backup| {
-        lab.lose_catalog(PATIENCE);
+        lab.lose_catalog(COMMAND_TIMEOUT);
         import(lab, backup).unwrap();
     });
 }
@@ -277,7 +277,7 @@ fn a_restore_undoes_nothing() {
 fn a_backup_is_checked_before_anything_is_restored() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     let backup = export(&lab);
-    lab.lose_catalog(PATIENCE);
+    lab.lose_catalog(COMMAND_TIMEOUT);
     type Edit = fn(&mut Value);
     let edits: [(Edit, &str); 8] = [
         (|group| group["volumes"][0]["spec"]["size"] = json!(1u64 << 62), "cannot have"),
@@ -292,10 +292,10 @@ fn a_backup_is_checked_before_anything_is_restored() {
             "both as wanted and as deleted",
         ),
     ];
-    for (edit, complaint) in edits {
+    for (edit, describe_condition) in edits {
         let mut edited = backup.clone();
         edit(group_in(&mut edited));
-        assert_refused(import(&lab, &edited), complaint);
+        assert_refused(import(&lab, &edited), describe_condition);
     }
     for counter in ["/revoked/below", "/access", "/unfence_requests"] {
         let (mut edited, mut fence) = (backup.clone(), json!(FencePolicy::default()));
@@ -322,7 +322,7 @@ fn a_valid_backup_that_is_wrong_orders_nothing() {
     let layout = |lab: &Deployment| lab.world().layouts[&A0].values().next().unwrap().clone();
     eventually(1, || layout(&lab).volumes.len());
     let (mut backup, before) = (export(&lab), layout(&lab));
-    lab.lose_catalog(PATIENCE);
+    lab.lose_catalog(COMMAND_TIMEOUT);
     let group = group_in(&mut backup);
     (group["revision"], group["prefer"]) = (json!(1u64 << 62), json!("b"));
     group["volumes"][0]["spec"]["size"] = json!(4 * MIB);
@@ -339,13 +339,13 @@ fn a_valid_backup_that_is_wrong_orders_nothing() {
     assert_eq!(lab.world().only_group().volumes[&before.volumes[0].id], MIB);
     assert!(!lab.client.status().unwrap().resync.paused);
     let duties = lab.client.nodes().unwrap().nodes.into_iter().map(|node| node.duty);
-    assert_eq!(Vec::from_iter(duties), [Duty::InService; 2]);
+    assert_eq!(Vec::from_iter(duties), [AdminState::InService; 2]);
 }
 
 #[test]
 fn a_folder_has_one_manager() {
     let lab = Deployment::with_volume(GroupOptions::default());
-    let error = Server::start(lab.settings.clone(), PATIENCE).map(drop).unwrap_err();
+    let error = Server::start(lab.settings.clone(), COMMAND_TIMEOUT).map(drop).unwrap_err();
     assert!(error.to_string().contains("cannot use the folder"), "{error}");
     lab.create_volume("w", MIB).unwrap();
 }

@@ -10,7 +10,7 @@ use twinsite_api::Name;
 use twinsite_api::admin::*;
 use twinsite_api::sync::{self, Contact, NodeStatus, SyncThread, WitnessOrder, WitnessSync};
 use twinsite_identity::{Authority, Credential, Identity, Role, Terms};
-use twinsite_manager::{PATIENCE, Server};
+use twinsite_manager::{COMMAND_TIMEOUT, Server};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Site, WitnessId};
 use twinsite_protocol::types::status::Rule;
 use twinsite_settings::{ManagerSettings, NodeEntry};
@@ -66,7 +66,7 @@ impl Deployment {
             etcd: None,
             nodes: (0..2 * nodes_per_site).map(node).collect(),
         };
-        let manager = Server::start(settings.clone(), PATIENCE).unwrap();
+        let manager = Server::start(settings.clone(), COMMAND_TIMEOUT).unwrap();
         settings.listen = manager.address().to_string();
         let mut deployment = Deployment {
             client: Client::new(
@@ -103,11 +103,11 @@ impl Deployment {
     }
 
     pub(crate) fn contact(&self, role: Role) -> Contact {
-        let (address, chart) = (self.settings.listen.clone(), Default::default());
+        let (address, metrics_cell) = (self.settings.listen.clone(), Default::default());
         Contact {
             address,
             credential: issue(&self.authority, role),
-            chart,
+            metrics_cell,
             removals: Default::default(),
         }
     }
@@ -125,7 +125,7 @@ impl Deployment {
         let contact = self.contact(Role::Node(Site::BOTH[id.0 as usize % 2], id));
         let thread = sync::node(&contact, id, status, move |orders| {
             let mut world = told.lock().unwrap();
-            orders.into_iter().for_each(|order| world.obey(id, order));
+            orders.into_iter().for_each(|order| world.apply_orders(id, order));
         });
         self.nodes.insert(id, thread);
     }
@@ -158,17 +158,17 @@ impl Deployment {
         *unset = Arc::downgrade(self.witness.insert(Arc::new(witness)));
     }
 
-    pub(crate) fn restart_manager(&mut self, patience: Duration) {
+    pub(crate) fn restart_manager(&mut self, command_timeout: Duration) {
         self.manager = None;
-        self.manager = Some(Server::start(self.settings.clone(), patience).unwrap());
+        self.manager = Some(Server::start(self.settings.clone(), command_timeout).unwrap());
         self.client = self.client_as(Role::Admin);
         self.await_roles();
     }
 
-    pub(crate) fn lose_catalog(&mut self, patience: Duration) {
+    pub(crate) fn lose_catalog(&mut self, command_timeout: Duration) {
         self.manager = None;
         std::fs::remove_dir_all(&self.settings.dir).unwrap();
-        self.restart_manager(patience);
+        self.restart_manager(command_timeout);
     }
 
     pub(crate) fn catalog_file(&self) -> PathBuf {

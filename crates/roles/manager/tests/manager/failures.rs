@@ -20,7 +20,7 @@ fn writes_at_risk(lab: &Deployment) -> Option<u64> {
 }
 
 #[test]
-fn wait_in_sync_does_not_believe_last_words() {
+fn wait_in_sync_ignores_stale_reports() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.client.wait_in_sync(LONG).unwrap();
     lab.nodes.remove(&B0);

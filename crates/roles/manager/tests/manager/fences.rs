@@ -1,7 +1,7 @@
 //! Detaching and exclusive access, when the shard is slow or the catalog is old.
 
 use twinsite_api::admin::{GroupOptions, SetVolume};
-use twinsite_manager::PATIENCE;
+use twinsite_manager::COMMAND_TIMEOUT;
 use twinsite_protocol::types::fence::{Access, AttachmentEpoch, FencePolicy};
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::status::Rule;
@@ -45,13 +45,13 @@ fn an_old_catalog_takes_back_no_fence_and_attaches_with_a_live_epoch() {
     let revoked = epoch_of(&lab, "h").unwrap();
     lab.manager = None;
     let old = std::fs::read(lab.catalog_file()).unwrap();
-    lab.restart_manager(PATIENCE);
+    lab.restart_manager(COMMAND_TIMEOUT);
     lab.client.detach(&volume, &host).unwrap();
     lab.client.set_volume(&volume, &SetVolume { access: Access::Exclusive }).unwrap();
 
     lab.manager = None;
     std::fs::write(lab.catalog_file(), old).unwrap();
-    lab.restart_manager(PATIENCE);
+    lab.restart_manager(COMMAND_TIMEOUT);
     eventually((Vec::new(), Access::Exclusive), || {
         lab.client.volume(&volume).map(|view| (view.hosts, view.access)).unwrap()
     });
@@ -72,7 +72,7 @@ fn a_site_that_is_promoted_after_a_restore_has_the_backup_s_detachments() {
     lab.client.detach(&volume, &host).unwrap();
     let backup = lab.client.back_up_catalog().unwrap();
     lab.nodes.remove(&A0);
-    lab.lose_catalog(PATIENCE);
+    lab.lose_catalog(COMMAND_TIMEOUT);
     lab.start_node(B0);
     lab.client.restore_catalog(backup).unwrap();
 

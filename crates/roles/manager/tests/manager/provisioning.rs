@@ -108,7 +108,7 @@ fn shards_share_the_volumes_and_are_verified_together() {
 }
 
 #[test]
-fn a_founding_that_stalls_names_who_is_missing_and_leaves_nothing() {
+fn a_group_creation_that_stalls_names_who_is_missing_and_leaves_nothing() {
     let mut lab = Deployment::new(1);
     lab.restart_manager(SHORT);
     lab.world().blank.insert(B0);

@@ -1,14 +1,14 @@
 //! Steering resync, and bad news that must reach the operator.
 
 use twinsite_api::admin::*;
-use twinsite_manager::PATIENCE;
+use twinsite_manager::COMMAND_TIMEOUT;
 use twinsite_protocol::types::ids::{NodeId, Site};
 use twinsite_protocol::types::layout::ResyncPolicy;
 use twinsite_protocol::types::status::{ResyncState, ResyncStatus, Rule, VerifyStatus};
 
 use crate::deployment::*;
 
-fn cap(lab: &Deployment, bytes_per_second: Option<u64>) -> Result<Ordered, Error> {
+fn cap(lab: &Deployment, bytes_per_second: Option<u64>) -> Result<OrderReceipt, Error> {
     lab.client.control_resync(ControlResync::CapBytesPerSecond(bytes_per_second))
 }
 
@@ -53,7 +53,7 @@ fn orders_outlive_the_manager_and_reach_a_node_that_was_away() {
             .unwrap();
     }
 
-    lab.restart_manager(PATIENCE);
+    lab.restart_manager(COMMAND_TIMEOUT);
     lab.start_node(B0);
     eventually((true, ResyncPolicy { priority: -3, paused: true }), || {
         let world = lab.world();
@@ -79,7 +79,7 @@ fn bad_news_is_shown_while_it_lasts_and_recorded_once() {
 
     // A volume is created only after the catalog has caught up with all that came before.
     lab.create_volume("w", MIB).unwrap();
-    lab.restart_manager(PATIENCE);
+    lab.restart_manager(COMMAND_TIMEOUT);
     eventually(3, || lab.group().warnings.len());
     lab.world().scrub = None;
     eventually(1, || lab.group().warnings.len());

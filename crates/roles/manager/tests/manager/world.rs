@@ -43,7 +43,7 @@ pub(crate) struct Group {
 }
 
 impl World {
-    pub(crate) fn obey(&mut self, node: NodeId, order: NodeOrder) {
+    pub(crate) fn apply_orders(&mut self, node: NodeId, order: NodeOrder) {
         let layouts = self.layouts.entry(node).or_default();
         match order {
             NodeOrder::DeleteGroup(group, _) => drop(layouts.remove(&group)),

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use twinsite_api::admin::{AddNode, Client, Nodes, Presence};
+use twinsite_api::admin::{AddNode, Client, Liveness, Nodes};
 use twinsite_protocol::types::ids::{Peer, Site};
 
 use super::network::tell_link;
@@ -37,7 +37,7 @@ pub(super) fn add_node(dir: &Path, site: Site) -> anyhow::Result<()> {
     let launch = Launch::begin(&mut lab, &[node])?;
     drop(lab);
 
-    let is_up = |all: Nodes| all.nodes.iter().any(|it| it.id == id && it.presence == Presence::Up);
+    let is_up = |all: Nodes| all.nodes.iter().any(|it| it.id == id && it.presence == Liveness::Up);
     let settled = || launch.not_listening().is_err() || manager.nodes().is_ok_and(is_up);
     let reported = wait::until(REPORT_PATIENCE, settled);
     launch.not_listening()?;

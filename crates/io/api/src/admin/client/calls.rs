@@ -8,7 +8,7 @@ use ureq::http::Method;
 use super::{CHANGE_TIMEOUT, READ_TIMEOUT};
 use crate::Name;
 use crate::admin::*;
-use crate::sync::Excerpt;
+use crate::sync::ExportChunk;
 
 impl Client {
     pub fn status(&self) -> Result<Status, Error> {
@@ -25,7 +25,7 @@ impl Client {
         self.get("certificates")
     }
 
-    pub fn vitals(&self) -> Result<Vec<VitalsView>, Error> {
+    pub fn metrics(&self) -> Result<Vec<MetricsView>, Error> {
         self.get("vitals")
     }
 
@@ -64,7 +64,7 @@ impl Client {
         self.get(&format!("groups/{group}/verify"))
     }
 
-    pub fn set_group(&self, group: &Name, request: SetGroup) -> Result<Ordered, Error> {
+    pub fn set_group(&self, group: &Name, request: SetGroup) -> Result<OrderReceipt, Error> {
         self.post(&format!("groups/{group}/set"), &request, Some(CHANGE_TIMEOUT))
     }
 
@@ -98,7 +98,7 @@ impl Client {
         self.get("resync")
     }
 
-    pub fn control_resync(&self, request: ControlResync) -> Result<Ordered, Error> {
+    pub fn control_resync(&self, request: ControlResync) -> Result<OrderReceipt, Error> {
         self.post("resync", &request, Some(CHANGE_TIMEOUT))
     }
 
@@ -107,10 +107,10 @@ impl Client {
     }
 
     /// The one reply that is not JSON, because it is mostly data.
-    pub fn read_diverged(&self, request: ReadDiverged) -> Result<Excerpt, Error> {
+    pub fn read_diverged(&self, request: ReadDiverged) -> Result<ExportChunk, Error> {
         let body = serde_json::to_vec(&request).expect("requests are plain data");
         let reply = self.exchange(Method::POST, "diverged/read", body, Some(CHANGE_TIMEOUT))?;
-        postcard::from_bytes(&reply).map_err(|reason| self.garbled(reason))
+        postcard::from_bytes(&reply).map_err(|reason| self.invalid_response(reason))
     }
 
     /// Returns what there was.
@@ -162,11 +162,11 @@ impl Client {
 
     pub fn wait_in_sync(&self, timeout: Duration) -> Result<(), Error> {
         let began = Instant::now();
-        self.across_successions(|| {
+        self.retry_on_failover(|| {
             let left = timeout.saturating_sub(began.elapsed());
             let timeout_ms = u64::try_from(left.as_millis()).unwrap_or(u64::MAX);
-            let patience = Duration::from_millis(timeout_ms) + READ_TIMEOUT;
-            self.post("wait/in-sync", &WaitInSync { timeout_ms }, Some(patience))
+            let timeout = Duration::from_millis(timeout_ms) + READ_TIMEOUT;
+            self.post("wait/in-sync", &WaitInSync { timeout_ms }, Some(timeout))
         })
     }
 

@@ -11,7 +11,7 @@ use twinsite_identity::Role;
 use ureq::http::{Method, StatusCode};
 
 use super::{Access, AccessError, ErrorBody};
-use crate::standing::{Standing, canvass, listed};
+use crate::leader::{LeaderState, query_managers, split_list};
 use crate::transport;
 
 /// What the console polls. It is no part of the stable API.
@@ -22,10 +22,10 @@ const READ_TIMEOUT: Duration = Duration::from_secs(15);
 /// Longer than the manager works on any change that makes no progress.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Long enough for etcd to elect a leader, and for a lost manager's lease to run out after that.
-const SUCCESSION_PATIENCE: Duration = Duration::from_secs(20);
-const SUCCESSION_POLL: Duration = Duration::from_millis(100);
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(20);
+const FAILOVER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A call may see the preferred manager die, and then take its office back.
-const SUCCESSIONS_MAX: usize = 2;
+const FAILOVERS_MAX: usize = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -36,15 +36,15 @@ pub enum Error {
     #[error("{message}")]
     Refused { status: u16, message: String },
     #[error("{url} did not answer as a twinsite manager does: {reason}")]
-    Garbled { url: String, reason: String },
+    InvalidResponse { url: String, reason: String },
 }
 
 impl Error {
-    fn may_be_a_succession(&self) -> bool {
+    fn may_be_a_failover(&self) -> bool {
         match self {
             Error::Unreachable { reason, .. } => matches!(reason, ureq::Error::Io(_)),
             Error::Refused { status, .. } => *status == StatusCode::MISDIRECTED_REQUEST,
-            Error::Garbled { .. } => false,
+            Error::InvalidResponse { .. } => false,
         }
     }
 }
@@ -66,13 +66,13 @@ impl Client {
             }
             Access::Token(token) => ("http", transport::plain_agent(CONNECT_TIMEOUT), Some(token)),
         };
-        let urls = listed(address).map(|address| format!("{scheme}://{address}")).collect();
+        let urls = split_list(address).map(|address| format!("{scheme}://{address}")).collect();
         Client { urls, agent, token }
     }
 
     /// `file` holds an admin's credential for an `https://` URL, and the token for an `http://` one.
     pub fn open(urls: &str, file: &Path) -> Result<Client, AccessError> {
-        let loaded = listed(urls).map(|url| Access::load(url, file));
+        let loaded = split_list(urls).map(|url| Access::load(url, file));
         let (addresses, mut accesses): (Vec<_>, Vec<_>) = loaded.collect::<Result<_, _>>()?;
         Ok(Client::new(&addresses.join(","), accesses.swap_remove(0)))
     }
@@ -81,23 +81,23 @@ impl Client {
     fn locate(&self) -> &str {
         let began = Instant::now();
         while self.urls.len() > 1 {
-            let found = canvass(&self.agent, &self.urls, self.token.as_deref());
+            let found = query_managers(&self.agent, &self.urls, self.token.as_deref());
             let Some(&(best, index)) = found.last() else { break };
-            let successor_due = found.iter().any(|(it, _)| *it == Standing::Standby);
-            let will_do = best.is_active() || best > Standing::Standby && !successor_due;
-            if will_do || began.elapsed() >= SUCCESSION_PATIENCE {
+            let successor_due = found.iter().any(|(it, _)| *it == LeaderState::Standby);
+            let will_do = best.is_active() || best > LeaderState::Standby && !successor_due;
+            if will_do || began.elapsed() >= FAILOVER_TIMEOUT {
                 return &self.urls[index];
             }
-            std::thread::sleep(SUCCESSION_POLL);
+            std::thread::sleep(FAILOVER_POLL_INTERVAL);
         }
         &self.urls[0]
     }
 
     /// Repeats a call that changes nothing, if its manager leaves office or dies before it answers.
-    fn across_successions<T>(&self, call: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+    fn retry_on_failover<T>(&self, call: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
         let mut outcome = call();
-        for _ in 0..SUCCESSIONS_MAX {
-            if self.urls.len() == 1 || !outcome.as_ref().is_err_and(Error::may_be_a_succession) {
+        for _ in 0..FAILOVERS_MAX {
+            if self.urls.len() == 1 || !outcome.as_ref().is_err_and(Error::may_be_a_failover) {
                 break;
             }
             outcome = call();
@@ -106,7 +106,7 @@ impl Client {
     }
 
     fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        self.across_successions(|| self.call(Method::GET, path, (), Some(READ_TIMEOUT)))
+        self.retry_on_failover(|| self.call(Method::GET, path, (), Some(READ_TIMEOUT)))
     }
 
     fn delete<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
@@ -131,11 +131,11 @@ impl Client {
         timeout: Option<Duration>,
     ) -> Result<T, Error> {
         let reply = self.exchange(method, path, body, timeout)?;
-        serde_json::from_slice(&reply).map_err(|reason| self.garbled(reason))
+        serde_json::from_slice(&reply).map_err(|reason| self.invalid_response(reason))
     }
 
-    fn garbled(&self, reason: impl ToString) -> Error {
-        Error::Garbled { url: self.urls.join(","), reason: reason.to_string() }
+    fn invalid_response(&self, reason: impl ToString) -> Error {
+        Error::InvalidResponse { url: self.urls.join(","), reason: reason.to_string() }
     }
 
     fn exchange(

@@ -12,7 +12,7 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::{io, thread};
 
 use tokio::sync::watch;
-use twinsite_api::sync::{Contact, DivergedStatus, Errand, Excerpt, Parcel, Porter};
+use twinsite_api::sync::{Contact, DivergedSetId, DivergedStatus, ExportChunk, OrderId, Uploader};
 use twinsite_protocol::node::{Diverged, GiveUpId};
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_settings::NodeSettings;
@@ -26,7 +26,7 @@ const EXCERPT_BYTES: u64 = 2 << 20;
 /// The most queued reads. Each export has one read in progress.
 const READS_MAX: usize = 64;
 
-type Read = (Errand, Parcel, u64);
+type Read = (OrderId, DivergedSetId, u64);
 
 /// A handle on the two threads. None of its methods block.
 #[derive(Clone)]
@@ -60,10 +60,10 @@ impl DivergedHandle {
             };
             saver.run();
         })?;
-        let porter = Porter::new(manager);
+        let uploader = Uploader::new(manager);
         thread::Builder::new()
             .name("export".into())
-            .spawn(move || export(&root, to_read, &porter))?;
+            .spawn(move || export(&root, to_read, &uploader))?;
         Ok(DivergedHandle { jobs, reads, status })
     }
 
@@ -75,8 +75,8 @@ impl DivergedHandle {
         self.send(Job::Discard(group));
     }
 
-    pub(super) fn read(&self, errand: Errand, parcel: Parcel, from: u64) {
-        if self.reads.try_send((errand, parcel, from)).is_err() {
+    pub(super) fn read(&self, order_id: OrderId, set: DivergedSetId, from: u64) {
+        if self.reads.try_send((order_id, set, from)).is_err() {
             tracing::warn!("too many exports at once; one of them will time out");
         }
     }
@@ -92,13 +92,13 @@ impl DivergedHandle {
 
 /// Serves export reads. It needs no coordination with the saver, because an extent list names only
 /// data that has been written.
-fn export(root: &Path, reads: Receiver<Read>, porter: &Porter) {
-    for (errand, parcel, from) in reads {
-        let place = store::place(root, parcel);
+fn export(root: &Path, reads: Receiver<Read>, uploader: &Uploader) {
+    for (order_id, set, from) in reads {
+        let place = store::place(root, set);
         let excerpt = match place.read(from, EXCERPT_BYTES) {
-            Ok((pieces, next)) => Ok(Excerpt { pieces, next }),
+            Ok((pieces, next)) => Ok(ExportChunk { pieces, next }),
             Err(error) => Err(format!("{}: {error}", place.list().display())),
         };
-        porter.deliver(&(errand, excerpt));
+        uploader.deliver(&(order_id, excerpt));
     }
 }

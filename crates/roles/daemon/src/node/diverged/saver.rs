@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use tokio::sync::watch;
-use twinsite_api::sync::{DivergedStatus, Parcel};
+use twinsite_api::sync::{DivergedSetId, DivergedStatus};
 use twinsite_protocol::node::{Diverged, GiveUpId};
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::{GroupId, GroupKey};
@@ -64,24 +64,24 @@ impl Saver {
     }
 
     fn save(&mut self, unsaved: &[(GiveUpId, Diverged)]) -> io::Result<()> {
-        let mut parcels = BTreeMap::<Parcel, (GroupKey, Vec<&Piece>)>::new();
+        let mut sets = BTreeMap::<DivergedSetId, (GroupKey, Vec<&Piece>)>::new();
         for (_, Diverged { group, key, timeline, volume, pieces }) in unsaved {
-            let parcel = Parcel { group: *group, timeline: *timeline, volume: *volume };
-            parcels.entry(parcel).or_insert((*key, Vec::new())).1.extend(pieces);
+            let set = DivergedSetId { group: *group, timeline: *timeline, volume: *volume };
+            sets.entry(set).or_insert((*key, Vec::new())).1.extend(pieces);
         }
-        parcels.into_iter().try_for_each(|(parcel, (key, pieces))| {
+        sets.into_iter().try_for_each(|(set, (key, pieces))| {
             (self.check_not_full)()?;
-            self.store.add(parcel, key, pieces)
+            self.store.add(set, key, pieces)
         })
     }
 
     fn publish(&self, unsaved: &[(GiveUpId, Diverged)], trouble: Option<&io::Error>) {
         let mut groups = BTreeMap::new();
-        let blank = |group, key| DivergedStatus { group, key, parcels: Vec::new(), trouble: None };
+        let blank = |group, key| DivergedStatus { group, key, sets: Vec::new(), trouble: None };
         for status in self.store.status() {
-            let group = status.parcel.group;
+            let group = status.set.group;
             let Some(key) = self.store.key(group) else { continue };
-            groups.entry(group).or_insert_with(|| blank(group, key)).parcels.push(status);
+            groups.entry(group).or_insert_with(|| blank(group, key)).sets.push(status);
         }
         for (_, Diverged { group, key, .. }) in unsaved {
             let status = groups.entry(*group).or_insert_with(|| blank(*group, *key));
@@ -144,9 +144,9 @@ mod tests {
         full.store(false, SeqCst);
         assert_eq!(Vec::from_iter(answers.iter().take(3)), [1, 2, 3].map(GiveUpId));
         let saved = shown.wait_for(|all| all[0].trouble.is_none()).await.unwrap()[0].clone();
-        assert_eq!((saved.parcels[0].bytes, saved.parcels[0].extents), (8192, 2));
+        assert_eq!((saved.sets[0].bytes, saved.sets[0].extents), (8192, 2));
         let reloaded = DivergedStore::load(root.clone());
-        assert_eq!(Vec::from_iter(reloaded.status()), saved.parcels);
+        assert_eq!(Vec::from_iter(reloaded.status()), saved.sets);
         assert_eq!([reloaded.key(saved.group), Some(saved.key)], [Some(block(0).key); 2]);
 
         send.send(Job::Discard(GroupId(0xab))).unwrap();

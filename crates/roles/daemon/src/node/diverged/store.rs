@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use twinsite_api::sync::{Parcel, ParcelStatus};
+use twinsite_api::sync::{DivergedSetId, DivergedSetStatus};
 use twinsite_extents::{LIST_SUFFIX, Place, Writer, sync_folder};
 use twinsite_protocol::types::config::{Term, Timeline};
 use twinsite_protocol::types::extent::Piece;
@@ -22,18 +22,18 @@ const KEY_FILE: &str = "key";
 pub(super) struct DivergedStore {
     keys: BTreeMap<GroupId, GroupKey>,
     root: PathBuf,
-    parcels: BTreeMap<Parcel, Writer>,
+    sets: BTreeMap<DivergedSetId, Writer>,
 }
 
 impl DivergedStore {
     /// Loads the folder. Unreadable files are logged and left alone, so that the node can still
     /// start.
     pub(super) fn load(root: PathBuf) -> DivergedStore {
-        let mut store = DivergedStore { root, keys: BTreeMap::new(), parcels: BTreeMap::new() };
+        let mut store = DivergedStore { root, keys: BTreeMap::new(), sets: BTreeMap::new() };
         let lists = children(&store.root).flat_map(|it| children(&it)).flat_map(|it| children(&it));
         for path in lists.collect::<Vec<_>>() {
-            let Some(parcel) = parcel_at(&path) else { continue };
-            if let Err(error) = store.writer(parcel).map(drop).and(store.load_key(parcel.group)) {
+            let Some(set) = parcel_at(&path) else { continue };
+            if let Err(error) = store.writer(set).map(drop).and(store.load_key(set.group)) {
                 tracing::error!(path = %path.display(), %error, "cannot read diverged extents");
             }
         }
@@ -42,12 +42,12 @@ impl DivergedStore {
 
     pub(super) fn add<'a>(
         &mut self,
-        parcel: Parcel,
+        set: DivergedSetId,
         key: GroupKey,
         pieces: impl IntoIterator<Item = &'a Piece>,
     ) -> io::Result<()> {
-        self.save_key(parcel.group, key)?;
-        self.writer(parcel)?.add(pieces)
+        self.save_key(set.group, key)?;
+        self.writer(set)?.add(pieces)
     }
 
     pub(super) fn key(&self, group: GroupId) -> Option<GroupKey> {
@@ -73,7 +73,7 @@ impl DivergedStore {
     pub(super) fn discard(&mut self, group: GroupId) -> io::Result<()> {
         // Forget the writers first, so that none refers to deleted files if the removal fails
         // halfway.
-        self.parcels.retain(|parcel, _| parcel.group != group);
+        self.sets.retain(|set, _| set.group != group);
         self.keys.remove(&group);
         match fs::remove_dir_all(group_folder(&self.root, group)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
@@ -81,21 +81,21 @@ impl DivergedStore {
         }
     }
 
-    pub(super) fn status(&self) -> impl Iterator<Item = ParcelStatus> {
-        let filled = self.parcels.iter().filter(|(_, writer)| writer.totals().extents > 0);
-        filled.map(|(parcel, writer)| ParcelStatus {
-            parcel: *parcel,
+    pub(super) fn status(&self) -> impl Iterator<Item = DivergedSetStatus> {
+        let filled = self.sets.iter().filter(|(_, writer)| writer.totals().extents > 0);
+        filled.map(|(set, writer)| DivergedSetStatus {
+            set: *set,
             bytes: writer.totals().bytes,
             extents: writer.totals().extents,
             path: writer.place().list().display().to_string(),
         })
     }
 
-    fn writer(&mut self, parcel: Parcel) -> io::Result<&mut Writer> {
-        match self.parcels.entry(parcel) {
+    fn writer(&mut self, set: DivergedSetId) -> io::Result<&mut Writer> {
+        match self.sets.entry(set) {
             Entry::Occupied(entry) => Ok(entry.into_mut()),
             Entry::Vacant(entry) => {
-                let place = place(&self.root, parcel);
+                let place = place(&self.root, set);
                 fs::create_dir_all(&place.folder)?;
                 // Sync the group's folder, the root and the node's folder, so that the new names
                 // are durable.
@@ -106,16 +106,16 @@ impl DivergedStore {
     }
 }
 
-pub(super) fn place(root: &Path, parcel: Parcel) -> Place {
-    let folder = group_folder(root, parcel.group).join(parcel.timeline_name().as_str());
-    Place { folder, name: format!("{:016x}", parcel.volume.0) }
+pub(super) fn place(root: &Path, set: DivergedSetId) -> Place {
+    let folder = group_folder(root, set.group).join(set.timeline_name().as_str());
+    Place { folder, name: format!("{:016x}", set.volume.0) }
 }
 
 fn group_folder(root: &Path, group: GroupId) -> PathBuf {
     root.join(format!("{:016x}", group.0))
 }
 
-fn parcel_at(list: &Path) -> Option<Parcel> {
+fn parcel_at(list: &Path) -> Option<DivergedSetId> {
     let mut names = list.iter().rev().map(|name| name.to_str());
     let volume = u64::from_str_radix(names.next()??.strip_suffix(LIST_SUFFIX)?, 16).ok()?;
     let mut words = names.next()??.strip_prefix("timeline-")?.split('-');
@@ -124,7 +124,7 @@ fn parcel_at(list: &Path) -> Option<Parcel> {
     let nonce = u32::from_str_radix(words.next()?, 16).ok()?;
     let timeline = Timeline { promotions, term: Term { counter, witness, nonce } };
     let group = u64::from_str_radix(names.next()??, 16).ok()?;
-    Some(Parcel { group: GroupId(group), timeline, volume: VolumeId(volume) })
+    Some(DivergedSetId { group: GroupId(group), timeline, volume: VolumeId(volume) })
 }
 
 fn children(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {

@@ -5,9 +5,9 @@ use twinsite_protocol::types::ids::{NodeId, ShardIndex};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::status::{ReplicaState, Wait};
 
-use super::Evidence;
+use super::GroupHealth;
 
-impl Evidence<'_> {
+impl GroupHealth<'_> {
     pub(super) fn copy_view(&self, placement: Placement) -> CopyView {
         let copy = self.copy(placement.node);
         CopyView {
@@ -45,7 +45,7 @@ impl Evidence<'_> {
     }
 
     fn is_heard_by_witness(&self, node: NodeId) -> bool {
-        self.group_record.is_some_and(|group_record| group_record.heard.contains(&node))
+        self.witness_status.is_some_and(|witness_status| witness_status.heard.contains(&node))
     }
 
     fn condition(&self, placement: Placement) -> Condition {
@@ -62,7 +62,7 @@ impl Evidence<'_> {
         }
     }
 
-    pub(super) fn complaint(&self, placement: Placement) -> String {
+    pub(super) fn describe_condition(&self, placement: Placement) -> String {
         let node = placement.node;
         match (self.condition(placement), self.copy(node).map(|copy| &copy.state)) {
             (Condition::Serving, _) => "serves",
@@ -102,9 +102,9 @@ impl Evidence<'_> {
             None | Some(ReplicaState::Waiting(Wait::Disk)) => names(&[member]),
             Some(ReplicaState::Waiting(Wait::Members(members))) => names(members),
             Some(ReplicaState::Waiting(Wait::OtherSite)) => vec!["link".to_owned()],
-            Some(ReplicaState::Waiting(Wait::Witness)) => match self.group_record {
-                Some(group_record) if !group_record.waiting_for.is_empty() => {
-                    names(&group_record.waiting_for)
+            Some(ReplicaState::Waiting(Wait::Witness)) => match self.witness_status {
+                Some(witness_status) if !witness_status.waiting_for.is_empty() => {
+                    names(&witness_status.waiting_for)
                 }
                 _ => vec!["witness".to_owned()],
             },

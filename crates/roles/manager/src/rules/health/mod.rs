@@ -20,29 +20,29 @@ use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::status::{Exposure, GroupStatus, ReplicaState, ReplicaStatus, Wait};
 
 use super::{diverged, fences, warnings};
-use crate::catalog::{Finding, Group, Memory};
+use crate::catalog::{Finding, Group, LastKnown};
 use crate::clock;
-use crate::state::{Fleet, Meter, Moment, State};
+use crate::state::{Fleet, Moment, RateMeter, State};
 
 /// All that a group's health follows from.
-pub(crate) struct Evidence<'a> {
+pub(crate) struct GroupHealth<'a> {
     fleet: &'a Fleet,
     group: &'a Group,
-    memory: Option<&'a Memory>,
+    last_known: Option<&'a LastKnown>,
     /// From fresh reports only.
     copies: Vec<&'a ReplicaStatus>,
     /// From a fresh report of the witness in charge.
-    group_record: Option<&'a GroupStatus>,
+    witness_status: Option<&'a GroupStatus>,
     /// As last reported, because it stays on a node's disk when the node is down.
     diverged: Vec<(NodeId, &'a DivergedStatus)>,
-    meter: Option<&'a Meter>,
+    meter: Option<&'a RateMeter>,
     /// Where it served until a moment ago, while it had a copy to admit.
     just_served: &'a [Site],
     now: Moment,
 }
 
 pub(crate) fn view(state: &State, group: &Group) -> GroupView {
-    let mut view = Evidence::of(state, group).view();
+    let mut view = GroupHealth::of(state, group).view();
     if view.state == GroupState::Unavailable && state.is_held_nowhere(group) {
         view.warnings.push(warnings::held_nowhere(&group.name));
     }
@@ -50,29 +50,29 @@ pub(crate) fn view(state: &State, group: &Group) -> GroupView {
 }
 
 /// The exposure that is going on, even if no write has been counted in it.
-pub(crate) fn exposure(memory: &Memory) -> Option<AtRisk> {
-    let exposed = &memory.config.exposed;
+pub(crate) fn exposure(last_known: &LastKnown) -> Option<AtRisk> {
+    let exposed = &last_known.config.exposed;
     let first = exposed.iter().min_by_key(|exposed| exposed.since)?;
     Some(AtRisk {
         site: Some(first.site).filter(|site| exposed.iter().all(|it| it.site == *site)),
         since: clock::rfc3339(first.since),
-        writes: memory.at_risk.writes,
-        bytes: memory.at_risk.bytes,
+        writes: last_known.at_risk.writes,
+        bytes: last_known.at_risk.bytes,
     })
 }
 
 /// The part of [`exposure`] that lies at `site`.
-fn exposure_at(memory: &Memory, site: Site) -> Option<AtRisk> {
-    let exposed = memory.config.exposed.iter().filter(|exposed| exposed.site == site);
+fn exposure_at(last_known: &LastKnown, site: Site) -> Option<AtRisk> {
+    let exposed = last_known.config.exposed.iter().filter(|exposed| exposed.site == site);
     let since = clock::rfc3339(exposed.map(|exposed| exposed.since).min()?);
-    let Exposure { writes, bytes } = memory.at_risk_by_site[site.index()];
+    let Exposure { writes, bytes } = last_known.at_risk_by_site[site.index()];
     let share = AtRisk { site: Some(site), since, writes, bytes };
-    exposure(memory).filter(|whole| whole.site.is_some()).or(Some(share))
+    exposure(last_known).filter(|whole| whole.site.is_some()).or(Some(share))
 }
 
-impl<'a> Evidence<'a> {
-    pub(crate) fn of(state: &'a State, group: &'a Group) -> Evidence<'a> {
-        Evidence::gathered_after(state, group, Moment::ZERO)
+impl<'a> GroupHealth<'a> {
+    pub(crate) fn of(state: &'a State, group: &'a Group) -> GroupHealth<'a> {
+        GroupHealth::gathered_after(state, group, Moment::ZERO)
     }
 
     /// Leaves out what nodes may have seen before `moment`.
@@ -81,15 +81,15 @@ impl<'a> Evidence<'a> {
         let copies =
             copies.filter(|copy| copy.is_fresh(state.now) && copy.gathered_after >= moment);
         let witness = state.reports.witness_in_charge(group.id, state.now);
-        Evidence {
+        GroupHealth {
             fleet: &state.fleet,
             group,
-            memory: state.memories.get(&group.id),
+            last_known: state.last_known_states.get(&group.id),
             copies: copies.map(|copy| copy.status).collect(),
-            group_record: witness.and_then(|(_, group_record)| group_record),
+            witness_status: witness.and_then(|(_, witness_status)| witness_status),
             diverged: state.reports.diverged(group).collect(),
             meter: state.meters.get(&group.id),
-            just_served: state.interludes.just_served(group.id, state.now),
+            just_served: state.reconfig_debounce.just_served(group.id, state.now),
             now: state.now,
         }
     }
@@ -103,8 +103,8 @@ impl<'a> Evidence<'a> {
         let serves_hosts = |site: &Site| is_serving(*site) && !held_sites.contains(site);
         // A survivor that has gone may have acknowledged writes that it had no time to tell of.
         let is_real = |at_risk: &AtRisk| at_risk.writes > 0 || state == GroupState::Unavailable;
-        let at_risk = self.memory.and_then(exposure).filter(is_real);
-        let shares = Site::BOTH.into_iter().filter_map(|site| exposure_at(self.memory?, site));
+        let at_risk = self.last_known.and_then(exposure).filter(is_real);
+        let shares = Site::BOTH.into_iter().filter_map(|site| exposure_at(self.last_known?, site));
         let sizes = group.volumes.iter().filter_map(|volume| volume.committed);
         GroupView {
             name: group.name.clone(),
@@ -127,10 +127,10 @@ impl<'a> Evidence<'a> {
                 _ => Vec::new(),
             },
             witness_ready: self
-                .group_record
-                .is_some_and(|group_record| group_record.waiting_for.is_empty()),
+                .witness_status
+                .is_some_and(|witness_status| witness_status.waiting_for.is_empty()),
             held_sites,
-            fenced_volumes: fences::barring(group, &self.copies),
+            fenced_volumes: fences::with_fenced_clients(group, &self.copies),
             warnings: self.warnings(),
             diverged_bytes: self.diverged_bytes(),
             priority: group.priority,
@@ -158,7 +158,7 @@ impl<'a> Evidence<'a> {
     }
 
     /// Whether every placement says that it serves, under a configuration that is just as wanted.
-    pub(crate) fn is_whole(&self) -> bool {
+    pub(crate) fn is_fully_in_sync(&self) -> bool {
         let is_wanted = |config: &Config| {
             config.members.len() == self.group.placements.len()
                 && config.prefer == self.group.prefer
@@ -252,13 +252,13 @@ impl<'a> Evidence<'a> {
         (count > 0).then(|| format!("{count} of {total} volumes still served: {names}"))
     }
 
-    /// Only what is shown overlooks an interlude. Commands go by [`Evidence::serves_at`].
+    /// Only what is shown overlooks an interlude. Commands go by [`GroupHealth::serves_at`].
     fn is_shown_serving(&self, site: Site) -> bool {
-        self.serves_at(site) || self.is_in_interlude_at(site)
+        self.serves_at(site) || self.is_reconfiguring_at(site)
     }
 
     /// Whether it has only just stopped, and all its members are there to carry on.
-    fn is_in_interlude_at(&self, site: Site) -> bool {
+    fn is_reconfiguring_at(&self, site: Site) -> bool {
         let is_able = |copy: &ReplicaStatus| {
             !matches!(copy.state, ReplicaState::Waiting(Wait::Disk | Wait::Promotion))
         };
@@ -277,10 +277,10 @@ impl<'a> Evidence<'a> {
     pub(crate) fn reason(&self) -> String {
         let placements =
             self.group.placements.iter().filter(|placement| !self.is_in_sync(**placement));
-        let complaint = |placement: &Placement| {
-            format!("{} {}", self.fleet.name(placement.node), self.complaint(*placement))
+        let describe_condition = |placement: &Placement| {
+            format!("{} {}", self.fleet.name(placement.node), self.describe_condition(*placement))
         };
-        let founding = (!self.group.founded).then(|| "it is being created".to_owned());
+        let creating = (!self.group.founded).then(|| "it is being created".to_owned());
         let leaving = self.group.vacating.iter();
         let leaving = leaving
             .map(|placement| format!("{} is being replaced", self.fleet.name(placement.node)));
@@ -288,8 +288,8 @@ impl<'a> Evidence<'a> {
             .then(|| format!("its preference for site {} is not in force yet", self.group.prefer));
         let crossed = (self.config().is_some_and(Config::is_crossed))
             .then(|| "each site has only some of its shards".to_owned());
-        let parts = founding.into_iter().chain(self.partial_service()).chain(crossed);
-        let parts = parts.chain(placements.map(complaint)).chain(leaving);
+        let parts = creating.into_iter().chain(self.partial_service()).chain(crossed);
+        let parts = parts.chain(placements.map(describe_condition)).chain(leaving);
         let plans = self.promotions();
         let older = plans.iter().flat_map(PromotionPlan::older_images).map(ToString::to_string);
         let older = BTreeSet::from_iter(older);
@@ -298,7 +298,7 @@ impl<'a> Evidence<'a> {
     }
 
     fn config(&self) -> Option<&'a Config> {
-        self.memory.map(|memory| &memory.config)
+        self.last_known.map(|last_known| &last_known.config)
     }
 
     fn is_member(&self, node: NodeId) -> bool {
@@ -315,7 +315,7 @@ impl<'a> Evidence<'a> {
     }
 
     pub(crate) fn diverged_bytes(&self) -> u64 {
-        diverged::bytes(self.diverged.iter().flat_map(|(_, status)| &status.parcels))
+        diverged::bytes(self.diverged.iter().flat_map(|(_, status)| &status.sets))
     }
 
     fn warnings(&self) -> Vec<String> {
@@ -325,10 +325,10 @@ impl<'a> Evidence<'a> {
                 move |it| warnings::describe(&self.group.name, &name(copy.placement.node), it);
             Finding::of(copy).map(describe)
         });
-        let troubles = self.diverged.iter().filter_map(|(node, status)| {
+        let problems = self.diverged.iter().filter_map(|(node, status)| {
             Some(warnings::cannot_save(&name(*node), status.trouble.as_ref()?))
         });
-        findings.chain(troubles).collect()
+        findings.chain(problems).collect()
     }
 
     fn held_sites(&self) -> Vec<Site> {

@@ -4,18 +4,18 @@ use twinsite_api::admin::{Image, ImageKind, PromotionPlan, ShardPlan};
 use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::types::status::{ImageAge, PromotedImage, ReplicaState, Wait};
 
-use super::Evidence;
+use super::GroupHealth;
 use crate::clock;
 
-impl Evidence<'_> {
+impl GroupHealth<'_> {
     /// A witness that has missed a configuration would call images current that are not, so it is
     /// believed only if it knows the newest.
     pub(crate) fn promotions(&self) -> Vec<PromotionPlan> {
         let newest = self.config().map(|config| config.id);
-        let group_record =
-            self.group_record.filter(|it| Some(it.config.id) == newest && !self.serves());
+        let witness_status =
+            self.witness_status.filter(|it| Some(it.config.id) == newest && !self.serves());
         let plan = |site: Site| {
-            let images = &group_record?.promoted_images[site.index()];
+            let images = &witness_status?.promoted_images[site.index()];
             let shards = self.group.shards().map(|shard| self.shard_plan(shard, images));
             (!images.is_empty()).then(|| PromotionPlan { site, shards: shards.collect() })
         };

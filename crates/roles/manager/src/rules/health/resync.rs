@@ -1,28 +1,28 @@
 //! How a group's resync is going.
 
-use twinsite_api::admin::{Resync, ResyncPhase, Shortage};
+use twinsite_api::admin::{Resync, ResyncPhase, SpaceShortage};
 use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::status::{ResyncState, ResyncStatus};
 
-use super::Evidence;
+use super::GroupHealth;
 use crate::state::{is_moving, reading};
 
-impl<'a> Evidence<'a> {
+impl<'a> GroupHealth<'a> {
     /// None unless some copy that is behind is in its source's reach.
     pub(crate) fn resync(&self) -> Option<Resync> {
         let phases = self.resyncs().filter_map(|resync| Some((phase(resync)?, resync.joiner)));
         let (state, joiner) = phases.max()?;
         // A site is admitted whole, so what remains includes the shards that wait their turn.
         let sum = reading(self.resyncs());
-        let pace = self.meter.and_then(|meter| meter.pace(self.now, sum));
+        let rate = self.meter.and_then(|meter| meter.rate(self.now, sum));
         Some(Resync {
             state,
             to_site: self.group.holders().find(|placement| placement.node == joiner)?.site,
             remaining_bytes: sum.remaining_bytes,
             copied_bytes: sum.copied_bytes,
             comparing: self.resyncs().any(|resync| resync.state == ResyncState::Comparing),
-            bytes_per_second: pace.map(|pace| pace.bytes_per_second),
-            seconds_left: pace
+            bytes_per_second: rate.map(|rate| rate.bytes_per_second),
+            seconds_left: rate
                 .filter(|_| state == ResyncPhase::Copying)
                 .and_then(|it| it.seconds_left),
             short_of_space: self.resyncs().filter_map(|resync| self.shortage(resync)).collect(),
@@ -59,10 +59,10 @@ impl<'a> Evidence<'a> {
         sources.flat_map(|copy| &copy.resyncs).filter(|resync| !self.is_member(resync.joiner))
     }
 
-    fn shortage(&self, resync: &ResyncStatus) -> Option<Shortage> {
+    fn shortage(&self, resync: &ResyncStatus) -> Option<SpaceShortage> {
         let ResyncState::NoRoom { needed, free } = resync.state else { return None };
         let node = self.fleet.name(resync.joiner);
-        Some(Shortage { node, needed_bytes: needed, free_bytes: free })
+        Some(SpaceShortage { node, needed_bytes: needed, free_bytes: free })
     }
 }
 

@@ -1,4 +1,4 @@
-use twinsite_api::admin::{GroupOptions, GroupState::*, ResumeMode, ResyncPhase, Shortage};
+use twinsite_api::admin::{GroupOptions, GroupState::*, ResumeMode, ResyncPhase, SpaceShortage};
 use twinsite_protocol::types::ids::ShardIndex;
 use twinsite_protocol::types::status::ResyncState::{Away, Copying, NoRoom, Paused, Queued};
 use twinsite_protocol::types::status::{Exposure, ReplicaState::*, ResyncState, ResyncStatus};
@@ -19,9 +19,9 @@ fn site(node: NodeId) -> Site {
 /// A group, its newest configuration, and the fresh reports about it.
 struct Scene {
     group: Group,
-    memory: Memory,
+    last_known: LastKnown,
     copies: Vec<ReplicaStatus>,
-    group_record: Option<GroupStatus>,
+    witness_status: Option<GroupStatus>,
     just_served: &'static [Site],
 }
 
@@ -40,9 +40,9 @@ fn scene(copies_per_site: u8, shards: u16, members: &str) -> Scene {
     config.note_exposure(Default::default());
     Scene {
         group,
-        memory: Memory::new(&config),
+        last_known: LastKnown::new(&config),
         copies: Vec::new(),
-        group_record: None,
+        witness_status: None,
         just_served: &[],
     }
 }
@@ -62,7 +62,7 @@ impl Scene {
                 placement: self.group.layout().placement_of(node(name)).unwrap(),
                 layout_revision: 1,
                 settings: self.group.layout().settings(),
-                config: Some(self.memory.config.clone()),
+                config: Some(self.last_known.config.clone()),
                 state: state.clone(),
                 volumes: Vec::new(),
                 at_risk: Exposure::default(),
@@ -88,9 +88,9 @@ impl Scene {
     }
 
     fn witness_awaits(mut self, name: &str) -> Scene {
-        self.group_record = Some(GroupStatus {
+        self.witness_status = Some(GroupStatus {
             group: self.group.id,
-            config: self.memory.config.clone(),
+            config: self.last_known.config.clone(),
             waiting_for: vec![node(name)],
             heard: Vec::new(),
             promoted_images: Default::default(),
@@ -99,7 +99,7 @@ impl Scene {
         self
     }
 
-    fn judge<T>(&self, question: impl FnOnce(&Evidence) -> T) -> T {
+    fn judge<T>(&self, question: impl FnOnce(&GroupHealth) -> T) -> T {
         let entry = |name: &str| {
             let id = node(name);
             NodeEntry {
@@ -111,12 +111,12 @@ impl Scene {
                 host: None,
             }
         };
-        question(&Evidence {
+        question(&GroupHealth {
             fleet: &Fleet::new(NAMES.map(entry).into()),
             group: &self.group,
-            memory: Some(&self.memory),
+            last_known: Some(&self.last_known),
             copies: self.copies.iter().collect(),
-            group_record: self.group_record.as_ref(),
+            witness_status: self.witness_status.as_ref(),
             diverged: Vec::new(),
             meter: None,
             just_served: self.just_served,
@@ -181,7 +181,11 @@ fn the_state_follows_from_members_and_fresh_reports() {
         assert_eq!(view.waiting_for.join(" "), waiting_for, "row {row}");
         assert_eq!(view.resync.is_some(), state == Resyncing, "row {row}");
         assert_eq!(view.reason.is_none(), state == InSync, "row {row}");
-        assert_eq!(scene.judge(|evidence| evidence.is_whole()), state == InSync, "row {row}");
+        assert_eq!(
+            scene.judge(|evidence| evidence.is_fully_in_sync()),
+            state == InSync,
+            "row {row}"
+        );
     }
 }
 
@@ -205,13 +209,13 @@ fn an_unavailable_group_names_the_volumes_that_are_still_served() {
 #[test]
 fn a_group_is_not_whole_until_each_copy_has_the_full_configuration() {
     let mut scene = pair("a0 b0").says("a0 b0", Serving);
-    scene.copies[0].config = Some(pair("a0").memory.config);
-    assert!(!scene.judge(|evidence| evidence.is_whole()));
+    scene.copies[0].config = Some(pair("a0").last_known.config);
+    assert!(!scene.judge(|evidence| evidence.is_fully_in_sync()));
 }
 
 #[test]
 fn resync_is_summed_over_the_shards() {
-    let short = Shortage { node: "b1".into(), needed_bytes: 30, free_bytes: 7 };
+    let short = SpaceShortage { node: "b1".into(), needed_bytes: 30, free_bytes: 7 };
     for (first, second, state, short_of_space) in [
         (Copying, Away, ResyncPhase::Copying, vec![]),
         (Queued, Copying, ResyncPhase::Copying, vec![]),
@@ -230,7 +234,7 @@ fn resync_is_summed_over_the_shards() {
 fn only_writes_that_one_site_holds_are_at_risk() {
     for (members, writes, shown) in [("a0", 0, false), ("a0", 1, true), ("a0 b0", 1, false)] {
         let mut scene = pair(members).says(members, Serving);
-        scene.memory.see_counts(Exposure { writes, bytes: 512 });
+        scene.last_known.see_counts(Exposure { writes, bytes: 512 });
         assert_eq!(scene.view().at_risk.is_some(), shown, "{members}, {writes}");
     }
 }
@@ -251,22 +255,26 @@ fn counts_last_as_long_as_their_exposure() {
         ("the survivor's own promotion", |config| config.id.timeline.promotions += 1, 7),
         (
             "the other site's promotion",
-            |config| config.members = pair("b0").memory.config.members.clone(),
+            |config| config.members = pair("b0").last_known.config.members.clone(),
             0,
         ),
-        ("an admission", |config| config.members = pair("a0 b0").memory.config.members.clone(), 0),
+        (
+            "an admission",
+            |config| config.members = pair("a0 b0").last_known.config.members.clone(),
+            0,
+        ),
     ];
     for (what, change, writes) in changes {
-        let mut memory = pair("a0").memory;
-        memory.see_counts(Exposure { writes: 7, bytes: 512 });
-        memory.see_counts(Exposure { writes: 2, bytes: 512 });
-        let (older, mut next) = (memory.config.clone(), memory.config.clone());
+        let mut last_known = pair("a0").last_known;
+        last_known.see_counts(Exposure { writes: 7, bytes: 512 });
+        last_known.see_counts(Exposure { writes: 2, bytes: 512 });
+        let (older, mut next) = (last_known.config.clone(), last_known.config.clone());
         next.id.epoch += 1;
         change(&mut next);
         next.note_exposure(Default::default());
-        memory.see_config(&next);
-        memory.see_config(&older);
-        assert_eq!((memory.at_risk.writes, memory.config), (writes, next), "{what}");
+        last_known.see_config(&next);
+        last_known.see_config(&older);
+        assert_eq!((last_known.at_risk.writes, last_known.config), (writes, next), "{what}");
     }
 }
 
@@ -278,7 +286,7 @@ fn a_site_is_held_until_its_loss_is_acknowledged() {
         (ResumeMode::Manual, 2, false),
     ] {
         let mut scene = pair("a0 b0").says("a0 b0", Serving);
-        scene.memory.config.last_unclean_exit = [0, 2];
+        scene.last_known.config.last_unclean_exit = [0, 2];
         (scene.group.options.resume, scene.group.acknowledged) = (resume, [0, acknowledged]);
         let view = scene.view();
         assert_eq!(view.state, InSync);

@@ -15,19 +15,19 @@ use std::collections::HashMap;
 use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::types::layout::Placement;
 
-use self::moves::Motive;
+use self::moves::MoveReason;
 use self::rank::Rank;
 use crate::catalog::Group;
 
 /// A node may carry this many times its site's mean load, to stay with its partners.
 const SLACK: f64 = 1.08;
 /// What may be on its way to one node. The first move is allowed whatever it weighs.
-const ARRIVALS_MAX: u32 = 32;
-const ARRIVING_WEIGHT_MAX: f64 = (4u64 << 40) as f64;
+const INCOMING_MOVES_MAX: u32 = 32;
+const INCOMING_WEIGHT_MAX: f64 = (4u64 << 40) as f64;
 
 /// What placement knows of a node.
 #[derive(Clone, Debug)]
-pub(crate) struct Offer<'a> {
+pub(crate) struct NodeInfo<'a> {
     pub node: NodeId,
     pub site: Site,
     pub rack: Option<&'a str>,
@@ -41,13 +41,13 @@ pub(crate) struct Offer<'a> {
 /// The nodes, and what they have been given.
 pub(crate) struct Placer {
     /// In order of id. Elsewhere a `usize` is an index into this.
-    tallies: Vec<Tally>,
+    nodes: Vec<NodeLoad>,
     /// How many shards each pair of nodes shares, row by row.
     shared: Vec<u32>,
     sites: [OpenNodes; 2],
 }
 
-struct Tally {
+struct NodeLoad {
     node: NodeId,
     site: Site,
     rack: Option<usize>,
@@ -57,8 +57,8 @@ struct Tally {
     open: bool,
     weight: f64,
     partners: usize,
-    arrivals: u32,
-    arriving_weight: f64,
+    incoming_moves: u32,
+    incoming_weight: f64,
 }
 
 #[derive(Default)]
@@ -69,61 +69,65 @@ struct OpenNodes {
 }
 
 /// A placement that needs a node.
-struct Vacancy<'a> {
+struct PlacementRequest<'a> {
     site: Site,
     weight: f64,
     /// The shard's other placements.
-    mates: &'a [usize],
+    peers: &'a [usize],
     copies_per_site: u8,
     /// None in a new shard, to which no data has to be copied.
-    motive: Option<Motive>,
+    reason: Option<MoveReason>,
 }
 
 impl Placer {
-    pub(crate) fn new(mut offers: Vec<Offer>) -> Placer {
-        offers.sort_by_key(|offer| offer.node);
+    pub(crate) fn new(mut infos: Vec<NodeInfo>) -> Placer {
+        infos.sort_by_key(|info| info.node);
         let mut labels = HashMap::new();
         let mut number = |label| {
             let next = labels.len();
             *labels.entry(label).or_insert(next)
         };
         let mut placer = Placer {
-            tallies: Vec::new(),
-            shared: vec![0; offers.len() * offers.len()],
+            nodes: Vec::new(),
+            shared: vec![0; infos.len() * infos.len()],
             sites: Default::default(),
         };
-        for (index, offer) in offers.into_iter().enumerate() {
-            let capacity = offer.capacity_bytes.max(1) as f64;
-            if offer.open {
-                placer.sites[offer.site.index()].all.push(index);
-                placer.sites[offer.site.index()].capacity += capacity;
+        for (index, info) in infos.into_iter().enumerate() {
+            let capacity = info.capacity_bytes.max(1) as f64;
+            if info.open {
+                placer.sites[info.site.index()].all.push(index);
+                placer.sites[info.site.index()].capacity += capacity;
             }
-            placer.tallies.push(Tally {
-                node: offer.node,
-                site: offer.site,
-                rack: offer.rack.map(&mut number),
-                host: offer.host.map(&mut number),
+            placer.nodes.push(NodeLoad {
+                node: info.node,
+                site: info.site,
+                rack: info.rack.map(&mut number),
+                host: info.host.map(&mut number),
                 capacity,
-                short_of_room: offer.short_of_room,
-                open: offer.open,
+                short_of_room: info.short_of_room,
+                open: info.open,
                 weight: 0.0,
                 partners: 0,
-                arrivals: 0,
-                arriving_weight: 0.0,
+                incoming_moves: 0,
+                incoming_weight: 0.0,
             });
         }
         placer
     }
 
-    /// Takes note of a group that has its placements. `is_arriving` picks those still to be filled.
-    pub(crate) fn count(&mut self, group: &Group, is_arriving: impl Fn(Placement) -> bool) {
+    /// Takes note of a group that has its placements. `is_incoming` picks those still to be filled.
+    pub(crate) fn count(&mut self, group: &Group, is_incoming: impl Fn(Placement) -> bool) {
         let weights = shape::weights(group);
         for (index, placement) in group.placements.iter().enumerate() {
             let Some(node) = self.index(placement.node) else { continue };
             let weight = weights[usize::from(placement.shard.0)];
-            self.placement(node, &self.mates_among(&group.placements[..index], *placement), weight);
-            if is_arriving(*placement) {
-                self.expect(node, weight);
+            self.add_placement(
+                node,
+                &self.peers_among(&group.placements[..index], *placement),
+                weight,
+            );
+            if is_incoming(*placement) {
+                self.add_incoming(node, weight);
             }
         }
     }
@@ -140,39 +144,52 @@ impl Placer {
         let mut taken: Vec<_> = taken.iter().filter_map(|node| self.index(*node)).collect();
         let mut placements = Vec::new();
         for shard in shards {
-            let Some(team) = self.choose_team(copies_per_site, weight, &taken) else { break };
-            for (index, &node) in team.iter().enumerate() {
-                self.placement(node, &team[..index], weight);
-                let Tally { node, site, .. } = self.tallies[node];
+            let Some(replica_set) = self.choose_replica_set(copies_per_site, weight, &taken) else {
+                break;
+            };
+            for (index, &node) in replica_set.iter().enumerate() {
+                self.add_placement(node, &replica_set[..index], weight);
+                let NodeLoad { node, site, .. } = self.nodes[node];
                 placements.push(Placement { shard, site, node });
             }
-            taken.extend(team);
+            taken.extend(replica_set);
         }
         placements.sort();
         placements
     }
 
-    fn choose_team(&self, copies_per_site: u8, weight: f64, taken: &[usize]) -> Option<Vec<usize>> {
-        let mut team = Vec::new();
+    fn choose_replica_set(
+        &self,
+        copies_per_site: u8,
+        weight: f64,
+        taken: &[usize],
+    ) -> Option<Vec<usize>> {
+        let mut replica_set = Vec::new();
         for site in (0..copies_per_site).flat_map(|_| Site::BOTH) {
-            let vacancy = Vacancy { site, weight, mates: &team, copies_per_site, motive: None };
-            team.push(self.choose(&vacancy, taken)?.0);
+            let request = PlacementRequest {
+                site,
+                weight,
+                peers: &replica_set,
+                copies_per_site,
+                reason: None,
+            };
+            replica_set.push(self.choose(&request, taken)?.0);
         }
-        Some(team)
+        Some(replica_set)
     }
 
-    fn choose(&self, vacancy: &Vacancy, taken: &[usize]) -> Option<(usize, Rank)> {
-        let open = self.sites[vacancy.site.index()].all.iter().copied();
-        open.filter(|node| !taken.contains(node) && !vacancy.mates.contains(node))
-            .map(|node| (node, self.rank(node, vacancy)))
+    fn choose(&self, request: &PlacementRequest, taken: &[usize]) -> Option<(usize, Rank)> {
+        let open = self.sites[request.site.index()].all.iter().copied();
+        open.filter(|node| !taken.contains(node) && !request.peers.contains(node))
+            .map(|node| (node, self.rank(node, request)))
             .reduce(|best, next| if next.1 < best.1 { next } else { best })
     }
 
     /// Its load, as a multiple of its site's mean.
     fn share(&self, node: usize) -> f64 {
-        let tally = &self.tallies[node];
-        let site = &self.sites[tally.site.index()];
-        tally.weight * site.capacity / (site.weight.max(1.0) * tally.capacity)
+        let usage = &self.nodes[node];
+        let site = &self.sites[usage.site.index()];
+        usage.weight * site.capacity / (site.weight.max(1.0) * usage.capacity)
     }
 
     fn is_overloaded(&self, node: usize) -> bool {
@@ -183,55 +200,55 @@ impl Placer {
         self.share(node) * SLACK < 1.0
     }
 
-    fn placement(&mut self, node: usize, mates: &[usize], weight: f64) {
+    fn add_placement(&mut self, node: usize, peers: &[usize], weight: f64) {
         self.weigh(node, weight);
-        for (one, other) in mates.iter().flat_map(|&mate| [(node, mate), (mate, node)]) {
+        for (one, other) in peers.iter().flat_map(|&peer| [(node, peer), (peer, node)]) {
             let pair = self.pair(one, other);
-            self.tallies[one].partners += usize::from(self.shared[pair] == 0);
+            self.nodes[one].partners += usize::from(self.shared[pair] == 0);
             self.shared[pair] += 1;
         }
     }
 
-    fn unseat(&mut self, node: usize, mates: &[usize], weight: f64) {
+    fn remove_placement(&mut self, node: usize, peers: &[usize], weight: f64) {
         self.weigh(node, -weight);
-        for (one, other) in mates.iter().flat_map(|&mate| [(node, mate), (mate, node)]) {
+        for (one, other) in peers.iter().flat_map(|&peer| [(node, peer), (peer, node)]) {
             let pair = self.pair(one, other);
             self.shared[pair] -= 1;
-            self.tallies[one].partners -= usize::from(self.shared[pair] == 0);
+            self.nodes[one].partners -= usize::from(self.shared[pair] == 0);
         }
     }
 
     fn weigh(&mut self, node: usize, weight: f64) {
-        let tally = &mut self.tallies[node];
-        tally.weight += weight;
-        if tally.open {
-            self.sites[tally.site.index()].weight += weight;
+        let usage = &mut self.nodes[node];
+        usage.weight += weight;
+        if usage.open {
+            self.sites[usage.site.index()].weight += weight;
         }
     }
 
-    fn expect(&mut self, node: usize, weight: f64) {
-        self.tallies[node].arrivals += 1;
-        self.tallies[node].arriving_weight += weight;
+    fn add_incoming(&mut self, node: usize, weight: f64) {
+        self.nodes[node].incoming_moves += 1;
+        self.nodes[node].incoming_weight += weight;
     }
 
-    fn mates_among(&self, placements: &[Placement], me: Placement) -> Vec<usize> {
-        let mates =
+    fn peers_among(&self, placements: &[Placement], me: Placement) -> Vec<usize> {
+        let peers =
             placements.iter().filter(|placement| placement.shard == me.shard && **placement != me);
-        mates.filter_map(|placement| self.index(placement.node)).collect()
+        peers.filter_map(|placement| self.index(placement.node)).collect()
     }
 
     /// None for a node that the settings no longer list.
     fn index(&self, node: NodeId) -> Option<usize> {
-        self.tallies.binary_search_by_key(&node, |tally| tally.node).ok()
+        self.nodes.binary_search_by_key(&node, |usage| usage.node).ok()
     }
 
     fn pair(&self, one: usize, other: usize) -> usize {
-        one * self.tallies.len() + other
+        one * self.nodes.len() + other
     }
 }
 
-impl Tally {
+impl NodeLoad {
     fn is_busy(&self) -> bool {
-        self.arrivals >= ARRIVALS_MAX || self.arriving_weight >= ARRIVING_WEIGHT_MAX
+        self.incoming_moves >= INCOMING_MOVES_MAX || self.incoming_weight >= INCOMING_WEIGHT_MAX
     }
 }

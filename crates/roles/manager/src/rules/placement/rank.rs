@@ -1,19 +1,19 @@
 //! How well a node suits a placement.
 
-use super::moves::Motive;
-use super::{Placer, Tally, Vacancy};
+use super::moves::MoveReason;
+use super::{NodeLoad, PlacementRequest, Placer};
 
 /// A node is given more partners than this only if no other choice keeps its copies apart.
 pub(super) const PARTNERS_MAX: usize = 32;
 /// New partners are sought until a node has this many for each other copy in a shard.
-pub(super) const SCATTER: usize = 4;
+pub(super) const SCATTER_WIDTH: usize = 4;
 /// A placement moves for balance only to a node whose load is then lower by this factor.
 const GAIN_MIN: f64 = 1.02;
 
 /// What speaks against a node, the gravest first.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 pub(super) struct Rank {
-    closeness: Closeness,
+    shared_domain: SharedFailureDomain,
     short_of_room: bool,
     partners_over_max: usize,
     pub busy: bool,
@@ -28,7 +28,7 @@ pub(super) struct Rank {
 
 /// What one failure could take from a shard, besides this copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Closeness {
+pub(super) enum SharedFailureDomain {
     Apart,
     SameRack,
     SameHost,
@@ -38,56 +38,57 @@ impl Rank {
     /// Every such move parts two copies, or else lowers the higher load of its two nodes, so
     /// rebalancing comes to an end.
     pub(super) fn improves_on(&self, old: &Rank) -> bool {
-        let levels = self.closeness == old.closeness
+        let levels = self.shared_domain == old.shared_domain
             && self.partners_over_max == 0
             && self.load * GAIN_MIN < old.load;
-        self.short_of_room <= old.short_of_room && (self.closeness < old.closeness || levels)
+        self.short_of_room <= old.short_of_room
+            && (self.shared_domain < old.shared_domain || levels)
     }
 }
 
 impl Placer {
-    pub(super) fn rank(&self, node: usize, vacancy: &Vacancy) -> Rank {
-        let tally = &self.tallies[node];
-        let load = (tally.weight + vacancy.weight) / tally.capacity;
-        let scatter = SCATTER * (2 * usize::from(vacancy.copies_per_site) - 1);
+    pub(super) fn rank(&self, node: usize, request: &PlacementRequest) -> Rank {
+        let usage = &self.nodes[node];
+        let load = (usage.weight + request.weight) / usage.capacity;
+        let scatter = SCATTER_WIDTH * (2 * usize::from(request.copies_per_site) - 1);
         Rank {
-            closeness: self.closeness(node, vacancy.mates),
-            short_of_room: tally.short_of_room,
-            partners_over_max: self.partners_over(PARTNERS_MAX, node, vacancy.mates),
-            busy: vacancy.motive.is_some() && tally.is_busy(),
+            shared_domain: self.shared_domain(node, request.peers),
+            short_of_room: usage.short_of_room,
+            partners_over_max: self.partners_over(PARTNERS_MAX, node, request.peers),
+            busy: request.reason.is_some() && usage.is_busy(),
             overload: if self.is_overloaded(node) { load } else { 0.0 },
-            has_its_share: vacancy.motive == Some(Motive::Balance) && !self.is_idle(node),
-            off_scatter: self.partners_over(scatter, node, vacancy.mates)
-                + self.repeats_under(scatter, node, vacancy.mates),
+            has_its_share: request.reason == Some(MoveReason::Balance) && !self.is_idle(node),
+            off_scatter: self.partners_over(scatter, node, request.peers)
+                + self.repeats_under(scatter, node, request.peers),
             load,
         }
     }
 
-    pub(super) fn closeness(&self, node: usize, mates: &[usize]) -> Closeness {
-        let me = &self.tallies[node];
-        let local = mates.iter().map(|mate| &self.tallies[*mate]).filter(|it| it.site == me.site);
-        let closeness = |mate: &Tally| match (mate.host, mate.rack) {
-            (Some(_), _) if mate.host == me.host => Closeness::SameHost,
-            (_, Some(_)) if mate.rack == me.rack => Closeness::SameRack,
-            _ => Closeness::Apart,
+    pub(super) fn shared_domain(&self, node: usize, peers: &[usize]) -> SharedFailureDomain {
+        let me = &self.nodes[node];
+        let local = peers.iter().map(|peer| &self.nodes[*peer]).filter(|it| it.site == me.site);
+        let shared_domain = |peer: &NodeLoad| match (peer.host, peer.rack) {
+            (Some(_), _) if peer.host == me.host => SharedFailureDomain::SameHost,
+            (_, Some(_)) if peer.rack == me.rack => SharedFailureDomain::SameRack,
+            _ => SharedFailureDomain::Apart,
         };
-        local.map(closeness).max().unwrap_or(Closeness::Apart)
+        local.map(shared_domain).max().unwrap_or(SharedFailureDomain::Apart)
     }
 
-    /// How many ends of the partnerships that joining `mates` would begin are beyond `limit`.
-    fn partners_over(&self, limit: usize, node: usize, mates: &[usize]) -> usize {
-        let (mut mine, mut over) = (self.tallies[node].partners, 0);
-        for &mate in mates.iter().filter(|mate| self.shared[self.pair(**mate, node)] == 0) {
-            over += usize::from(mine >= limit) + usize::from(self.tallies[mate].partners >= limit);
+    /// How many ends of the partnerships that joining `peers` would begin are beyond `limit`.
+    fn partners_over(&self, limit: usize, node: usize, peers: &[usize]) -> usize {
+        let (mut mine, mut over) = (self.nodes[node].partners, 0);
+        for &peer in peers.iter().filter(|peer| self.shared[self.pair(**peer, node)] == 0) {
+            over += usize::from(mine >= limit) + usize::from(self.nodes[peer].partners >= limit);
             mine += 1;
         }
         over
     }
 
-    /// How many of `mates` are the node's partners already, though both have fewer than `limit`.
-    fn repeats_under(&self, limit: usize, node: usize, mates: &[usize]) -> usize {
-        let is_under = |node: usize| self.tallies[node].partners < limit;
-        let repeats = mates.iter().filter(|mate| self.shared[self.pair(**mate, node)] > 0);
-        repeats.filter(|mate| is_under(node) && is_under(**mate)).count()
+    /// How many of `peers` are the node's partners already, though both have fewer than `limit`.
+    fn repeats_under(&self, limit: usize, node: usize, peers: &[usize]) -> usize {
+        let is_under = |node: usize| self.nodes[node].partners < limit;
+        let repeats = peers.iter().filter(|peer| self.shared[self.pair(**peer, node)] > 0);
+        repeats.filter(|peer| is_under(node) && is_under(**peer)).count()
     }
 }

@@ -14,23 +14,26 @@ const VOLUME_WEIGHT: f64 = (SHARD_BYTES / SHARD_VOLUMES) as f64;
 
 /// Some volumes, summed.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Bulk {
+pub(crate) struct VolumeTotals {
     volumes: u64,
     bytes: u64,
 }
 
-impl Bulk {
-    pub(crate) fn of(group: &Group) -> Bulk {
-        group.volumes.iter().fold(Bulk::default(), |bulk, volume| bulk.with(volume.spec.size))
+impl VolumeTotals {
+    pub(crate) fn of(group: &Group) -> VolumeTotals {
+        group
+            .volumes
+            .iter()
+            .fold(VolumeTotals::default(), |totals, volume| totals.with(volume.spec.size))
     }
 
     /// With one more volume.
-    pub(crate) fn with(self, size: u64) -> Bulk {
-        self.and(Bulk { volumes: 1, bytes: size })
+    pub(crate) fn with(self, size: u64) -> VolumeTotals {
+        self.and(VolumeTotals { volumes: 1, bytes: size })
     }
 
-    pub(crate) fn and(self, other: Bulk) -> Bulk {
-        Bulk {
+    pub(crate) fn and(self, other: VolumeTotals) -> VolumeTotals {
+        VolumeTotals {
             volumes: self.volumes + other.volumes,
             bytes: self.bytes.saturating_add(other.bytes),
         }
@@ -44,9 +47,9 @@ impl Bulk {
     /// How many shards it calls for, where the smaller site has `nodes`. A node has one placement in a
     /// group at most, so one node is left out: it is what a lost copy is rebuilt on.
     pub(crate) fn shards(self, copies_per_site: u8, nodes: usize) -> u16 {
-        let by_bulk = self.volumes.div_ceil(SHARD_VOLUMES).max(self.bytes.div_ceil(SHARD_BYTES));
+        let by_totals = self.volumes.div_ceil(SHARD_VOLUMES).max(self.bytes.div_ceil(SHARD_BYTES));
         let by_nodes = nodes.saturating_sub(1) as u64 / u64::from(copies_per_site);
-        by_bulk.min(self.volumes).min(by_nodes).clamp(1, u16::MAX.into()) as u16
+        by_totals.min(self.volumes).min(by_nodes).clamp(1, u16::MAX.into()) as u16
     }
 
     fn weight(self) -> f64 {
@@ -56,22 +59,22 @@ impl Bulk {
 
 /// Of the shards in force.
 pub(crate) fn lightest_shard(group: &Group) -> ShardIndex {
-    let bulks = bulks(group);
-    let weight = |shard: &ShardIndex| bulks[usize::from(shard.0)].weight();
+    let shard_totals = shard_totals(group);
+    let weight = |shard: &ShardIndex| shard_totals[usize::from(shard.0)].weight();
     let lightest = group.shards().min_by(|one, other| weight(one).total_cmp(&weight(other)));
     lightest.expect("a group has a shard")
 }
 
 /// Of each shard that has placements.
 pub(super) fn weights(group: &Group) -> Vec<f64> {
-    bulks(group).into_iter().map(|bulk| bulk.weight_per(1)).collect()
+    shard_totals(group).into_iter().map(|totals| totals.weight_per(1)).collect()
 }
 
-fn bulks(group: &Group) -> Vec<Bulk> {
-    let mut bulks = vec![Bulk::default(); group.shards_seated().into()];
+fn shard_totals(group: &Group) -> Vec<VolumeTotals> {
+    let mut shard_totals = vec![VolumeTotals::default(); group.shards_placed().into()];
     for volume in &group.volumes {
-        let bulk = &mut bulks[usize::from(volume.spec.shard.0)];
-        *bulk = bulk.with(volume.spec.size);
+        let totals = &mut shard_totals[usize::from(volume.spec.shard.0)];
+        *totals = totals.with(volume.spec.size);
     }
-    bulks
+    shard_totals
 }

@@ -5,9 +5,9 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use twinsite_api::admin::GroupOptions;
 
-use super::moves::{Motive, Move};
-use super::rank::{Closeness, PARTNERS_MAX, SCATTER};
-use super::shape::{Bulk, lightest_shard};
+use super::moves::{Move, MoveReason};
+use super::rank::{PARTNERS_MAX, SCATTER_WIDTH, SharedFailureDomain};
+use super::shape::{VolumeTotals, lightest_shard};
 use super::*;
 
 const GIB: u64 = 1 << 30;
@@ -15,21 +15,21 @@ const TIB: u64 = 1 << 40;
 const RACKS: [&str; 5] = ["r0", "r1", "r2", "r3", "r4"];
 
 struct Cluster {
-    offers: Vec<Offer<'static>>,
+    infos: Vec<NodeInfo<'static>>,
     groups: Vec<Group>,
 }
 
 impl Cluster {
     /// Even ids are in site a.
     fn new(nodes_per_site: u32) -> Cluster {
-        let mut cluster = Cluster { offers: Vec::new(), groups: Vec::new() };
+        let mut cluster = Cluster { infos: Vec::new(), groups: Vec::new() };
         cluster.add_nodes(nodes_per_site);
         cluster
     }
 
     fn add_nodes(&mut self, per_site: u32) {
-        let first = self.offers.len() as u32;
-        self.offers.extend((first..first + 2 * per_site).map(|id| Offer {
+        let first = self.infos.len() as u32;
+        self.infos.extend((first..first + 2 * per_site).map(|id| NodeInfo {
             node: NodeId(id),
             site: Site::BOTH[id as usize % 2],
             rack: Some(RACKS[id as usize / 2 % RACKS.len()]),
@@ -41,7 +41,7 @@ impl Cluster {
     }
 
     fn placer(&self) -> Placer {
-        let mut placer = Placer::new(self.offers.clone());
+        let mut placer = Placer::new(self.infos.clone());
         self.groups.iter().for_each(|group| placer.count(group, |_| false));
         placer
     }
@@ -50,10 +50,10 @@ impl Cluster {
     fn import(&mut self, copies_per_site: u8, groups: Vec<Vec<u64>>) {
         let mut placer = self.placer();
         for sizes in groups {
-            let bulk = sizes.iter().copied().fold(Bulk::default(), Bulk::with);
-            let shards = bulk.shards(copies_per_site, self.offers.len() / 2);
+            let totals = sizes.iter().copied().fold(VolumeTotals::default(), VolumeTotals::with);
+            let shards = totals.shards(copies_per_site, self.infos.len() / 2);
             let indices = (0..shards).map(ShardIndex);
-            let placements = placer.place(indices, copies_per_site, bulk.weight_per(shards), &[]);
+            let placements = placer.place(indices, copies_per_site, totals.weight_per(shards), &[]);
             let options = GroupOptions { copies_per_site, shards, ..GroupOptions::default() };
             let mut group = Group::new("g".parse().unwrap(), Site::A, options, placements);
             for size in sizes {
@@ -64,7 +64,7 @@ impl Cluster {
     }
 
     /// Plans one round, and has it carried out.
-    fn round(&mut self, motive: Motive, picks: impl Fn(Placement) -> bool) -> Vec<Move> {
+    fn round(&mut self, reason: MoveReason, picks: impl Fn(Placement) -> bool) -> Vec<Move> {
         let (mut placer, mut moves) = (self.placer(), Vec::new());
         let groups = self.groups.iter().enumerate();
         let placements =
@@ -73,7 +73,7 @@ impl Cluster {
             placements.filter(|(placement, _)| picks(*placement)).collect();
         placements.sort_by_key(|(placement, _)| placement.node);
         for (placement, index) in placements {
-            let Some(step) = placer.relocate(&self.groups[index], placement, motive, &[]) else {
+            let Some(step) = placer.relocate(&self.groups[index], placement, reason, &[]) else {
                 continue;
             };
             self.groups[index].replace_placement(placement, step.to);
@@ -84,7 +84,7 @@ impl Cluster {
 
     /// Returns how many placements moved.
     fn rebalance(&mut self) -> usize {
-        let rounds = (0..100).map(|_| self.round(Motive::Balance, |_| true).len());
+        let rounds = (0..100).map(|_| self.round(MoveReason::Balance, |_| true).len());
         let moves: Vec<_> = rounds.take_while(|moves| *moves > 0).collect();
         assert!(moves.len() < 100, "rebalancing does not end");
         moves.into_iter().sum()
@@ -96,25 +96,25 @@ impl Cluster {
 
     /// The lowest and highest load as shares of the mean, and the most partners.
     fn extremes(&self) -> (f64, f64, usize) {
-        let tallies: Vec<_> = self.placer().tallies.into_iter().filter(|it| it.open).collect();
-        let loads = || tallies.iter().map(|tally| tally.weight / tally.capacity);
-        let mean = loads().sum::<f64>() / tallies.len() as f64;
-        let partners = tallies.iter().map(|tally| tally.partners).max().unwrap();
+        let nodes: Vec<_> = self.placer().nodes.into_iter().filter(|it| it.open).collect();
+        let loads = || nodes.iter().map(|usage| usage.weight / usage.capacity);
+        let mean = loads().sum::<f64>() / nodes.len() as f64;
+        let partners = nodes.iter().map(|usage| usage.partners).max().unwrap();
         (loads().fold(mean, f64::min) / mean, loads().fold(mean, f64::max) / mean, partners)
     }
 
-    fn closest(&self) -> Closeness {
+    fn closest(&self) -> SharedFailureDomain {
         let placer = self.placer();
-        let mut closest = Closeness::Apart;
+        let mut closest = SharedFailureDomain::Apart;
         for group in &self.groups {
             let nodes: BTreeSet<_> =
                 group.placements.iter().map(|placement| placement.node).collect();
             let GroupOptions { copies_per_site, shards, .. } = group.options;
             assert_eq!(nodes.len(), 2 * usize::from(copies_per_site) * usize::from(shards));
             for placement in &group.placements {
-                let mates = placer.mates_among(&group.placements, *placement);
-                closest =
-                    closest.max(placer.closeness(placer.index(placement.node).unwrap(), &mates));
+                let peers = placer.peers_among(&group.placements, *placement);
+                closest = closest
+                    .max(placer.shared_domain(placer.index(placement.node).unwrap(), &peers));
             }
         }
         closest
@@ -157,10 +157,10 @@ fn load_is_even_and_partners_are_bounded_at_every_size() {
         let shard = shape::weights(&cluster.groups[0])[0];
         let placer = cluster.placer();
         let mean = placer.sites[0].weight / f64::from(per_site);
-        let light = placer.tallies.iter().filter(|it| !cluster.groups[0].wants(it.node));
+        let light = placer.nodes.iter().filter(|it| !cluster.groups[0].wants(it.node));
         assert!(light.map(|it| it.weight).all(|weight| weight < 1.25 * mean), "{figures}");
         assert!(high < (1.05 * shard / mean).max(1.25) && low > 0.7, "{figures}");
-        assert_eq!(cluster.closest(), Closeness::Apart);
+        assert_eq!(cluster.closest(), SharedFailureDomain::Apart);
     }
 }
 
@@ -177,23 +177,23 @@ fn a_lost_node_is_rebuilt_from_many_nodes_onto_many() {
     let sources = BTreeSet::from_iter(beside.map(|placement| placement.node)).len() - 1;
     let copies = held.len();
 
-    cluster.offers[600].open = false;
-    let moves = cluster.round(Motive::Repair, |placement| placement.node == lost);
+    cluster.infos[600].open = false;
+    let moves = cluster.round(MoveReason::Repair, |placement| placement.node == lost);
     let targets = BTreeSet::from_iter(moves.iter().map(|step| step.to)).len();
     println!("{copies} copies, from {sources} nodes to {targets}; {:?}", cluster.extremes());
     assert_eq!((moves.len(), cluster.copies_on(600)), (copies, 0));
-    assert!(sources >= SCATTER && targets >= SCATTER, "{sources} to {targets}");
+    assert!(sources >= SCATTER_WIDTH && targets >= SCATTER_WIDTH, "{sources} to {targets}");
     assert!(cluster.extremes().2 <= PARTNERS_MAX);
-    assert_eq!(cluster.closest(), Closeness::Apart);
+    assert_eq!(cluster.closest(), SharedFailureDomain::Apart);
 }
 
 #[test]
 fn moves_under_way_to_one_node_are_bounded() {
     let mut cluster = Cluster::new(3);
     cluster.import(1, alike(600));
-    cluster.offers[0].open = false;
-    let moves = cluster.round(Motive::Drain, |placement| placement.node == NodeId(0));
-    assert_eq!(moves.len(), 2 * ARRIVALS_MAX as usize);
+    cluster.infos[0].open = false;
+    let moves = cluster.round(MoveReason::Drain, |placement| placement.node == NodeId(0));
+    assert_eq!(moves.len(), 2 * INCOMING_MOVES_MAX as usize);
 }
 
 #[test]
@@ -211,15 +211,15 @@ fn rebalancing_fills_new_nodes_and_then_stops() {
         println!("{figures}");
         assert!(low > 0.9 && high < 1.15 && moved < 4 * least, "{figures}");
         assert!(partners <= PARTNERS_MAX, "{figures}");
-        assert_eq!(cluster.closest(), Closeness::Apart);
+        assert_eq!(cluster.closest(), SharedFailureDomain::Apart);
     }
 }
 
 #[test]
 fn load_follows_capacity_and_spares_a_full_node() {
     let mut cluster = Cluster::new(3);
-    cluster.offers[0].capacity_bytes *= 3;
-    cluster.offers[4].short_of_room = true;
+    cluster.infos[0].capacity_bytes *= 3;
+    cluster.infos[4].short_of_room = true;
     cluster.import(1, alike(400));
     assert!(cluster.copies_on(0).abs_diff(300) < 15, "{}", cluster.copies_on(0));
     assert_eq!(cluster.copies_on(4), 0);
@@ -228,14 +228,14 @@ fn load_follows_capacity_and_spares_a_full_node() {
 #[test]
 fn copies_share_a_rack_before_a_host_and_part_when_they_can() {
     let mut cluster = Cluster::new(4);
-    for (index, offer) in cluster.offers.iter_mut().enumerate() {
-        (offer.rack, offer.host) = (Some("only"), Some(["one", "other"][index / 4]));
+    for (index, info) in cluster.infos.iter_mut().enumerate() {
+        (info.rack, info.host) = (Some("only"), Some(["one", "other"][index / 4]));
     }
     cluster.import(2, alike(50));
-    assert_eq!(cluster.closest(), Closeness::SameRack);
+    assert_eq!(cluster.closest(), SharedFailureDomain::SameRack);
     cluster.add_nodes(2);
     cluster.rebalance();
-    assert_eq!(cluster.closest(), Closeness::Apart);
+    assert_eq!(cluster.closest(), SharedFailureDomain::Apart);
 }
 
 #[test]
@@ -247,7 +247,7 @@ fn no_node_gets_a_second_placement_or_one_where_it_has_a_former_copy() {
     let target = |former: &[NodeId]| {
         cluster
             .placer()
-            .relocate(group, group.placements[0], Motive::Repair, former)
+            .relocate(group, group.placements[0], MoveReason::Repair, former)
             .map(|it| it.to)
     };
     assert_eq!([target(&[]), target(&[spare])], [Some(spare), None]);
@@ -266,7 +266,7 @@ fn shards_follow_size_and_number_as_far_as_the_nodes_allow() {
         (1000, 56 * GIB, 2, 10, 4),
         (1000, 56 * GIB, 2, 2, 1),
     ] {
-        let bulk = (0..volumes).fold(Bulk::default(), |bulk, _| bulk.with(size));
-        assert_eq!(bulk.shards(copies, nodes), shards, "{volumes} of {size} on {nodes}");
+        let totals = (0..volumes).fold(VolumeTotals::default(), |totals, _| totals.with(size));
+        assert_eq!(totals.shards(copies, nodes), shards, "{volumes} of {size} on {nodes}");
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use twinsite_api::admin::{CertificateView, GroupView, NodeView, VitalsView};
+use twinsite_api::admin::{CertificateView, GroupView, MetricsView, NodeView};
 
 use super::Verdict::{Failed, Ok, Unknown, Warning};
 use super::{Finding, milliseconds};
@@ -20,7 +20,7 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 const RENEW_SOON: Duration = DAY.saturating_mul(60);
 const RENEW_NOW: Duration = DAY.saturating_mul(7);
 
-pub(super) fn sync_latency(processes: &[VitalsView]) -> Finding {
+pub(super) fn sync_latency(processes: &[MetricsView]) -> Finding {
     let stalled = some_of(processes.iter().filter(|it| it.disk_stalled).map(|it| &*it.name));
     if !stalled.is_empty() {
         return Failed.because(format!("The disk of {stalled} does not answer. See its log."));

@@ -3,14 +3,14 @@
 use std::cmp::Reverse;
 use std::collections::HashMap;
 
-use twinsite_api::admin::Duty;
+use twinsite_api::admin::AdminState;
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::types::layout::Placement;
 
-use super::health::Evidence;
-use super::placement::moves::{Motive, Move};
-use super::placement::{Offer, Placer};
+use super::health::GroupHealth;
+use super::placement::moves::{Move, MoveReason};
+use super::placement::{NodeInfo, Placer};
 use super::revisions;
 use crate::catalog::Group;
 use crate::state::State;
@@ -20,9 +20,9 @@ const FREE_PARTS_MIN: u64 = 10;
 
 /// A placer that has counted every group.
 pub(crate) fn placer(state: &State) -> Placer {
-    let offers = state.fleet.nodes().iter().map(|node| {
+    let infos = state.fleet.nodes().iter().map(|node| {
         let disk = state.reports.disk(node.id).unwrap_or_default();
-        Offer {
+        NodeInfo {
             node: node.id,
             site: node.site,
             rack: node.rack.as_deref(),
@@ -32,7 +32,7 @@ pub(crate) fn placer(state: &State) -> Placer {
             open: state.is_open(node.id),
         }
     });
-    let mut placer = Placer::new(offers.collect());
+    let mut placer = Placer::new(infos.collect());
     for group in state.wanted.groups() {
         let config = state.config(group.id);
         let has_been_in =
@@ -45,7 +45,7 @@ pub(crate) fn placer(state: &State) -> Placer {
 /// The next revision, if the newest configuration calls for one.
 pub(crate) fn follow(group: &Group, config: &Config) -> Option<Group> {
     let mut placements = group.placements.clone();
-    adopt_strangers(&mut placements, group, config);
+    keep_unplanned_members(&mut placements, group, config);
     let vacating = vacating(&placements, &group.vacating, config);
     let in_force = config.members.iter().map(|placement| placement.shard.0 + 1).max();
     let mut options = group.options;
@@ -56,15 +56,15 @@ pub(crate) fn follow(group: &Group, config: &Config) -> Option<Group> {
 
 /// A copy may be admitted just as its move is cancelled. If the copy that it replaced has then been
 /// retired, the new one keeps the placement.
-fn adopt_strangers(placements: &mut [Placement], group: &Group, config: &Config) {
-    for stranger in
+fn keep_unplanned_members(placements: &mut [Placement], group: &Group, config: &Config) {
+    for unplanned in
         vacating(placements, &[], config).into_iter().filter(|it| !group.vacating.contains(it))
     {
         let is_outdated = |placement: &&mut Placement| {
-            is_beside(placement, &stranger) && !is_needed(config, placement)
+            same_shard_and_site(placement, &unplanned) && !is_needed(config, placement)
         };
         if let Some(placement) = placements.iter_mut().find(is_outdated) {
-            *placement = stranger;
+            *placement = unplanned;
             placements.sort();
         }
     }
@@ -90,26 +90,26 @@ fn vacating(placements: &[Placement], before: &[Placement], config: &Config) -> 
 
 /// The groups whose placements should move now, revised, each with its moves.
 pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
-    let mut wishes = wishes(state);
-    if wishes.is_empty() {
+    let mut move_candidates = move_candidates(state);
+    if move_candidates.is_empty() {
         return Vec::new();
     }
-    wishes.sort_by_key(|(motive, group, placement)| {
-        (*motive, Reverse(group.priority), placement.node)
+    move_candidates.sort_by_key(|(reason, group, placement)| {
+        (*reason, Reverse(group.priority), placement.node)
     });
     let mut placer = placer(state);
     let mut moved: HashMap<_, (Group, Vec<Move>)> = HashMap::new();
-    for (motive, original, placement) in wishes {
+    for (reason, original, placement) in move_candidates {
         let group = moved.get(&original.id).map_or(original, |(group, _)| group);
         let former: Vec<_> = state.reports.former(original).collect();
         // A placement that has just been moved off a node leaves its copy there.
         let former =
             [former, original.placements.iter().map(|placement| placement.node).collect()].concat();
-        let back = predecessor(state, group, placement).filter(|_| motive != Motive::Balance);
-        let step = match (back, motive) {
-            (Some(to), _) => Some(Move { from: placement, to, motive }),
-            (None, Motive::NoRoom) => None,
-            (None, _) => placer.relocate(group, placement, motive, &former),
+        let back = predecessor(state, group, placement).filter(|_| reason != MoveReason::Balance);
+        let step = match (back, reason) {
+            (Some(to), _) => Some(Move { from: placement, to, reason }),
+            (None, MoveReason::NoRoom) => None,
+            (None, _) => placer.relocate(group, placement, reason, &former),
         };
         let Some(step) = step else { continue };
         let (group, steps) =
@@ -128,7 +128,7 @@ pub(crate) fn cancel_move(state: &State, group: &Group, node: NodeId) -> Option<
     let old = group.vacating.iter().find(|placement| placement.node == node)?;
     let config = state.config(group.id)?;
     let unfilled =
-        group.placements.iter().filter(|it| is_beside(it, old) && !is_needed(config, it));
+        group.placements.iter().filter(|it| same_shard_and_site(it, old) && !is_needed(config, it));
     // With two copies a site, the other placement may be a former member's that is only catching up.
     let replacement =
         unfilled.min_by_key(|placement| config.placements().any(|known| known == **placement))?;
@@ -143,13 +143,17 @@ pub(crate) fn cancel_move(state: &State, group: &Group, node: NodeId) -> Option<
 fn predecessor(state: &State, group: &Group, placement: Placement) -> Option<NodeId> {
     let config = state.config(group.id).filter(|config| !config.has(placement.node))?;
     let may_return = |node: &NodeId| match state.fleet.duty(*node) {
-        Duty::InService => true,
+        AdminState::InService => true,
         // Getting its site back in sync comes before the drain, which then starts again.
-        Duty::Draining => is_site_out(config, placement),
-        Duty::Removed => false,
+        AdminState::Draining => is_site_out(config, placement),
+        AdminState::Removed => false,
     };
-    let nodes = group.vacating.iter().filter(|old| is_beside(old, &placement)).map(|old| old.node);
-    nodes.filter(may_return).find(|node| Evidence::of(state, group).is_merely_behind(*node))
+    let nodes = group
+        .vacating
+        .iter()
+        .filter(|old| same_shard_and_site(old, &placement))
+        .map(|old| old.node);
+    nodes.filter(may_return).find(|node| GroupHealth::of(state, group).is_merely_behind(*node))
 }
 
 /// Whether the placement's site has no current copy of the placement's shard. It may have one of other shards.
@@ -159,7 +163,7 @@ fn is_site_out(config: &Config, placement: Placement) -> bool {
 
 /// The group with a placement of `shard` moved to a node that is heard, at `site` if possible. Repair
 /// never does this for a shard that does not serve, since a lost node may have its last image.
-pub(crate) fn reseat_lost_shard(
+pub(crate) fn relocate_lost_shard(
     state: &State,
     mut group: Group,
     shard: ShardIndex,
@@ -169,22 +173,24 @@ pub(crate) fn reseat_lost_shard(
         group.placements.iter().copied().filter(|it| it.shard == shard).collect();
     placements.sort_by_key(|placement| placement.site != site);
     let (mut placer, former) = (placer(state), Vec::from_iter(state.reports.former(&group)));
-    let step =
-        placements.iter().find_map(|it| placer.relocate(&group, *it, Motive::Repair, &former))?;
+    let step = placements
+        .iter()
+        .find_map(|it| placer.relocate(&group, *it, MoveReason::Repair, &former))?;
     group.replace_placement(step.from, step.to);
     group.vacating = vacating(&group.placements, &group.vacating, state.config(group.id)?);
     Some(group)
 }
 
 /// Whether two placements are for the same shard in the same site.
-fn is_beside(one: &Placement, other: &Placement) -> bool {
+fn same_shard_and_site(one: &Placement, other: &Placement) -> bool {
     (one.shard, one.site) == (other.shard, other.site)
 }
 
-fn wishes(state: &State) -> Vec<(Motive, &Group, Placement)> {
-    let mut wishes = Vec::new();
-    let is_leaving =
-        |node| state.fleet.duty(node) != Duty::InService || state.absences.is_lost(node);
+fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
+    let mut move_candidates = Vec::new();
+    let is_leaving = |node| {
+        state.fleet.duty(node) != AdminState::InService || state.failure_detector.is_lost(node)
+    };
     let any_is_leaving = state.fleet.nodes().iter().any(|node| is_leaving(node.id));
     let may_move = |group: &&Group| {
         state.rebalancing
@@ -194,45 +200,47 @@ fn wishes(state: &State) -> Vec<(Motive, &Group, Placement)> {
     for group in state.wanted.groups().filter(|group| group.founded).filter(may_move) {
         let Some(config) = state.config(group.id) else { continue };
         // A copy is rebuilt from one that serves. With none, the lost node may be the only hope.
-        let evidence = Evidence::of(state, group);
+        let evidence = GroupHealth::of(state, group);
         if evidence.serves() && revisions::is_current(state, group) {
-            let balance = (state.rebalancing && evidence.is_whole()).then_some(Motive::Balance);
-            wishes.extend(group.placements.iter().filter_map(|placement| {
-                let must_go = compulsion(state, config, &evidence, *placement);
+            let balance =
+                (state.rebalancing && evidence.is_fully_in_sync()).then_some(MoveReason::Balance);
+            move_candidates.extend(group.placements.iter().filter_map(|placement| {
+                let must_go = forced_move_reason(state, config, &evidence, *placement);
                 let is_stuck = blocks_its_site(config, &evidence, *placement)
                     && predecessor(state, group, *placement).is_some();
                 Some((
-                    must_go.or(is_stuck.then_some(Motive::NoRoom)).or(balance)?,
+                    must_go.or(is_stuck.then_some(MoveReason::NoRoom)).or(balance)?,
                     group,
                     *placement,
                 ))
             }));
         }
     }
-    wishes
+    move_candidates
 }
 
-fn compulsion(
+fn forced_move_reason(
     state: &State,
     config: &Config,
-    evidence: &Evidence,
+    evidence: &GroupHealth,
     placement: Placement,
-) -> Option<Motive> {
+) -> Option<MoveReason> {
     let node = placement.node;
     // A node that its group still counts on is not lost, even if the manager cannot hear it.
-    if state.absences.is_lost(node) && !config.has(node) {
-        return Some(Motive::Repair);
+    if state.failure_detector.is_lost(node) && !config.has(node) {
+        return Some(MoveReason::Repair);
     }
     // In a site that is out, a sound copy need only catch up, and can then be copied locally.
     let awaits_its_site = is_site_out(config, placement)
         && evidence.is_merely_behind(node)
         && !blocks_its_site(config, evidence, placement);
-    (state.fleet.duty(node) != Duty::InService && !awaits_its_site).then_some(Motive::Drain)
+    (state.fleet.duty(node) != AdminState::InService && !awaits_its_site)
+        .then_some(MoveReason::Drain)
 }
 
 /// Whether `placement` is a new copy with no room for its data, in a site that is out of sync. A copy
 /// from before the site dropped out never counts, or two full nodes would swap the placement for ever.
-fn blocks_its_site(config: &Config, evidence: &Evidence, placement: Placement) -> bool {
+fn blocks_its_site(config: &Config, evidence: &GroupHealth, placement: Placement) -> bool {
     is_site_out(config, placement)
         && !is_needed(config, &placement)
         && evidence.has_no_room(placement.node)

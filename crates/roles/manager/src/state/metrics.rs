@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use twinsite_api::sync::Vitals;
-use twinsite_api::sync::wire::Run;
+use twinsite_api::sync::ProcessMetrics;
+use twinsite_api::sync::wire::RunId;
 use twinsite_metrics::Histogram;
 use twinsite_protocol::types::ids::Peer;
 
 use super::traffic_history::TrafficHistory;
-use super::{Moment, SILENCE};
+use super::{Moment, REPORT_TTL};
 use crate::clock;
 
 const POINT_PERIOD: Duration = Duration::from_secs(1);
@@ -24,10 +24,10 @@ pub(crate) struct Measurements {
 
 /// One run of one process.
 pub(crate) struct Measured {
-    pub latest: Vitals,
+    pub latest: ProcessMetrics,
     /// As they stood at the timeline's last point.
-    plotted: Vitals,
-    run: Run,
+    plotted: ProcessMetrics,
+    run: RunId,
     heard_at: Moment,
     /// Its syncs as they stood when the last window and this one began.
     earlier_syncs: [Histogram; 2],
@@ -35,10 +35,10 @@ pub(crate) struct Measured {
 }
 
 impl Measurements {
-    pub(crate) fn hear(&mut self, now: Moment, peer: Peer, run: Run, vitals: Vitals) {
+    pub(crate) fn hear(&mut self, now: Moment, peer: Peer, run: RunId, metrics: ProcessMetrics) {
         match self.processes.get_mut(&peer).filter(|known| known.run == run) {
-            Some(known) => known.hear(now, vitals),
-            None => drop(self.processes.insert(peer, Measured::new(now, run, vitals))),
+            Some(known) => known.hear(now, metrics),
+            None => drop(self.processes.insert(peer, Measured::new(now, run, metrics))),
         }
         if now - self.plotted_at >= POINT_PERIOD {
             self.plotted_at = now;
@@ -54,14 +54,14 @@ impl Measurements {
 }
 
 impl Measured {
-    fn new(now: Moment, run: Run, latest: Vitals) -> Measured {
+    fn new(now: Moment, run: RunId, latest: ProcessMetrics) -> Measured {
         let (plotted, earlier_syncs) = (latest.clone(), Default::default());
         Measured { latest, plotted, run, heard_at: now, earlier_syncs, window_began: now }
     }
 
     /// A call that was overtaken, or that repeats a stuck process's last vitals, says nothing.
-    fn hear(&mut self, now: Moment, vitals: Vitals) {
-        if vitals.taken_at <= self.latest.taken_at {
+    fn hear(&mut self, now: Moment, metrics: ProcessMetrics) {
+        if metrics.taken_at <= self.latest.taken_at {
             return;
         }
         if now - self.window_began >= SYNC_WINDOW {
@@ -69,11 +69,11 @@ impl Measured {
             self.earlier_syncs[1] = self.latest.syncs.clone();
             self.window_began = now;
         }
-        (self.latest, self.heard_at) = (vitals, now);
+        (self.latest, self.heard_at) = (metrics, now);
     }
 
     pub(crate) fn is_fresh(&self, now: Moment) -> bool {
-        now - self.heard_at <= SILENCE
+        now - self.heard_at <= REPORT_TTL
     }
 
     /// Those of the last window or two. If there were none, all that there have been.

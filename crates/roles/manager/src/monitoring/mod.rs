@@ -1,11 +1,11 @@
 //! The whole deployment at a glance, for Prometheus and for the console. Nothing here changes anything.
 
-mod census;
 mod digest;
 mod map;
 mod notices;
 mod overview;
 mod scrape;
+mod snapshot;
 
-pub(crate) use census::Watcher;
-pub(crate) use overview::{Overview, Wish};
+pub(crate) use overview::{Overview, OverviewQuery};
+pub(crate) use snapshot::SnapshotCache;

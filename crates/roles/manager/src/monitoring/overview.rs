@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use twinsite_api::admin::{GroupState, GroupView, ResyncControl};
 use twinsite_protocol::types::time::WallTime;
 
-use super::census::{Census, Totals};
 use super::map::Map;
+use super::snapshot::{StatusSnapshot, Totals};
 use super::{digest, notices};
 use crate::clock;
 use crate::state::Point;
@@ -16,7 +16,7 @@ const PAGE: usize = 50;
 
 #[derive(Debug, Default, Deserialize)]
 #[serde(default)]
-pub(crate) struct Wish {
+pub(crate) struct OverviewQuery {
     state: Option<GroupState>,
     /// Part of the name of a group, or of a node that has a copy of it.
     search: String,
@@ -33,12 +33,12 @@ pub(crate) struct Overview<'a> {
     totals: &'a Totals,
     resync_control: ResyncControl,
     points: Vec<Point>,
-    page: Page<'a>,
+    page: GroupPage<'a>,
     events: &'a [digest::Entry],
 }
 
 #[derive(Serialize)]
-struct Page<'a> {
+struct GroupPage<'a> {
     groups: Vec<&'a GroupView>,
     offset: usize,
     size: usize,
@@ -46,29 +46,33 @@ struct Page<'a> {
 }
 
 impl<'a> Overview<'a> {
-    pub(crate) fn new(census: &'a Census, points: Vec<Point>, wish: &Wish) -> Overview<'a> {
+    pub(crate) fn new(
+        snapshot: &'a StatusSnapshot,
+        points: Vec<Point>,
+        query: &OverviewQuery,
+    ) -> Overview<'a> {
         Overview {
             now: clock::wall_time(),
-            notices: &census.notices,
-            map: &census.map,
-            totals: &census.totals,
-            resync_control: census.status.resync,
+            notices: &snapshot.notices,
+            map: &snapshot.map,
+            totals: &snapshot.totals,
+            resync_control: snapshot.status.resync,
             points,
-            page: page(&census.status.groups, wish),
-            events: &census.events,
+            page: page(&snapshot.status.groups, query),
+            events: &snapshot.events,
         }
     }
 }
 
-fn page<'a>(groups: &'a [GroupView], wish: &Wish) -> Page<'a> {
-    let sought = wish.search.to_lowercase();
+fn page<'a>(groups: &'a [GroupView], query: &OverviewQuery) -> GroupPage<'a> {
+    let sought = query.search.to_lowercase();
     let is_found = |name: &str| sought.is_empty() || name.to_lowercase().contains(&sought);
     let matches = Vec::from_iter(groups.iter().filter(|group| {
-        wish.state.is_none_or(|state| state == group.state)
+        query.state.is_none_or(|state| state == group.state)
             && (is_found(group.name.as_str()) || group.copies.iter().any(|it| is_found(&it.node)))
     }));
     // The list shrinks under a reader who watches a resync from its last page.
-    let offset = wish.offset.min(matches.len().saturating_sub(1)) / PAGE * PAGE;
+    let offset = query.offset.min(matches.len().saturating_sub(1)) / PAGE * PAGE;
     let groups = matches[offset..].iter().copied().take(PAGE).collect();
-    Page { groups, offset, size: PAGE, matched: matches.len() }
+    GroupPage { groups, offset, size: PAGE, matched: matches.len() }
 }

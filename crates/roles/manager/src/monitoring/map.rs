@@ -1,7 +1,7 @@
 //! The sites, their processes, and the paths between them.
 
 use serde::Serialize;
-use twinsite_api::admin::{NodeView, Presence, ReachView, RoleKind, VitalsView};
+use twinsite_api::admin::{ConnectivityView, Liveness, MetricsView, NodeView, RoleKind};
 use twinsite_protocol::types::ids::Site;
 
 #[derive(Debug, Serialize)]
@@ -54,29 +54,29 @@ pub(crate) enum PathState {
 }
 
 impl Map {
-    pub(super) fn draw(nodes: &[NodeView], vitals: &[VitalsView]) -> Map {
+    pub(super) fn draw(nodes: &[NodeView], metrics: &[MetricsView]) -> Map {
         let sites = Site::BOTH.map(|site| SiteMap {
             site,
-            nodes: nodes.iter().filter(|it| it.site == site).map(|it| node(it, vitals)).collect(),
-            gateways: of(vitals, RoleKind::Gateway, Some(site)).map(process).collect(),
-            to_witness: Path::of(heard(vitals, site).map(|it| it.to_witnesses)),
+            nodes: nodes.iter().filter(|it| it.site == site).map(|it| node(it, metrics)).collect(),
+            gateways: of(metrics, RoleKind::Gateway, Some(site)).map(process).collect(),
+            to_witness: Path::of(heard(metrics, site).map(|it| it.to_witnesses)),
         });
-        let witnesses = of(vitals, RoleKind::Witness, None).map(process).collect();
-        Map { link: link(&sites, vitals), sites, witnesses }
+        let witnesses = of(metrics, RoleKind::Witness, None).map(process).collect();
+        Map { link: link(&sites, metrics), sites, witnesses }
     }
 }
 
-fn link(sites: &[SiteMap; 2], vitals: &[VitalsView]) -> Path {
+fn link(sites: &[SiteMap; 2], metrics: &[MetricsView]) -> Path {
     // A node that is dialled in vain because it has failed says nothing of the network.
     let failed = sites.each_ref().map(|site| {
         site.nodes.iter().filter(|node| node.condition != Condition::Up).count() as u32
     });
-    let towards = |site: Site, reach: ReachView| ReachView {
-        down: reach.down.saturating_sub(failed[site.index()]),
-        ..reach
+    let towards = |site: Site, connectivity: ConnectivityView| ConnectivityView {
+        down: connectivity.down.saturating_sub(failed[site.index()]),
+        ..connectivity
     };
-    let from_a = heard(vitals, Site::A).map(|it| towards(Site::B, it.to_b));
-    let from_b = heard(vitals, Site::B).map(|it| towards(Site::A, it.to_a));
+    let from_a = heard(metrics, Site::A).map(|it| towards(Site::B, it.to_b));
+    let from_b = heard(metrics, Site::B).map(|it| towards(Site::A, it.to_a));
     let mut link = Path::of(from_a.chain(from_b));
     match (link.state, sites.each_ref().map(SiteMap::is_silent)) {
         (_, [true, true]) => link.state = PathState::Unknown,
@@ -87,31 +87,31 @@ fn link(sites: &[SiteMap; 2], vitals: &[VitalsView]) -> Path {
 }
 
 fn of(
-    vitals: &[VitalsView],
+    metrics: &[MetricsView],
     role: RoleKind,
     site: Option<Site>,
-) -> impl Iterator<Item = &VitalsView> {
-    vitals.iter().filter(move |it| (it.role, it.site) == (role, site))
+) -> impl Iterator<Item = &MetricsView> {
+    metrics.iter().filter(move |it| (it.role, it.site) == (role, site))
 }
 
 /// A node whose disk has stalled talks to nobody, which says nothing of the network.
-fn heard(vitals: &[VitalsView], site: Site) -> impl Iterator<Item = &VitalsView> {
-    of(vitals, RoleKind::Node, Some(site)).filter(|it| it.reachable && !it.disk_stalled)
+fn heard(metrics: &[MetricsView], site: Site) -> impl Iterator<Item = &MetricsView> {
+    of(metrics, RoleKind::Node, Some(site)).filter(|it| it.reachable && !it.disk_stalled)
 }
 
-fn node(node: &NodeView, vitals: &[VitalsView]) -> Process {
-    let is_stalled = |it: &VitalsView| it.disk_stalled && it.name == node.name;
+fn node(node: &NodeView, metrics: &[MetricsView]) -> Process {
+    let is_stalled = |it: &MetricsView| it.disk_stalled && it.name == node.name;
     let condition = match node.presence {
-        Presence::Away | Presence::Lost => Condition::Silent,
-        Presence::Up if vitals.iter().any(is_stalled) => Condition::DiskStalled,
-        Presence::Up => Condition::Up,
+        Liveness::Away | Liveness::Lost => Condition::Silent,
+        Liveness::Up if metrics.iter().any(is_stalled) => Condition::DiskStalled,
+        Liveness::Up => Condition::Up,
     };
     Process { name: node.name.clone(), condition }
 }
 
-fn process(vitals: &VitalsView) -> Process {
-    let condition = if vitals.reachable { Condition::Up } else { Condition::Silent };
-    Process { name: vitals.name.clone(), condition }
+fn process(metrics: &MetricsView) -> Process {
+    let condition = if metrics.reachable { Condition::Up } else { Condition::Silent };
+    Process { name: metrics.name.clone(), condition }
 }
 
 impl SiteMap {
@@ -121,11 +121,12 @@ impl SiteMap {
 }
 
 impl Path {
-    fn of(reaches: impl Iterator<Item = ReachView>) -> Path {
-        let reaches = Vec::from_iter(reaches);
-        let mut round_trips = Vec::from_iter(reaches.iter().flat_map(|it| it.round_trip_seconds));
+    fn of(connections: impl Iterator<Item = ConnectivityView>) -> Path {
+        let connections = Vec::from_iter(connections);
+        let mut round_trips =
+            Vec::from_iter(connections.iter().flat_map(|it| it.round_trip_seconds));
         round_trips.sort_by(f64::total_cmp);
-        let state = match (round_trips.is_empty(), reaches.iter().any(|it| it.down > 0)) {
+        let state = match (round_trips.is_empty(), connections.iter().any(|it| it.down > 0)) {
             (false, false) => PathState::Up,
             (false, true) => PathState::Partial,
             (true, true) => PathState::Down,

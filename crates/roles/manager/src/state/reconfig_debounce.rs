@@ -14,14 +14,14 @@ const GRACE: Duration = Duration::from_secs(2);
 
 /// Knows only the groups that lacked a copy when they last served.
 #[derive(Default)]
-pub(crate) struct Interludes(Map<GroupId, LastService>);
+pub(crate) struct ReconfigDebounce(Map<GroupId, LastService>);
 
 struct LastService {
     sites: Vec<Site>,
     ended: Option<Moment>,
 }
 
-impl Interludes {
+impl ReconfigDebounce {
     /// Takes the sites at which a group that lacks a copy serves now.
     pub(super) fn see(&mut self, group: GroupId, sites: Vec<Site>, now: Moment) {
         if !sites.is_empty() {
@@ -48,13 +48,14 @@ mod tests {
 
     #[test]
     fn the_grace_runs_from_the_first_sight_of_a_group_that_had_served() {
-        let (mut interludes, group, at) = (Interludes::default(), GroupId(1), Duration::from_secs);
-        interludes.see(group, vec![], at(0));
-        assert_eq!(interludes.just_served(group, at(0)), []);
-        interludes.see(group, vec![Site::A], at(1));
-        interludes.see(group, vec![], at(10));
-        interludes.see(group, vec![], at(11));
-        assert_eq!(interludes.just_served(group, at(11)), [Site::A]);
-        assert_eq!(interludes.just_served(group, at(12)), []);
+        let (mut reconfig_debounce, group, at) =
+            (ReconfigDebounce::default(), GroupId(1), Duration::from_secs);
+        reconfig_debounce.see(group, vec![], at(0));
+        assert_eq!(reconfig_debounce.just_served(group, at(0)), []);
+        reconfig_debounce.see(group, vec![Site::A], at(1));
+        reconfig_debounce.see(group, vec![], at(10));
+        reconfig_debounce.see(group, vec![], at(11));
+        assert_eq!(reconfig_debounce.just_served(group, at(11)), [Site::A]);
+        assert_eq!(reconfig_debounce.just_served(group, at(12)), []);
     }
 }

@@ -15,14 +15,14 @@ use crate::manager::Manager;
 use crate::ops::{inspect, nodes};
 
 /// Taking a census holds up reports, so however many watch, there is at most one in this time.
-const SHELF_LIFE: Duration = Duration::from_millis(900);
+const SNAPSHOT_TTL: Duration = Duration::from_millis(900);
 
 const STATES: [GroupState; 5] = {
     use GroupState::*;
     [Unavailable, SingleSite, Resyncing, Degraded, InSync]
 };
 
-pub(crate) struct Census {
+pub(crate) struct StatusSnapshot {
     /// With the worst groups first.
     pub status: Status,
     pub totals: Totals,
@@ -71,29 +71,31 @@ pub(crate) struct Resyncs {
 }
 
 /// Keeps the latest census of one manager.
-pub(crate) struct Watcher {
+pub(crate) struct SnapshotCache {
     pub manager: Manager,
     /// Taken before the manager's state.
-    kept: Mutex<Option<(Instant, Arc<Census>)>>,
+    kept: Mutex<Option<(Instant, Arc<StatusSnapshot>)>>,
 }
 
-impl Watcher {
-    pub(crate) fn new(manager: Manager) -> Arc<Watcher> {
-        Arc::new(Watcher { manager, kept: Mutex::default() })
+impl SnapshotCache {
+    pub(crate) fn new(manager: Manager) -> Arc<SnapshotCache> {
+        Arc::new(SnapshotCache { manager, kept: Mutex::default() })
     }
 
     /// Less than a second old.
-    pub(crate) fn census(&self) -> Arc<Census> {
+    pub(crate) fn snapshot(&self) -> Arc<StatusSnapshot> {
         let mut kept = self.kept.lock().expect("nothing panics while it holds the census");
-        kept.take_if(|(taken, _)| taken.elapsed() > SHELF_LIFE);
-        kept.get_or_insert_with(|| (Instant::now(), Census::take(&self.manager).into())).1.clone()
+        kept.take_if(|(taken, _)| taken.elapsed() > SNAPSHOT_TTL);
+        kept.get_or_insert_with(|| (Instant::now(), StatusSnapshot::take(&self.manager).into()))
+            .1
+            .clone()
     }
 }
 
-impl Census {
-    fn take(manager: &Manager) -> Census {
+impl StatusSnapshot {
+    fn take(manager: &Manager) -> StatusSnapshot {
         let state = manager.state();
-        let (mut status, vitals) = (inspect::status(&state), inspect::vitals(&state));
+        let (mut status, metrics) = (inspect::status(&state), inspect::metrics(&state));
         let nodes = nodes::list(&state).nodes;
         let events = digest::of(state.history.events().rev());
         drop(state);
@@ -105,9 +107,9 @@ impl Census {
         totals.states.extend(STATES.map(|state| (state, 0)));
         status.groups.iter().for_each(|group| totals.add(group));
         totals.resync.seconds_left = seconds_left(&totals.resync, &status.groups);
-        let map = Map::draw(&nodes, &vitals);
-        let census = Census { status, totals, nodes, map, notices: Vec::new(), events };
-        Census { notices: notices::of(&census), ..census }
+        let map = Map::draw(&nodes, &metrics);
+        let snapshot = StatusSnapshot { status, totals, nodes, map, notices: Vec::new(), events };
+        StatusSnapshot { notices: notices::of(&snapshot), ..snapshot }
     }
 }
 

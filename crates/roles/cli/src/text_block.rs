@@ -6,17 +6,17 @@ const LABEL_WIDTH: usize = 7;
 
 /// The room that there is for output.
 #[derive(Clone, Copy)]
-pub(crate) struct Page {
+pub(crate) struct TermSize {
     pub rows: usize,
     /// None in a pipe, where lines are left whole for `grep`.
     pub columns: Option<usize>,
 }
 
-impl Page {
-    pub(crate) fn of_stdout() -> Page {
+impl TermSize {
+    pub(crate) fn of_stdout() -> TermSize {
         match Term::stdout().size_checked() {
-            Some((rows, columns)) => Page { rows: rows.into(), columns: Some(columns.into()) },
-            None => Page { rows: 24, columns: None },
+            Some((rows, columns)) => TermSize { rows: rows.into(), columns: Some(columns.into()) },
+            None => TermSize { rows: 24, columns: None },
         }
     }
 
@@ -24,40 +24,40 @@ impl Page {
         console::truncate_str(line, self.columns.unwrap_or(usize::MAX), "...").into_owned()
     }
 
-    /// Puts `lead` before the first line, and as much space before the others.
-    pub(crate) fn wrap(self, lead: &str, text: &str) -> Vec<String> {
-        let Some(columns) = self.columns else { return vec![format!("{lead}{text}")] };
-        let indent = " ".repeat(console::measure_text_width(lead));
+    /// Puts `prefix` before the first line, and as much space before the others.
+    pub(crate) fn wrap(self, prefix: &str, text: &str) -> Vec<String> {
+        let Some(columns) = self.columns else { return vec![format!("{prefix}{text}")] };
+        let indent = " ".repeat(console::measure_text_width(prefix));
         // A name or a flag that is broken in two cannot be pasted.
         let options = textwrap::Options::new(columns)
             .word_splitter(textwrap::WordSplitter::NoHyphenation)
-            .initial_indent(lead)
+            .initial_indent(prefix)
             .subsequent_indent(&indent);
         textwrap::wrap(text, options).into_iter().map(String::from).collect()
     }
 }
 
-pub(crate) struct Sheet {
-    page: Page,
+pub(crate) struct TextBlock {
+    term: TermSize,
     lines: Vec<String>,
 }
 
-impl Sheet {
-    pub(crate) fn new(page: Page) -> Sheet {
-        Sheet { page, lines: Vec::new() }
+impl TextBlock {
+    pub(crate) fn new(term: TermSize) -> TextBlock {
+        TextBlock { term, lines: Vec::new() }
     }
 
     /// Without paragraphs the label is left out too.
     pub(crate) fn field(&mut self, label: &str, paragraphs: impl IntoIterator<Item = String>) {
         for (index, text) in paragraphs.into_iter().enumerate() {
-            self.lines.extend(self.page.wrap(&lead(label, index), &text));
+            self.lines.extend(self.term.wrap(&prefix(label, index), &text));
         }
     }
 
     pub(crate) fn list(&mut self, label: &str, items: &[String]) {
         for (index, text) in items.iter().enumerate() {
-            let lead = format!("{}{}. ", lead(label, index), index + 1);
-            self.lines.extend(self.page.wrap(&lead, text));
+            let prefix = format!("{}{}. ", prefix(label, index), index + 1);
+            self.lines.extend(self.term.wrap(&prefix, text));
         }
     }
 
@@ -66,6 +66,6 @@ impl Sheet {
     }
 }
 
-fn lead(label: &str, paragraph: usize) -> String {
+fn prefix(label: &str, paragraph: usize) -> String {
     if paragraph == 0 { format!("{label:>LABEL_WIDTH$}: ") } else { " ".repeat(LABEL_WIDTH + 2) }
 }

@@ -9,55 +9,55 @@ use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, Site};
 use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::placement::shape::Bulk;
-use crate::rules::seating;
+use crate::rules::placement::shape::VolumeTotals;
+use crate::rules::relocation;
 use crate::state::State;
 
 /// How many of those who are missing an error names.
 const NAMES_MAX: usize = 8;
 
-pub(crate) struct Newcomer {
+pub(crate) struct NewGroup {
     pub name: Name,
     pub prefer: Site,
     /// The volumes that it is about to be given.
-    pub bulk: Bulk,
+    pub totals: VolumeTotals,
 }
 
 /// Returns once every group is durably founded, and so may have volumes.
-pub(crate) async fn found(
+pub(crate) async fn create_groups(
     manager: &Manager,
-    groups: Vec<Newcomer>,
+    groups: Vec<NewGroup>,
     options: GroupOptions,
 ) -> Result<Vec<GroupId>, Error> {
     if groups.is_empty() {
         return Ok(Vec::new());
     }
     check(&manager.state(), &groups, options)?;
-    let _hurry = manager.hurry();
+    let _fast_reports = manager.request_fast_reports();
     // If they do not turn up, planning says who they are.
-    let all_present = |state: &State| absentees(state, options).is_empty().then_some(());
-    manager.until(manager.patience() / 2, all_present).await;
+    let all_present = |state: &State| missing_processes(state, options).is_empty().then_some(());
+    manager.wait_until(manager.command_timeout() / 2, all_present).await;
     let ids = manager.edit(move |state| plan(state, groups, options)).await?;
 
-    if manager.until_none(|state| unfounded(state, &ids).count()).await {
+    if manager.wait_until_zero(|state| unfounded(state, &ids).count()).await {
         return Ok(ids);
     }
-    let missing = laggards(&manager.state(), &ids);
+    let missing = blocking_processes(&manager.state(), &ids);
     undo(manager, ids).await?;
-    Err(cannot_found(missing))
+    Err(cannot_create(missing))
 }
 
 /// Deletes groups that were founded in vain, unless somebody has put volumes in them.
 pub(crate) async fn undo(manager: &Manager, ids: Vec<GroupId>) -> Result<(), Error> {
-    let bury = move |state: &State| {
+    let delete_group = move |state: &State| {
         let groups = ids.iter().filter_map(|id| state.wanted.get(*id));
         let empty = groups.filter(|group| group.volumes.is_empty());
         Ok((empty.map(|group| group.tombstone().into()).collect(), ()))
     };
-    manager.edit(bury).await
+    manager.edit(delete_group).await
 }
 
-fn check(state: &State, groups: &[Newcomer], options: GroupOptions) -> Result<(), Error> {
+fn check(state: &State, groups: &[NewGroup], options: GroupOptions) -> Result<(), Error> {
     if let Some(group) = groups.iter().find(|group| state.wanted.find(&group.name).is_some()) {
         return Err(Error::GroupExists(group.name.clone()));
     }
@@ -76,24 +76,24 @@ fn check(state: &State, groups: &[Newcomer], options: GroupOptions) -> Result<()
 
 fn plan(
     state: &State,
-    mut groups: Vec<Newcomer>,
+    mut groups: Vec<NewGroup>,
     options: GroupOptions,
 ) -> Result<(Vec<Edit>, Vec<GroupId>), Error> {
     check(state, &groups, options)?;
-    let missing = absentees(state, options);
+    let missing = missing_processes(state, options);
     if !missing.is_empty() {
-        return Err(cannot_found(missing));
+        return Err(cannot_create(missing));
     }
-    let (mut placer, nodes) = (seating::placer(state), state.open_nodes());
+    let (mut placer, nodes) = (relocation::placer(state), state.open_nodes());
     let copies = options.copies_per_site;
-    let shards = |bulk: Bulk| bulk.shards(copies, nodes).max(options.shards);
-    let weight = |bulk: Bulk| bulk.weight_per(shards(bulk));
+    let shards = |totals: VolumeTotals| totals.shards(copies, nodes).max(options.shards);
+    let weight = |totals: VolumeTotals| totals.weight_per(shards(totals));
     // The heavy go first, so that the light can level what they leave.
-    groups.sort_by(|one, other| weight(other.bulk).total_cmp(&weight(one.bulk)));
-    let placed = groups.into_iter().map(|Newcomer { name, prefer, bulk }| {
-        let options = GroupOptions { shards: shards(bulk), ..options };
+    groups.sort_by(|one, other| weight(other.totals).total_cmp(&weight(one.totals)));
+    let placed = groups.into_iter().map(|NewGroup { name, prefer, totals }| {
+        let options = GroupOptions { shards: shards(totals), ..options };
         let placements =
-            placer.place((0..options.shards).map(ShardIndex), copies, weight(bulk), &[]);
+            placer.place((0..options.shards).map(ShardIndex), copies, weight(totals), &[]);
         assert_eq!(
             placements.len(),
             2 * nodes_per_site(options),
@@ -111,7 +111,7 @@ fn nodes_per_site(options: GroupOptions) -> usize {
 }
 
 /// Those whose silence keeps a group of this shape from being placed and founded.
-fn absentees(state: &State, options: GroupOptions) -> Vec<String> {
+fn missing_processes(state: &State, options: GroupOptions) -> Vec<String> {
     let mut missing = Vec::new();
     for site in Site::BOTH {
         let (heard, silent): (Vec<_>, Vec<_>) =
@@ -132,7 +132,7 @@ fn unfounded<'a>(state: &'a State, ids: &'a [GroupId]) -> impl Iterator<Item = &
 
 /// Those whom a founding that has stalled is waiting for. Anybody who is silent would stall all
 /// the others, so the others are named only if nobody is.
-fn laggards(state: &State, ids: &[GroupId]) -> Vec<String> {
+fn blocking_processes(state: &State, ids: &[GroupId]) -> Vec<String> {
     let mut nodes: BTreeSet<NodeId> = BTreeSet::new();
     for group in unfounded(state, ids) {
         let configured = |node: &NodeId| {
@@ -158,10 +158,10 @@ fn laggards(state: &State, ids: &[GroupId]) -> Vec<String> {
     missing
 }
 
-fn cannot_found(mut missing: Vec<String>) -> Error {
+fn cannot_create(mut missing: Vec<String>) -> Error {
     if missing.len() > NAMES_MAX {
         let others = missing.split_off(NAMES_MAX).len();
         missing.push(format!("{others} more"));
     }
-    Error::CannotFound { missing: missing.join(", ") }
+    Error::CannotCreate { missing: missing.join(", ") }
 }

@@ -5,19 +5,20 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::JoinHandle;
 
 use super::Contact;
-use crate::standing::{canvass, listed};
+use crate::leader::{query_managers, split_list};
 
-pub(super) struct Compass {
+pub(super) struct LeaderDiscovery {
     agent: ureq::Agent,
     urls: Arc<[String]>,
     best: Arc<AtomicUsize>,
     search: Option<JoinHandle<()>>,
 }
 
-impl Compass {
-    pub(super) fn new(manager: &Contact) -> Compass {
-        let urls = listed(&manager.address).map(|address| format!("https://{address}")).collect();
-        Compass { agent: manager.agent(), urls, best: Arc::default(), search: None }
+impl LeaderDiscovery {
+    pub(super) fn new(manager: &Contact) -> LeaderDiscovery {
+        let urls =
+            split_list(&manager.address).map(|address| format!("https://{address}")).collect();
+        LeaderDiscovery { agent: manager.agent(), urls, best: Arc::default(), search: None }
     }
 
     pub(super) fn url(&self, path: &str) -> String {
@@ -25,23 +26,23 @@ impl Compass {
     }
 
     /// Blocks until it has asked them.
-    pub(super) fn look(&self) {
+    pub(super) fn refresh(&self) {
         if self.urls.len() > 1 {
-            look(&self.agent, &self.urls, &self.best);
+            refresh(&self.agent, &self.urls, &self.best);
         }
     }
 
     /// In the background, so that managers who are out of reach delay no report to a caretaker.
-    pub(super) fn look_soon(&mut self) {
+    pub(super) fn refresh_in_background(&mut self) {
         if self.urls.len() > 1 && self.search.as_ref().is_none_or(JoinHandle::is_finished) {
             let (agent, urls, best) = (self.agent.clone(), self.urls.clone(), self.best.clone());
-            self.search = Some(std::thread::spawn(move || look(&agent, &urls, &best)));
+            self.search = Some(std::thread::spawn(move || refresh(&agent, &urls, &best)));
         }
     }
 }
 
-fn look(agent: &ureq::Agent, urls: &[String], best: &AtomicUsize) {
-    if let Some((_, index)) = canvass(agent, urls, None).pop() {
+fn refresh(agent: &ureq::Agent, urls: &[String], best: &AtomicUsize) {
+    if let Some((_, index)) = query_managers(agent, urls, None).pop() {
         best.store(index, Ordering::Relaxed);
     }
 }

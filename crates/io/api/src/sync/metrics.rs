@@ -10,14 +10,14 @@ use twinsite_protocol::types::time::Instant;
 
 /// Counts run from the start of the process. What a role does not do stays at zero.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Vitals {
+pub struct ProcessMetrics {
     /// On the process's own clock.
     pub taken_at: Instant,
     /// None for a witness.
     pub site: Option<Site>,
     /// Towards the nodes of each site.
-    pub nodes: [Reach; 2],
-    pub witnesses: Reach,
+    pub nodes: [Connectivity; 2],
+    pub witnesses: Connectivity,
     /// A gateway's. Zeroing counts as writing, and block status as reading.
     pub reads: Requests,
     pub writes: Requests,
@@ -30,7 +30,7 @@ pub struct Vitals {
 
 /// A process's connections to the peers in one place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reach {
+pub struct Connectivity {
     pub up: u32,
     /// Those that it dials in vain.
     pub down: u32,
@@ -49,20 +49,20 @@ pub struct Requests {
     pub bytes: u64,
 }
 
-/// Where a role's thread leaves its latest [`Vitals`] for other threads.
+/// Where a role's thread leaves its latest [`ProcessMetrics`] for other threads.
 #[derive(Clone, Debug, Default)]
-pub struct Chart(Arc<Mutex<Option<Vitals>>>);
+pub struct MetricsCell(Arc<Mutex<Option<ProcessMetrics>>>);
 
-impl Chart {
+impl MetricsCell {
     /// Never waits: if somebody is reading, the next call will do.
-    pub fn post(&self, vitals: &Vitals) {
+    pub fn post(&self, metrics: &ProcessMetrics) {
         if let Ok(mut latest) = self.0.try_lock() {
-            *latest = Some(vitals.clone());
+            *latest = Some(metrics.clone());
         }
     }
 
     /// None until the role is running.
-    pub fn latest(&self) -> Option<Vitals> {
+    pub fn latest(&self) -> Option<ProcessMetrics> {
         self.0.lock().expect("nothing panics while it holds the chart").clone()
     }
 }

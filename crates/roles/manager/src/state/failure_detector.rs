@@ -8,13 +8,13 @@ use twinsite_protocol::types::ids::{NodeId, Site};
 use super::{Fleet, Moment};
 
 #[derive(Default)]
-pub(crate) struct Absences {
+pub(crate) struct FailureDetector {
     /// Since when each node has been silent while its site was heard.
     since: HashMap<NodeId, Moment>,
     lost: HashSet<NodeId>,
 }
 
-impl Absences {
+impl FailureDetector {
     pub(crate) fn is_lost(&self, node: NodeId) -> bool {
         self.lost.contains(&node)
     }
@@ -22,13 +22,13 @@ impl Absences {
     /// Takes the roll, and returns the nodes that have just come to count as lost.
     ///
     /// While most of a site is silent nothing is known of any node there, and when the site returns
-    /// each of its nodes has the whole of `patience` to follow.
-    pub(super) fn call_roll(
+    /// each of its nodes has the whole of `repair_after` to follow.
+    pub(super) fn detect_lost_nodes(
         &mut self,
         fleet: &Fleet,
         hears: impl Fn(NodeId) -> bool,
         now: Moment,
-        patience: Duration,
+        repair_after: Duration,
     ) -> Vec<NodeId> {
         let mut since = HashMap::new();
         for site in Site::BOTH {
@@ -42,10 +42,10 @@ impl Absences {
                 );
             }
         }
-        let overdue = since.iter().filter(|(_, since)| now - **since >= patience);
+        let overdue = since.iter().filter(|(_, since)| now - **since >= repair_after);
         let lost: HashSet<_> = overdue.map(|(node, _)| *node).collect();
         let newly_lost = lost.difference(&self.lost).copied().collect();
-        *self = Absences { since, lost };
+        *self = FailureDetector { since, lost };
         newly_lost
     }
 }
@@ -66,12 +66,18 @@ mod tests {
             rack: None,
             host: None,
         };
-        let (fleet, mut absences) = (Fleet::new((0..5).map(node).collect()), Absences::default());
+        let (fleet, mut failure_detector) =
+            (Fleet::new((0..5).map(node).collect()), FailureDetector::default());
         for (second, heard) in steps {
-            let [now, patience] = [*second, 10].map(Duration::from_secs);
-            absences.call_roll(&fleet, |node| heard.contains(&node.0), now, patience);
+            let [now, repair_after] = [*second, 10].map(Duration::from_secs);
+            failure_detector.detect_lost_nodes(
+                &fleet,
+                |node| heard.contains(&node.0),
+                now,
+                repair_after,
+            );
         }
-        (0..5).filter(|id| absences.is_lost(NodeId(*id))).collect()
+        (0..5).filter(|id| failure_detector.is_lost(NodeId(*id))).collect()
     }
 
     #[test]

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::Site;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
-pub struct VitalsView {
+pub struct MetricsView {
     pub name: String,
     pub role: RoleKind,
     /// None for a witness.
@@ -13,9 +13,9 @@ pub struct VitalsView {
     /// If it is not, the rest is what it last said.
     pub reachable: bool,
     /// Towards the nodes of site a.
-    pub to_a: ReachView,
-    pub to_b: ReachView,
-    pub to_witnesses: ReachView,
+    pub to_a: ConnectivityView,
+    pub to_b: ConnectivityView,
+    pub to_witnesses: ConnectivityView,
     /// Of a node's journal: over the last minute or two, or if it was idle then, since it started.
     pub sync_p50_seconds: Option<f64>,
     pub sync_p99_seconds: Option<f64>,
@@ -32,7 +32,7 @@ pub enum RoleKind {
 
 /// A process connects only to the peers that it has work with.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
-pub struct ReachView {
+pub struct ConnectivityView {
     pub up: u32,
     /// Those that it dials in vain.
     pub down: u32,

@@ -2,11 +2,11 @@
 
 use serde::Serialize;
 use twinsite_api::admin::GroupState;
-use twinsite_api::advice::{self, Advice, Surroundings};
+use twinsite_api::advice::{self, Advice, ClusterContext};
 use twinsite_api::words::count;
 
-use super::census::Census;
 use super::map::PathState;
+use super::snapshot::StatusSnapshot;
 
 #[derive(Debug, Serialize)]
 pub(crate) struct Notice {
@@ -24,11 +24,11 @@ enum Severity {
 }
 
 /// The most urgent first. There is always one.
-pub(super) fn of(census: &Census) -> Vec<Notice> {
-    let mut all = advice::of(&census.status, Surroundings::of(&census.status));
-    all.extend([witness_path(census), exposure(census)].into_iter().flatten());
+pub(super) fn of(snapshot: &StatusSnapshot) -> Vec<Notice> {
+    let mut all = advice::of(&snapshot.status, ClusterContext::of(&snapshot.status));
+    all.extend([witness_path(snapshot), exposure(snapshot)].into_iter().flatten());
     if all.is_empty() {
-        all.extend(lack_of_copies(census));
+        all.extend(lack_of_copies(snapshot));
     }
     let mut notices = Vec::from_iter(all.into_iter().map(|advice| Notice {
         severity: if advice.urgent { Severity::Critical } else { Severity::Warning },
@@ -37,7 +37,7 @@ pub(super) fn of(census: &Census) -> Vec<Notice> {
     }));
     notices.sort_by_key(|notice| notice.severity);
     if notices.is_empty() {
-        let advice = match census.totals.groups {
+        let advice = match snapshot.totals.groups {
             0 => "There are no groups yet. `twinsite group create` makes one.",
             _ => "Every group is in sync, and could survive the loss of either site.",
         };
@@ -47,28 +47,28 @@ pub(super) fn of(census: &Census) -> Vec<Notice> {
     notices
 }
 
-fn witness_path(Census { map, status, .. }: &Census) -> Option<Advice> {
+fn witness_path(StatusSnapshot { map, status, .. }: &StatusSnapshot) -> Option<Advice> {
     let cut_off = map.sites.iter().find(|site| site.to_witness.state == PathState::Down)?;
     status.roles.witnesses.iter().any(|witness| witness.reachable).then(|| {
-        Advice::lesser(
+        Advice::non_urgent(
             format!("Site {} cannot reach the witness", cut_off.site),
             "It could not carry on alone. Mend that path before any maintenance.",
         )
     })
 }
 
-fn exposure(Census { status, .. }: &Census) -> Option<Advice> {
+fn exposure(StatusSnapshot { status, .. }: &StatusSnapshot) -> Option<Advice> {
     let exposed = status.groups.iter().filter(|group| group.at_risk.is_some()).count();
     (exposed > 0).then(|| {
-        Advice::lesser(
+        Advice::non_urgent(
             format!("One site alone holds the newest writes of {}", count(exposed as u64, "group")),
             "Losing that site before the other has caught up would lose them.",
         )
     })
 }
 
-fn lack_of_copies(Census { totals, .. }: &Census) -> Option<Advice> {
+fn lack_of_copies(StatusSnapshot { totals, .. }: &StatusSnapshot) -> Option<Advice> {
     let lacking = (totals.groups - totals.states[&GroupState::InSync]) as u64;
     let headline = format!("A copy is missing or behind in {}", count(lacking, "group"));
-    (lacking > 0).then(|| Advice::lesser(headline, "The list below says why."))
+    (lacking > 0).then(|| Advice::non_urgent(headline, "The list below says why."))
 }

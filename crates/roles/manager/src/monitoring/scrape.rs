@@ -4,9 +4,9 @@ use twinsite_api::admin::ResyncPhase;
 use twinsite_metrics::Page;
 use twinsite_protocol::types::ids::Site;
 
-use super::census::{Census, Totals};
+use super::snapshot::{StatusSnapshot, Totals};
 
-impl Census {
+impl StatusSnapshot {
     pub(crate) fn describe(&self, page: &mut Page) {
         groups(page, &self.totals);
         exposure(page, &self.totals);
@@ -74,15 +74,15 @@ fn resync(page: &mut Page, Totals { resync, .. }: &Totals) {
         .set(&[], resync.bytes_per_second as f64);
 }
 
-fn processes(page: &mut Page, census: &Census) {
-    let roles = &census.status.roles;
+fn processes(page: &mut Page, snapshot: &StatusSnapshot) {
+    let roles = &snapshot.status.roles;
     let lists =
         [("node", &roles.nodes), ("gateway", &roles.gateways), ("witness", &roles.witnesses)];
     for (role, process) in lists.iter().flat_map(|(role, all)| all.iter().map(|it| (*role, it))) {
         page.gauge("reporting", "Whether the manager has heard from the process just now.")
             .set(&[("role", role), ("name", &process.name)], process.reachable.into());
     }
-    for node in &census.nodes {
+    for node in &snapshot.nodes {
         let Some((free, capacity)) = node.free_bytes.zip(node.capacity_bytes) else { continue };
         let labels = [("name", &*node.name), ("site", &node.site.to_string())];
         page.gauge("node_free_bytes", "What the node may yet take.").set(&labels, free as f64);

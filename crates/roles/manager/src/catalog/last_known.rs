@@ -8,7 +8,7 @@ use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::status::{Exposure, ReplicaStatus};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Memory {
+pub(crate) struct LastKnown {
     /// The newest configuration that anybody has reported.
     pub config: Config,
     /// The highest counts that anybody has reported for its exposure.
@@ -48,9 +48,9 @@ impl Finding {
     }
 }
 
-impl Memory {
-    pub(crate) fn new(config: &Config) -> Memory {
-        Memory {
+impl LastKnown {
+    pub(crate) fn new(config: &Config) -> LastKnown {
+        LastKnown {
             config: config.clone(),
             at_risk: Exposure::default(),
             at_risk_by_site: Default::default(),

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::connect_info::Connected;
-use axum::extract::{ConnectInfo, Request, State};
+use axum::extract::{ConnectInfo, FromRequestParts, Request, State};
+use axum::http::Method;
 use axum::http::header::AUTHORIZATION;
+use axum::http::request::Parts;
 use axum::serve::{IncomingStream, Listener};
 use subtle::ConstantTimeEq;
 use tokio::net::{TcpListener, TcpStream};
@@ -18,11 +20,11 @@ use twinsite_handshakes::{Handshakes, Slot};
 use twinsite_identity::{Anonymous, Credential, Identity, Role};
 use twinsite_protocol::types::ids::{NodeId, Peer};
 
-use super::operator::Operator;
 use crate::error::Error;
+use crate::manager::Manager;
 
 /// Longer than any caller waits, so that a busy manager does not throw away work that is half done.
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(8);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// No certificate can bear this name.
 const TOKEN_HOLDER: &str = "(token)";
@@ -108,7 +110,7 @@ impl TlsListener {
     }
 }
 
-async fn shake_hands(
+async fn accept_tls(
     acceptor: TlsAcceptor,
     stream: TcpStream,
     from: SocketAddr,
@@ -120,7 +122,7 @@ async fn shake_hands(
         acceptor.accept(stream).await
     });
     let stream =
-        tokio::time::timeout(HANDSHAKE_PATIENCE, handshake).await?.map_err(io::Error::other)??;
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?.map_err(io::Error::other)??;
     Identity::of_peer(stream.get_ref().1).map_err(io::Error::other)?;
     Ok((stream, from))
 }
@@ -134,7 +136,7 @@ impl Listener for TlsListener {
             tokio::select! {
                 (stream, from) = Listener::accept(&mut self.listener) => {
                     let slot = self.slots.admit(Some(from.ip()));
-                    self.handshakes.spawn(shake_hands(self.acceptor.clone(), stream, from, slot));
+                    self.handshakes.spawn(accept_tls(self.acceptor.clone(), stream, from, slot));
                 }
                 Some(Ok(outcome)) = self.handshakes.join_next() => match outcome {
                     Ok(accepted) => return accepted,
@@ -152,5 +154,39 @@ impl Listener for TlsListener {
 impl Connected<IncomingStream<'_, TlsListener>> for Caller {
     fn connect_info(stream: IncomingStream<'_, TlsListener>) -> Caller {
         Caller(Identity::of_peer(stream.io().get_ref().1).expect("the handshake found one"))
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Operator {
+    pub name: Arc<str>,
+    pub is_admin: bool,
+}
+
+impl Operator {
+    pub(super) fn admit(self, mut request: Request) -> Result<Request, Error> {
+        if !self.is_admin && !is_open_to_viewers(request.method(), request.uri().path()) {
+            return Err(Error::AdminRequired);
+        }
+        request.extensions_mut().insert(self);
+        Ok(request)
+    }
+}
+
+/// So whatever changes anything, or returns a volume's data, must not be a `GET`. A backup of the
+/// catalog is the exception, because it holds the groups' keys.
+pub(super) fn is_open_to_viewers(method: &Method, path: &str) -> bool {
+    (method == Method::GET && path != "/v1/catalog") || path == "/v1/wait/in-sync"
+}
+
+/// The manager, acting for whoever made the request.
+pub(super) struct Acting(pub Manager);
+
+impl FromRequestParts<Manager> for Acting {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, manager: &Manager) -> Result<Acting, Error> {
+        let operator = parts.extensions.remove::<Operator>().ok_or(Error::NoToken)?;
+        Ok(Acting(manager.acting_for(operator.name)))
     }
 }

@@ -1,0 +1,38 @@
+//! What the process tells Prometheus and health checks, whether or not it holds the office.
+
+use twinsite_api::LeaderState;
+use twinsite_metrics::{Health, MetricsSource, Page};
+
+use super::Leadership;
+use crate::state::REPORT_TTL;
+
+impl MetricsSource for Leadership {
+    fn health(&self) -> Health {
+        if has_catalog(self.leader_state()) {
+            Health::Ready
+        } else {
+            Health::Unready("the catalog is out of reach")
+        }
+    }
+
+    fn describe(&self, page: &mut Page) {
+        let leader_state = self.leader_state();
+        page.gauge("manager_active", "Whether this is the manager that the others report to.")
+            .set(&[], leader_state.is_active().into());
+        page.gauge("catalog_up", "Whether this manager is in touch with the catalog.")
+            .set(&[], has_catalog(leader_state).into());
+        // One that has just taken over, or that everybody has left, takes them all for dead.
+        let Some(leader) = self.leader().filter(|it| it.manager.now() >= REPORT_TTL) else {
+            return;
+        };
+        let snapshot = leader.snapshots.snapshot();
+        if leader_state.is_active() || snapshot.status.roles.nodes.iter().any(|node| node.reachable)
+        {
+            snapshot.describe(page);
+        }
+    }
+}
+
+fn has_catalog(leader_state: LeaderState) -> bool {
+    matches!(leader_state, LeaderState::Active { .. } | LeaderState::Standby)
+}

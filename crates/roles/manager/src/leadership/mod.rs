@@ -1,0 +1,85 @@
+//! Whether this process is the one that manages, and the [`Manager`] that does so while it is.
+//!
+//! With the embedded catalog it always is. With etcd that is settled by [`election`].
+
+pub(crate) mod election;
+mod metrics;
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use axum::Router;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use twinsite_api::LeaderState;
+use twinsite_api::admin::CatalogState;
+
+use crate::manager::Manager;
+use crate::monitoring::SnapshotCache;
+
+/// A manager at work. Dropping it ends its tasks, and the requests that it is serving.
+pub(crate) struct Leader {
+    pub manager: Manager,
+    pub snapshots: Arc<SnapshotCache>,
+    /// For callers with a certificate.
+    pub routes: Router,
+    /// For callers who have shown the token.
+    pub local_routes: Router,
+    /// Never sends. Requests watch for it to close.
+    pub stepped_down: watch::Sender<()>,
+    pub _tasks: JoinSet<()>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Leadership(Arc<Mutex<Inner>>);
+
+struct Inner {
+    leader: Option<Arc<Leader>>,
+    catalog: CatalogState,
+    term: u64,
+}
+
+impl Leadership {
+    pub(crate) fn without_leader() -> Leadership {
+        let inner = Inner { leader: None, catalog: CatalogState::Down, term: 0 };
+        Leadership(Arc::new(Mutex::new(inner)))
+    }
+
+    pub(crate) fn install(&self, leader: Leader, term: u64) {
+        let leader = Some(Arc::new(leader));
+        *self.inner() = Inner { leader, catalog: CatalogState::Up, term };
+    }
+
+    pub(crate) fn leader(&self) -> Option<Arc<Leader>> {
+        self.inner().leader.clone()
+    }
+
+    pub(crate) fn leader_state(&self) -> LeaderState {
+        let inner = self.inner();
+        match (&inner.leader, inner.catalog) {
+            (Some(_), CatalogState::Up) => LeaderState::Active { term: inner.term },
+            (Some(_), CatalogState::Down) => LeaderState::ReadOnlyLeader { term: inner.term },
+            (None, CatalogState::Up) => LeaderState::Standby,
+            (None, CatalogState::Down) => LeaderState::Isolated,
+        }
+    }
+
+    fn renew(&self, term: u64) {
+        self.inner().term = term;
+    }
+
+    fn remove_leader(&self) -> Option<Arc<Leader>> {
+        let leader = self.inner().leader.take();
+        leader.inspect(|_| tracing::warn!("this manager is no longer the active one"))
+    }
+
+    fn set_catalog(&self, catalog: CatalogState) {
+        if let Some(leader) = self.leader() {
+            leader.manager.state().catalog = catalog;
+        }
+        self.inner().catalog = catalog;
+    }
+
+    fn inner(&self) -> MutexGuard<'_, Inner> {
+        self.0.lock().expect("nothing panics while it holds the office")
+    }
+}
