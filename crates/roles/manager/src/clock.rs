@@ -1,4 +1,4 @@
-//! The time of day, for reports and for counters that must outlive a lost catalog.
+//! Wall-clock time, for display and for counters that must keep rising even if the catalog is lost.
 
 use std::time::{Duration, SystemTime};
 

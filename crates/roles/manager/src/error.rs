@@ -1,4 +1,4 @@
-//! Why a command was not carried out. Each message names the next step.
+//! The errors that the API returns. Each message tells the operator what to do next.
 
 use twinsite_api::Name;
 use twinsite_protocol::types::extent::{SECTOR, VOLUME_SIZE_MAX};

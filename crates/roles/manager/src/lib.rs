@@ -1,16 +1,19 @@
-//! The manager: it holds the wanted state, places groups and serves the API. It is never on the
-//! path of I/O or failover.
+//! The manager holds the wanted state of the cluster, places groups on nodes and serves the API. It
+//! is never on the path of I/O or failover.
 //!
-//! From the bottom up:
-//! - `catalog` is what it keeps on disk.
-//! - `state` is what it keeps in memory: the catalog, the roles' reports, and the orders for them.
-//! - `rules` are pure functions of that state: health, placement, and what to record next.
-//! - `manager` shares the state, and is the only way to edit the catalog.
-//! - `ops` are the operator's commands. Each makes an edit and waits for reports to bear it out.
-//! - `monitoring` sums everything up, for Prometheus and the console.
-//! - `leadership` says whether this process is the active manager, of several that share an etcd.
-//! - `http` puts those, and the roles' exchange, on the network.
-//! - [`relay`] is the console again, for an operator's own machine.
+//! The modules, from the bottom up:
+//! - `catalog` stores the durable records, in an embedded database or in etcd.
+//! - `state` holds everything that is in memory: the catalog's contents, the latest report of each
+//!   node, gateway and witness, and the orders for them.
+//! - `rules` are functions of that state that do no I/O: health, placement, and what to record
+//!   next.
+//! - `manager` shares the state between tasks, and is the only way to edit the catalog.
+//! - `ops` are the operator's commands. Each edits the catalog and waits for reports that confirm
+//!   the change.
+//! - `monitoring` summarises the state for Prometheus and the web console.
+//! - `leadership` elects one leader among the managers that share an etcd.
+//! - `http` serves the operator's API and the sync protocol of the other processes.
+//! - [`relay`] serves the web console on an operator's own machine.
 
 mod catalog;
 mod clock;
@@ -33,6 +36,7 @@ pub use server::Server;
 /// How long a command waits for work that makes no progress.
 pub const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// The command-line arguments of `twinsite manager`.
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The manager's settings, in TOML.

@@ -1,4 +1,8 @@
-//! Shares the state between the tasks that serve roles and operators.
+//! The handle through which all tasks read the [`State`] and edit the catalog.
+//!
+//! An edit is planned from the state, committed to the catalog, and only then applied to the state,
+//! from which orders are derived. So no layout is sent to a node before it is durable. Edits run
+//! one at a time, while reports keep updating the state.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -13,16 +17,20 @@ use crate::error::Error;
 use crate::rules::reconcile;
 use crate::state::{Moment, State};
 
-/// How often a command looks at the state while it waits.
+/// The shortest interval at which a waiting command checks the state.
 const POLL: Duration = Duration::from_millis(5);
-/// Tasks that scan every group rest this many times as long as they worked.
+/// A task that scans every group sleeps this many times as long as the scan took, which bounds the
+/// share of time for which it holds the state's lock.
 const IDLE_FACTOR: u32 = 3;
+/// The pause before reconciliation is retried after a catalog error.
 const CATALOG_RETRY: Duration = Duration::from_secs(1);
 
+/// A cheaply cloned handle on the running manager.
 #[derive(Clone)]
 pub(crate) struct Manager {
     shared: Arc<Shared>,
-    /// On whose word this handle acts, if not on the manager's own.
+    /// The operator to whom this handle's actions are attributed. `None` for the manager's own
+    /// actions.
     operator: Option<Arc<str>>,
 }
 
@@ -30,17 +38,20 @@ struct Shared {
     started: Instant,
     command_timeout: Duration,
     credential: Credential,
-    /// Held for the whole of an edit, so that edits go one at a time. Taken before `state`.
+    /// This lock is held for the whole of an edit, so that edits run one at a time. It must be
+    /// taken before `state`.
     catalog: Mutex<Box<dyn Catalog>>,
-    /// Never held across I/O, so that a slow catalog delays neither reports nor `status`.
+    /// This lock is never held across I/O, so that a slow catalog delays neither reports nor
+    /// `status`.
     state: Mutex<State>,
-    /// How many commands are in a hurry. Replies that are being held watch it, so it is also
-    /// touched when there may be new orders.
+    /// The number of live [`FastReportGuard`]s. Pending long polls watch this channel, so it is
+    /// also signalled whenever there may be new orders.
     fast_report_requests: watch::Sender<usize>,
     unreconciled: Notify,
 }
 
-/// While one exists, roles are asked to report as often as they can afford.
+/// While this guard exists, long polls are answered sooner, so nodes and witnesses report more
+/// often. A command holds one while it waits for reports.
 pub(crate) struct FastReportGuard(Manager);
 
 impl Manager {
@@ -63,7 +74,7 @@ impl Manager {
         Ok(Manager { shared, operator: None })
     }
 
-    /// A handle whose acts go into the history under the operator's name.
+    /// Returns a handle whose actions are recorded in the history under the operator's name.
     pub(crate) fn acting_for(&self, operator: Arc<str>) -> Manager {
         Manager { shared: self.shared.clone(), operator: Some(operator) }
     }
@@ -85,21 +96,23 @@ impl Manager {
         &self.shared.credential
     }
 
+    /// Locks the state, and sets its clock to the present.
     pub(crate) fn state(&self) -> MutexGuard<'_, State> {
         let mut state = self.shared.state.lock().expect("nothing panics while it holds the state");
         state.now = self.now();
         state
     }
 
-    /// Changes what is only in memory, and tells those who may care.
+    /// Changes the state without touching the catalog, then wakes the pending long polls and the
+    /// reconciliation task.
     pub(crate) fn update(&self, change: impl FnOnce(&mut State)) {
         change(&mut self.state());
         self.shared.fast_report_requests.send_modify(|_| ());
         self.reconcile_soon();
     }
 
-    /// Plans edits, makes them durable, and only then lets anybody see them. No other edit comes
-    /// between, and once begun it is finished even if the caller goes away.
+    /// Calls `plan`, commits the edits that it returns, and only then applies them to the state. No
+    /// other edit runs in between, and the edit completes even if the caller is cancelled.
     pub(crate) async fn edit<T: Send + 'static>(
         &self,
         plan: impl FnOnce(&State) -> Result<(Vec<Edit>, T), Error> + Send + 'static,
@@ -120,7 +133,7 @@ impl Manager {
         joined(work).await
     }
 
-    /// The whole catalog, between two edits.
+    /// Returns a consistent copy of all records in the catalog.
     pub(crate) async fn records(&self) -> Result<Vec<Record>, CatalogError> {
         let manager = self.clone();
         let load =
@@ -128,7 +141,7 @@ impl Manager {
         joined(tokio::task::spawn_blocking(load)).await
     }
 
-    /// Waits for `check` to give something, for at most `timeout`. It is tried at least once.
+    /// Polls `check` until it returns a value or `timeout` has passed. It is called at least once.
     pub(crate) async fn wait_until<T>(
         &self,
         timeout: Duration,
@@ -147,7 +160,8 @@ impl Manager {
         }
     }
 
-    /// Waits for `remaining` to reach zero, for as long as it keeps falling.
+    /// Waits for `remaining` to reach zero. Returns false if it stops falling for a whole command
+    /// timeout.
     pub(crate) async fn wait_until_zero(&self, remaining: impl Fn(&State) -> usize) -> bool {
         let mut fewest = usize::MAX;
         while fewest > 0 {
@@ -175,6 +189,7 @@ impl Manager {
         self.shared.unreconciled.notify_one();
     }
 
+    /// Runs for ever, and commits the edits of [`reconcile::edits`] whenever the state has changed.
     pub(crate) async fn keep_reconciling(self) {
         loop {
             self.shared.unreconciled.notified().await;
@@ -203,7 +218,7 @@ impl Drop for FastReportGuard {
     }
 }
 
-/// The result of a task that nobody aborts.
+/// Awaits a task that is never aborted, and propagates its panic.
 pub(crate) async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
     match task.await {
         Ok(result) => result,

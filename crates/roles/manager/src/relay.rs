@@ -1,7 +1,7 @@
-//! `twinsite console`: the console on the operator's own machine.
+//! `twinsite console`, which serves the web console on the operator's own machine.
 //!
-//! A browser knows nothing of the cluster's certificates, or of which manager is active. This
-//! serves it on loopback under a fresh token, and asks the manager under the operator's credential.
+//! A browser has no cluster certificate and cannot find the leading manager. This proxy listens on
+//! loopback, requires a freshly drawn token, and forwards requests under the operator's credential.
 
 use std::io::Write;
 use std::net::Ipv4Addr;

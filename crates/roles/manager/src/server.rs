@@ -23,10 +23,12 @@ use crate::manager::Manager;
 use crate::monitoring::SnapshotCache;
 use crate::ops::mover;
 
-/// Long enough for a machine to reboot, after which it copies only what it missed.
+/// The default time for which a node may be silent before its copies are rebuilt elsewhere. It is
+/// long enough for a reboot, after which the node copies only the writes that it missed.
 const REPAIR_AFTER: Duration = Duration::from_secs(600);
 
-/// Long enough not to be guessed, if it was drawn at random.
+/// The shortest token that is accepted, in characters. A random one of this length cannot be
+/// guessed.
 const TOKEN_LEN_MIN: usize = 24;
 
 /// A running manager. Dropping it stops it as abruptly as a crash would.
@@ -85,7 +87,7 @@ impl Server {
     }
 }
 
-/// Sets a manager to work on a catalog.
+/// Loads the state from `catalog`, and starts the leader's background tasks and routes.
 fn start_leader(
     runtime: &Handle,
     catalog: Box<dyn Catalog>,

@@ -1,4 +1,4 @@
-//! Checks records that this manager may not have written: those of a backup, and those it loads.
+//! Validates group records that come from a backup or from disk, and so may be damaged.
 
 use std::collections::HashSet;
 
@@ -8,7 +8,7 @@ use twinsite_protocol::types::layout::{InvalidLayout, Layout};
 
 use super::{Group, SCRUB_SECONDS};
 
-/// Why no command could have produced a group's record.
+/// The reason why a group's record is not one that the manager could have written.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum InvalidGroup {
     #[error("its key does not match its id")]

@@ -1,4 +1,5 @@
-//! A catalog in one redb file, as JSON so that records can gain fields.
+//! The catalog of a single manager, in one redb file. Records are JSON, so that they can gain
+//! fields.
 
 use std::fs::File;
 use std::path::Path;
@@ -14,10 +15,11 @@ const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 pub(crate) struct Embedded {
-    /// redb refuses all work after an I/O error, so a failure closes it and the next use opens it
-    /// again. That is how a full disk recovers.
+    /// redb refuses all work after an I/O error, so the database is closed after a failure and
+    /// reopened at the next use. This lets the catalog recover from a full disk.
     database: Option<Database>,
-    /// Declared last, so that the lock outlives the database.
+    /// This field is declared last, so that the folder's lock is released after the database
+    /// closes.
     folder: Folder,
 }
 

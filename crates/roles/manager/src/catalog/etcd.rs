@@ -1,11 +1,15 @@
-//! A catalog in etcd, as a log of edits that is rewritten now and then.
+//! The catalog of several managers, stored in etcd as a log of edits that is compacted now and
+//! then.
 //!
-//! etcd takes 128 operations and 1.5 MiB in a transaction. An import has thousands of edits, and
-//! one group alone can be larger than that. So edits are lines of text, the text is cut into
-//! numbered chunks, and only those that the [`Head`] covers count. Moving the head is the commit.
+//! An etcd transaction is limited to 128 operations and 1.5 MiB, but an import has thousands of
+//! edits, and one group's record can exceed that size. So each edit is a line of text, and the text
+//! is cut into numbered chunks that are written one at a time. Only the chunks in the range that
+//! the [`Head`] names are part of the log, so the transaction that extends the range commits all
+//! the edits at once.
 //!
-//! Every write demands that this manager holds the office and that the head is as it left it, and
-//! gives the head a new nonce. So no write is made by a deposed manager, twice, or out of turn.
+//! Every write is conditional on two things: this manager holds [`LEADER_KEY`], and the head has
+//! the value that this manager last wrote. Every write also gives the head a new nonce. So a write
+//! cannot take effect after its manager has lost leadership, nor twice, nor out of order.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -16,16 +20,16 @@ use twinsite_etcd::{Client, Op};
 
 use super::{Catalog, CatalogError, Edit, Record};
 
-/// Names the active manager, and goes with its lease.
+/// The etcd key that names the leading manager. It is deleted when that manager's lease expires.
 pub(crate) const LEADER_KEY: &str = "twinsite/office";
 const HEAD: &str = "twinsite/head";
 const FORMAT: u32 = 1;
 const CHUNK_BYTES: usize = 512 << 10;
 const CHUNKS_PER_READ: u32 = 64;
-/// The log is rewritten once it is twice as long as the records, and this much more.
+/// The log is compacted once it exceeds twice the size of the live records by this many bytes.
 const SLACK_BYTES: usize = 1 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
-/// Outlasts the election that follows the loss of a site.
+/// How long a failed call is retried. This outlasts etcd's own election after the loss of a site.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -41,6 +45,7 @@ enum Failure {
     Damaged,
 }
 
+/// The value that says which chunks make up the log.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Head {
     format: u32,
@@ -50,7 +55,7 @@ struct Head {
     nonce: u64,
 }
 
-/// Where this manager left the head. The election watches it from another thread.
+/// The value that this manager last wrote to the head. The election thread compares it with etcd's.
 #[derive(Clone)]
 pub(crate) struct HeadTracker(Arc<Mutex<HeadState>>);
 
@@ -60,12 +65,12 @@ struct HeadState {
     is_writing: bool,
 }
 
-/// Each record's JSON, by key.
+/// The JSON of each live record, by key.
 type Records = BTreeMap<String, String>;
 
 pub(crate) struct Etcd {
     etcd: Client,
-    /// What [`LEADER_KEY`] says while this manager holds it.
+    /// The value of [`LEADER_KEY`] while this manager is the leader.
     holder: Vec<u8>,
     head: Head,
     head_tracker: HeadTracker,
@@ -75,7 +80,8 @@ pub(crate) struct Etcd {
 }
 
 impl Etcd {
-    /// Reads the catalog, after shutting out whoever had it open.
+    /// Rewrites the head, which fences off the delayed writes of any earlier leader, and then reads
+    /// the log.
     pub(crate) fn open(etcd: &Client, holder: &[u8]) -> Result<Etcd, CatalogError> {
         let etcd = etcd.with_timeout(CALL_TIMEOUT);
         let found = with_retries(|| etcd.get(HEAD))?.map(|entry| entry.value);
@@ -128,7 +134,7 @@ impl Etcd {
         Ok(())
     }
 
-    /// Adds `text` to the log, and drops the chunks before `first`: both or neither.
+    /// Atomically appends `text` to the log and drops the chunks before `first`.
     fn append(&mut self, text: &str, first: u64) -> Result<(), Failure> {
         let (before, chunks) = (self.head, text.as_bytes().chunks(CHUNK_BYTES));
         let after = Head { first, end: before.end + chunks.len() as u64, ..before };
@@ -166,14 +172,14 @@ impl Etcd {
         let fence = [(LEADER_KEY, Some(&self.holder[..])), (HEAD, old)];
         let ops = [ops, &[Op::Put(HEAD, new)]].concat();
         let swapped = with_retries(|| self.etcd.transact(&fence, &ops))?
-            // An attempt that got no answer may have gone through.
+            // An earlier attempt that got no answer may have succeeded, which makes the retry fail.
             || with_retries(|| self.etcd.get(HEAD))?.is_some_and(|head| head.value == new);
         if swapped { Ok(()) } else { Err(Failure::NotLeader) }
     }
 }
 
 impl Catalog for Etcd {
-    /// From memory, so that a backup can be taken even while etcd is down.
+    /// Reads from memory, so that a backup can be taken even while etcd is down.
     fn load(&mut self) -> Result<Vec<Record>, CatalogError> {
         let parse = |json: &String| serde_json::from_str(json).map_err(|_| Failure::Damaged.into());
         self.records.values().map(parse).collect()
@@ -204,12 +210,13 @@ impl Head {
 }
 
 impl HeadTracker {
-    /// Whether etcd holds just what this manager believes. It does not if another has opened the
-    /// catalog, if etcd has lost its disks, or if a write that seemed to fail went through.
+    /// Whether the head in etcd is the one that this manager last wrote. It is not if another
+    /// manager has opened the catalog, if etcd has lost its data, or if a write that seemed to fail
+    /// succeeded.
     pub(crate) fn is_current(&self, etcd: &Client) -> Result<bool, twinsite_etcd::Error> {
         let before = self.lock().clone();
         let found = etcd.get(HEAD)?.map(|entry| entry.value);
-        // A write that overlaps the reading leaves the question for next time.
+        // If one of our own writes overlapped the read, assume yes and let the next check decide.
         Ok(found == before.head || before.is_writing || *self.lock() != before)
     }
 
@@ -228,7 +235,7 @@ fn chunk_key(number: u64) -> String {
     format!("twinsite/log/{number:016x}")
 }
 
-/// An edit. One with no JSON is a removal.
+/// Formats one edit as a line of the log. Empty JSON means that the record is removed.
 fn line(key: impl std::fmt::Display, json: &str) -> String {
     format!("{key} {json}\n")
 }

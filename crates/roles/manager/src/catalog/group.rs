@@ -1,4 +1,4 @@
-//! A group as the operator wants it.
+//! The catalog's records of groups and volumes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,54 +14,64 @@ use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncPolicy, 
 use crate::clock;
 use twinsite_protocol::types::scrub;
 
-/// A revision lower than that of any layout.
+/// The revision of a group that was restored from a backup. Every real layout has a higher one.
 const RESTORED: u64 = 0;
 
 /// The scrub periods that can be set: from a second to ten years.
 pub(crate) const SCRUB_SECONDS: std::ops::RangeInclusive<u64> = 1..=10 * 366 * 24 * 3600;
 
+/// The wanted state of a group. Nodes receive it as a [`Layout`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Group {
     pub id: GroupId,
     pub key: GroupKey,
     pub name: Name,
+    /// The version of the layout. It rises with each change that nodes must see.
     pub revision: u64,
     pub prefer: Site,
-    /// Its `shards` are those in force. Any further ones in `placements` are still to be founded.
+    /// `options.shards` counts the active shards. `placements` may include further shards that are
+    /// still being added.
     pub options: GroupOptions,
     pub placements: Vec<Placement>,
-    /// Placements that have been replaced, but that the newest configuration still counts on.
+    /// Placements that have been replaced, but whose copies the newest configuration still needs.
     #[serde(default)]
     pub vacating: Vec<Placement>,
+    /// Whether creation has finished: every copy has reported a configuration.
     pub founded: bool,
     pub volumes: Vec<Volume>,
-    /// Tombstones, kept for the nodes and gateways that have been away.
+    /// The deleted volumes, which are kept so that nodes and gateways that were offline learn of
+    /// them.
     pub deleted_volumes: Vec<(VolumeId, Name)>,
-    /// How many losses of each site the operator has said to resume from.
+    /// For each site, how many of its lost arbitrations the operator has acknowledged with `group
+    /// resume`.
     pub acknowledged: [u32; 2],
+    /// The number of the latest `group verify` request. Raising it starts a comparison.
     pub verify: u64,
     #[serde(default)]
     pub priority: i32,
     #[serde(default)]
     pub resync_paused: bool,
-    /// How long a pass of the scrub takes, if the operator has said.
+    /// How long one pass of the scrub should take. `None` means the default.
     #[serde(default)]
     pub scrub_period_seconds: Option<u64>,
 }
 
+/// The wanted state of a volume, and how much of it the shard has committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Volume {
     pub name: Name,
     pub spec: VolumeSpec,
-    /// The size that the shard is known to have committed. Gateways are told no more than this.
+    /// The size in bytes that the shard is known to have committed, which is the size that gateways
+    /// are given. `None` until the volume's creation is committed.
     pub committed: Option<u64>,
-    /// The revision that ordered its deletion.
+    /// The group's revision in which the volume's deletion was ordered, if it has been.
     pub deleted_in: Option<u64>,
-    /// The record may be older than the volume's last change, so `spec` is only a guess. Nodes and
-    /// gateways are told nothing but its fences until a copy in service reports it.
+    /// True if this record may predate the volume's last change, so that `spec` cannot be trusted.
+    /// Until a serving copy reports the volume, only its fences are sent out.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unconfirmed: bool,
-    /// Those that it is attached to. Only gateways are told, so an attachment is no revision.
+    /// The hosts to which the volume is attached. Only gateways need them, so an attachment does
+    /// not raise the group's revision.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub hosts: BTreeMap<Name, AttachmentEpoch>,
     #[serde(default, skip_serializing_if = "FencePolicy::is_default")]
@@ -69,12 +79,13 @@ pub(crate) struct Volume {
     /// Whether an operator has changed `fence` in a way that is not known to be committed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub fence_pending: bool,
-    /// The hosts whose detachment is part of that change.
+    /// The hosts whose detachment is part of the pending change to `fence`.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub detaching: BTreeSet<Name>,
 }
 
-/// What is left of a deleted group. Only this makes a node let go of data.
+/// The record of a deleted group. Nodes are ordered to delete a group only if it has a tombstone,
+/// never because its record is missing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tombstone {
     pub id: GroupId,
@@ -110,15 +121,15 @@ impl Group {
         }
     }
 
-    /// The group as it is taken from a backup. A backup may be of any age, so every layout that a
-    /// node holds outranks it, and its volumes are only names until the nodes confirm them.
+    /// Prepares a record from a backup for the catalog. A backup may be of any age, so the record
+    /// gets the lowest revision, and its volumes stay unconfirmed until the nodes report them.
     pub(crate) fn into_restored(mut self) -> Group {
         self.revision = RESTORED;
         self.volumes.iter_mut().for_each(Volume::mark_unconfirmed);
         self
     }
 
-    /// Whether it comes from a backup, and no node has reported its real layout yet.
+    /// Whether the record comes from a backup, and no node has reported the real layout yet.
     pub(crate) fn is_restored(&self) -> bool {
         self.revision == RESTORED
     }
@@ -127,7 +138,7 @@ impl Group {
         (0..self.options.shards).map(ShardIndex)
     }
 
-    /// With those that are still to be founded.
+    /// The number of shards that have placements, including those that are still being added.
     pub(crate) fn shards_placed(&self) -> u16 {
         self.placements
             .iter()
@@ -135,7 +146,7 @@ impl Group {
             .fold(self.options.shards, u16::max)
     }
 
-    /// The placements that are wanted, and those that are being vacated.
+    /// Every placement that may hold a copy: the wanted ones, and those that are being vacated.
     pub(crate) fn holders(&self) -> impl Iterator<Item = &Placement> {
         self.placements.iter().chain(&self.vacating)
     }
@@ -187,7 +198,8 @@ impl Group {
         let (deleting, kept): (Vec<_>, Vec<_>) =
             confirmed.partition(|volume| volume.deleted_in.is_some());
         let deleted = self.deleted_volumes.iter().map(|(id, _)| *id);
-        // Fences undo nothing, and a copy that is promoted needs them before it can confirm a volume.
+        // Unconfirmed volumes keep their fences. An old fence policy is harmless, and a promoted
+        // copy needs the fences before it serves, which is before it can confirm a volume.
         let fenced = self.volumes.iter().filter(|it| it.deleted_in.is_none());
         let fenced = fenced.filter(|volume| !volume.fence.is_default());
         Layout {
@@ -222,18 +234,19 @@ impl Tombstone {
 }
 
 impl Volume {
-    /// Drops whatever was ordered for the volume. The nodes have either done it or never will.
+    /// Marks the record as possibly stale, and drops its pending creation, growth or deletion. The
+    /// nodes have either carried that out already or never will.
     pub(crate) fn mark_unconfirmed(&mut self) {
         (self.unconfirmed, self.committed, self.deleted_in) = (true, None, None);
     }
 
-    /// Whether something has been ordered that is not known to be committed.
+    /// Whether a change to the volume has been ordered and is not known to be committed.
     pub(crate) fn is_pending(&self) -> bool {
         self.deleted_in.is_some() || self.committed != Some(self.spec.size) || self.fence_pending
     }
 
-    /// Above every epoch that is known here. It is at least the time of day, so that a catalog
-    /// that is old does not use an epoch again.
+    /// Returns an epoch higher than any in this record. It is at least the wall-clock time in
+    /// milliseconds, so that a catalog that was rolled back does not reuse an epoch.
     fn next_epoch(&self) -> AttachmentEpoch {
         let unused = self.hosts.values().map(|epoch| epoch.0.saturating_add(1));
         AttachmentEpoch(
@@ -246,8 +259,9 @@ impl Volume {
         self.hosts.entry(host).or_insert(epoch);
     }
 
-    /// Revokes every epoch so far but those of the other hosts, and so also any that this host was
-    /// given by a catalog that has been lost. Returns false if it is not attached or detaching.
+    /// Detaches `host` by revoking every epoch so far except those of the other hosts. This also
+    /// revokes any epoch that a lost catalog gave to `host`. Returns false if `host` is neither
+    /// attached nor being detached.
     pub(crate) fn detach(&mut self, host: &Name) -> bool {
         let bound = self.next_epoch();
         if self.hosts.remove(host).is_some() {

@@ -1,4 +1,5 @@
-//! What must still be known about a group when all who reported it are gone (P2).
+//! The last known state of a group. It is saved in the catalog, so that `status` can show the
+//! writes at risk even after the site that reported them has died (promise P2).
 
 use std::collections::BTreeSet;
 
@@ -7,28 +8,31 @@ use twinsite_protocol::types::config::{Config, Timeline};
 use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::status::{Exposure, ReplicaStatus};
 
+/// What the nodes and witnesses have reported of one group, merged over time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LastKnown {
-    /// The newest configuration that anybody has reported.
+    /// The newest configuration that any node or witness has reported.
     pub config: Config,
-    /// The highest counts that anybody has reported for its exposure.
+    /// The highest reported counts of writes at risk in the current exposure. An exposure is a
+    /// period in which some shard is current at one site only.
     pub at_risk: Exposure,
-    /// The same for the shards that are exposed at each site. Only the copies report these.
+    /// `at_risk`, split by the site that holds the writes. Only nodes report this split.
     #[serde(default)]
     pub at_risk_by_site: [Exposure; 2],
-    /// Those that the history has an event for.
+    /// The findings that are already in the event history, so that each is recorded once.
     #[serde(default)]
     pub findings: BTreeSet<(NodeId, Finding)>,
-    /// The members that the others were last seen to serve without. The history has an event for each.
+    /// The members that the serving copies last reported as left out. Each is already in the event
+    /// history.
     #[serde(default)]
     pub omitted: BTreeSet<NodeId>,
 }
 
-/// Bad news about one copy.
+/// A problem that one copy has reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Finding {
     Unvouched,
-    /// In blocks.
+    /// This variant and the next two count the blocks that a scrub found in that state.
     Lost(u64),
     Different(u64),
     Unrepaired(u64),
@@ -81,14 +85,15 @@ impl LastKnown {
         });
     }
 
-    /// Whether counts made under `config` belong to the exposure that is going on. One exposure may
-    /// last through several configurations.
+    /// Whether counts that were reported under `config` belong to the current exposure. One
+    /// exposure may span several configurations.
     pub(crate) fn is_exposure_of(&self, config: &Config) -> bool {
         is_continued(config, &self.config)
     }
 }
 
-/// Whether some shard is exposed under `earlier`, and none of those has been mirrored by `later`.
+/// Whether some shard is exposed under `earlier`, and all such shards are still exposed under
+/// `later`.
 fn is_continued(earlier: &Config, later: &Config) -> bool {
     !earlier.exposed.is_empty() && earlier.exposed.iter().all(|it| later.exposed.contains(it))
 }

@@ -1,4 +1,4 @@
-//! What the manager keeps on disk: a small set of records that is read whole at start.
+//! The catalog: the manager's durable records, which are all loaded into memory at start.
 
 mod check;
 mod embedded;
@@ -18,11 +18,12 @@ use serde::{Deserialize, Serialize};
 use twinsite_api::admin::{Event, ResyncControl};
 use twinsite_protocol::types::ids::{GroupId, NodeId};
 
+/// A transactional store of [`Record`]s.
 pub(crate) trait Catalog: Send {
     fn load(&mut self) -> Result<Vec<Record>, CatalogError>;
 
-    /// Makes all the edits durable, in order, or none of them. After an error that leaves it in
-    /// doubt which, no later commit builds on the wrong answer.
+    /// Durably applies all the edits in order, or none of them. After an error the outcome may be
+    /// unknown, and no later commit may then be based on a wrong guess about it.
     fn commit(&mut self, edits: &[Edit]) -> Result<(), CatalogError>;
 }
 
@@ -30,6 +31,7 @@ pub(crate) trait Catalog: Send {
 #[error("the manager cannot use its catalog: {0}")]
 pub(crate) struct CatalogError(Box<dyn std::error::Error + Send + Sync>);
 
+/// One value in the catalog.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub(crate) enum Record {
@@ -42,9 +44,10 @@ pub(crate) enum Record {
     Node(Node),
 }
 
+/// The identity of a [`Record`]. Putting a record replaces the one with the same key.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Key {
-    /// A group, and later its tombstone.
+    /// The key of a group's record, and of its tombstone once it is deleted.
     Group(GroupId),
     LastKnown(GroupId),
     Event(u64),
@@ -52,6 +55,7 @@ pub(crate) enum Key {
     Node(NodeId),
 }
 
+/// One change to the catalog.
 #[derive(Clone, Debug)]
 pub(crate) enum Edit {
     Put(Record),

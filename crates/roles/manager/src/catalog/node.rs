@@ -1,11 +1,12 @@
-//! A node as the operator wants it.
+//! The catalog's record of a node.
 
 use serde::{Deserialize, Serialize};
 use twinsite_api::admin::AdminState;
 use twinsite_api::sync::Removal;
 use twinsite_protocol::types::ids::{NodeId, Site};
 
-/// The catalog has one for each node that has been added, drained or removed.
+/// The wanted state of a node. The catalog stores one only for nodes that have been added, drained
+/// or removed by a command. The others come from the manager's settings.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Node {
     pub id: NodeId,
@@ -14,7 +15,8 @@ pub(crate) struct Node {
     pub rack: Option<String>,
     pub host: Option<String>,
     pub duty: AdminState,
-    /// It rises whenever the node is removed or added again, and is 0 if it never was removed.
+    /// This number rises whenever the node is removed or added again. It is 0 if the node was never
+    /// removed.
     #[serde(default)]
     pub removal_revision: u64,
 }

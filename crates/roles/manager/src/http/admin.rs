@@ -1,4 +1,4 @@
-//! The operator's routes.
+//! The routes of the admin API, under `/v1`.
 
 use std::time::Duration;
 
@@ -20,7 +20,8 @@ use crate::ops::{
     diverged, groups, hosts, import, inspect, nodes, recovery, resync, verify, volumes,
 };
 
-// Rejections reach the handlers, so that they are answered as every other error is.
+// Handlers receive the extractors' rejections, so that those get the same JSON body as other
+// errors.
 type Body<T> = Result<Json<T>, JsonRejection>;
 type NamePath = Result<Path<Name>, PathRejection>;
 type TwoNamePath = Result<Path<(Name, Name)>, PathRejection>;
@@ -32,7 +33,8 @@ pub(super) fn routes(manager: &Manager) -> Router<Manager> {
     routes_that_need_reports().route_layer(wait).merge(immediate_routes()).into()
 }
 
-/// Those that wait until a manager that has just started knows who is there.
+/// The routes whose answers depend on reports. A manager that has just started delays them until
+/// the first reports have arrived.
 pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
     described_routes! {
         get_with "/status" status: "How every group is doing, and who is reporting",
@@ -87,7 +89,8 @@ async fn after_first_reports(State(manager): State<Manager>, request: Request) -
     request
 }
 
-/// Runs a change to its end, or to its undoing, even if the operator hangs up.
+/// Runs a command in its own task, so that it completes or rolls back even if the client
+/// disconnects.
 async fn run_detached<T: Send + 'static>(
     change: impl Future<Output = Result<T, Error>> + Send + 'static,
 ) -> Answer<T> {

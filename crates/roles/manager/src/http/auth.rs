@@ -1,4 +1,4 @@
-//! Who is calling, and what each caller may do.
+//! Authenticates callers by certificate or by token, and checks what each may do.
 
 use std::io;
 use std::net::SocketAddr;
@@ -23,13 +23,15 @@ use twinsite_protocol::types::ids::{NodeId, Peer};
 use crate::error::Error;
 use crate::manager::Manager;
 
-/// Longer than any caller waits, so that a busy manager does not throw away work that is half done.
+/// The limit on a TLS handshake. It is longer than any client waits, so that a busy manager does
+/// not abort a handshake that would still be used.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// No certificate can bear this name.
+/// The operator's name in the history for a request that used a token. No certificate can have this
+/// name.
 const TOKEN_HOLDER: &str = "(token)";
 
-/// What the certificate of a connection says.
+/// The identity in the client certificate of a connection.
 #[derive(Clone, Debug)]
 pub(crate) struct Caller(pub(super) Identity);
 
@@ -63,7 +65,7 @@ pub(super) async fn operators_only(
     Operator { name: caller.0.name().into(), is_admin }.admit(request)
 }
 
-/// Runs before a body is read.
+/// Admits only nodes, gateways and witnesses. It runs before the request's body is read.
 pub(super) async fn peers_only(
     ConnectInfo(caller): ConnectInfo<Caller>,
     request: Request,
@@ -71,7 +73,7 @@ pub(super) async fn peers_only(
     caller.require(caller.role().peer().is_some(), "report as another").map(|()| request)
 }
 
-/// What the plain listener takes in place of certificates.
+/// The bearer tokens that the plain listener accepts in place of certificates.
 #[derive(Clone)]
 pub(crate) struct Tokens {
     pub admin: Arc<str>,
@@ -95,7 +97,7 @@ pub(super) async fn token_holders_only(
     Operator { name: TOKEN_HOLDER.into(), is_admin }.admit(request)
 }
 
-/// Yields only connections that have shown a certificate of this cluster.
+/// A listener that yields only connections whose client has shown a certificate of this cluster.
 pub(crate) struct TlsListener {
     listener: TcpListener,
     acceptor: TlsAcceptor,
@@ -157,6 +159,7 @@ impl Connected<IncomingStream<'_, TlsListener>> for Caller {
     }
 }
 
+/// An authenticated operator: an admin, or a viewer who has read-only access.
 #[derive(Clone)]
 pub(super) struct Operator {
     pub name: Arc<str>,
@@ -173,13 +176,14 @@ impl Operator {
     }
 }
 
-/// So whatever changes anything, or returns a volume's data, must not be a `GET`. A backup of the
-/// catalog is the exception, because it holds the groups' keys.
+/// Viewers may use every `GET`, so a route that changes anything or returns a volume's data must
+/// use another method. The catalog's backup is excluded because it holds the groups' keys.
 pub(super) fn is_open_to_viewers(method: &Method, path: &str) -> bool {
     (method == Method::GET && path != "/v1/catalog") || path == "/v1/wait/in-sync"
 }
 
-/// The manager, acting for whoever made the request.
+/// Extracts a handle on the manager whose actions are attributed to the operator who made the
+/// request.
 pub(super) struct Acting(pub Manager);
 
 impl FromRequestParts<Manager> for Acting {

@@ -18,7 +18,8 @@ use crate::manager::{Manager, joined};
 use crate::monitoring::{Overview, OverviewQuery, SnapshotCache};
 use crate::ops::inspect;
 
-/// The browser itself then refuses any outside request, inline script or framing.
+/// The content security policy, which makes the browser refuse other origins, inline scripts and
+/// framing.
 const POLICY: &str =
     "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
@@ -42,7 +43,8 @@ const FILES: [(&str, &str, &str); 9] = [
     file_at!("plots.js", SCRIPT),
 ];
 
-/// They say nothing of the deployment, and a browser cannot show a token until it has them.
+/// Serves the console's static files without authentication. They reveal nothing about the cluster,
+/// and a browser needs them before it can send a token.
 pub(super) fn files() -> Router {
     FILES.into_iter().fold(Router::new(), |router, (path, kind, contents)| {
         let headers = [
@@ -59,7 +61,8 @@ pub(super) fn routes(snapshots: Arc<SnapshotCache>) -> Router<Manager> {
     Router::new().route(OVERVIEW_PATH, get(overview)).with_state(snapshots)
 }
 
-/// Passes on that one route, and so lends the operator's credential to nothing else.
+/// Forwards only the overview route, so that the browser cannot use the operator's credential for
+/// anything else.
 pub(super) fn relayed_routes(manager: Client) -> Router {
     let pass_on = async move |RawQuery(query)| {
         let ask = move || manager.overview(&query.unwrap_or_default());
@@ -80,7 +83,7 @@ async fn overview(
 ) -> Result<Response, Error> {
     let Query(query) = query?;
     inspect::await_first_reports(&snapshots.manager).await;
-    // A census takes a while, and the roles' reports must not wait for a thread.
+    // Building a snapshot is slow, so it must not occupy a thread that handles reports.
     let look = move || {
         let points = snapshots.manager.state().metrics.traffic_history.after(query.after);
         Json(Overview::new(&snapshots.snapshot(), points, &query)).into_response()

@@ -1,4 +1,4 @@
-//! What a listener serves whether or not this manager is the active one.
+//! Passes requests to the [`Leader`]'s routes, or refuses them if this manager is not the leader.
 
 use aide::axum::ApiRouter;
 use axum::extract::{Request, State};
@@ -14,7 +14,8 @@ use crate::leadership::{Leader, Leadership};
 
 type Pick = fn(&Leader) -> &Router;
 
-/// Says how this manager stands, and passes all else to those routes of the incumbent.
+/// Answers queries for this manager's [`LeaderState`], and passes every other request to the
+/// leader's routes that `pick` selects.
 pub(super) fn routes(leadership: Leadership, pick: Pick) -> Router {
     Router::new()
         .nest("/v1", own_routes().into())
@@ -39,7 +40,8 @@ async fn pass_on(leadership: Leadership, pick: Pick, request: Request) -> Respon
         let isolated = leader_state == LeaderState::Isolated;
         return if isolated { Error::Isolated } else { Error::Standby }.into_response();
     };
-    // Nobody reports to a manager that has left office, so it would wait in vain and blame them.
+    // A manager that has stepped down gets no more reports, so a running command would time out and
+    // blame the nodes. Cancel it instead.
     let Ok(mut response) = tokio::select! {
         response = routes.call(request) => response,
         _ = stepped_down.changed() => return Error::Superseded.into_response(),

@@ -1,4 +1,4 @@
-//! The routes, and how errors look on the wire.
+//! Assembles the HTTP routes, and maps errors to status codes.
 
 mod admin;
 mod auth;
@@ -25,12 +25,12 @@ use crate::leadership::Leadership;
 use crate::manager::Manager;
 use crate::monitoring::SnapshotCache;
 
-/// For a [`TlsListener`], which says who the [`Caller`] is.
+/// The service behind a [`TlsListener`], which identifies each [`Caller`] by its certificate.
 pub(crate) fn tls_service(leadership: Leadership) -> Router {
     dispatch::routes(leadership, |leader| &leader.routes)
 }
 
-/// For the plain listener on loopback, which serves operators only.
+/// The service behind the plain listener on loopback, which serves operators only.
 pub(crate) fn local_service(leadership: Leadership, tokens: Tokens) -> Router {
     dispatch::routes(leadership, |leader| &leader.local_routes)
         .layer(map_request_with_state(tokens, auth::token_holders_only))
@@ -53,7 +53,7 @@ pub(crate) fn local_router(manager: Manager, snapshots: Arc<SnapshotCache>) -> R
         .with_state(manager)
 }
 
-/// For a plain listener on an operator's own machine.
+/// The service of `twinsite console`, which runs on an operator's own machine.
 pub(crate) fn relay(manager: Client, token: &str) -> Router {
     let tokens = Tokens { admin: token.into(), viewer: None };
     console::relayed_routes(manager)

@@ -1,5 +1,5 @@
-//! The OpenAPI document. It is made from the routes and the types of their handlers, and from the
-//! rule that admits viewers, so it cannot say otherwise than they do.
+//! Generates the OpenAPI document from the routes, their handlers' types and the rule that admits
+//! viewers, so that it cannot drift from them.
 
 use std::borrow::Cow;
 
@@ -17,7 +17,8 @@ use crate::error::Error;
 use crate::leadership::Leadership;
 use crate::ops::backup::Backup;
 
-/// A router from rows of `method "/path" handler: "summary"`. The handler names the operation.
+/// Builds a router from rows of `method "/path" handler: "summary"`. The handler's name is the
+/// operation's id.
 macro_rules! described_routes {
     ($($method:ident $path:literal $handler:ident: $summary:literal,)*) => {
         aide::axum::ApiRouter::new()$(.api_route(
@@ -68,7 +69,7 @@ fn path_parameter(name: &str) -> Value {
 
 impl OperationInput for Acting {}
 
-/// All errors look alike, so they are each operation's default response.
+/// All errors have the same body, so it is documented as each operation's default response.
 impl OperationOutput for Error {
     type Inner = ErrorBody;
 }

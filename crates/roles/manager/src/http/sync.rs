@@ -1,4 +1,5 @@
-//! Takes a role's call, and holds the reply until there is a reason to send it.
+//! The manager's end of the sync protocol. Each call from a node, gateway or witness is a long
+//! poll: its report is merged at once, and its reply waits for new orders or a timeout.
 
 use std::time::Duration;
 
@@ -16,10 +17,10 @@ use crate::error::Error;
 use crate::manager::Manager;
 use crate::state::{Certificate, Gateways, Nodes, Role, Witnesses};
 
-/// The least time that a reply is held while a command waits for reports.
+/// The shortest time for which a long poll is held while a command waits for reports.
 const FAST_POLL_MIN: Duration = Duration::from_millis(10);
 
-/// The time between two hurried calls, from all nodes together.
+/// The average interval between calls, from all nodes together, while a command waits for reports.
 const FAST_POLL_SPACING: Duration = Duration::from_micros(200);
 
 pub(super) fn routes() -> Router<Manager> {
@@ -82,12 +83,13 @@ async fn exchange<R: Role>(
         if is_greeting || reply.wants_full || !reply.orders.is_empty() || Instant::now() >= due {
             return Ok(postcard::to_stdvec(&reply).expect("replies are plain data"));
         }
-        // Either way it is time to look again.
+        // Both a timeout and a wake-up mean that the reply must be built again.
         let _ = timeout_at(due, fast_report_requests.changed()).await;
     }
 }
 
-/// A large fleet that called as often as a small one would swamp the manager, and slow the command.
+/// How long a long poll is held while a command waits. It grows with the number of nodes, so that a
+/// large cluster does not overload the manager.
 fn fast_poll_time(nodes: usize) -> Duration {
     FAST_POLL_SPACING.mul_f64(nodes as f64).clamp(FAST_POLL_MIN, LONG_POLL_MAX)
 }

@@ -1,8 +1,12 @@
-//! Which of the managers that share an etcd is the active one: whoever's lease holds [`LEADER_KEY`].
+//! Leader election among the managers that share an etcd.
 //!
-//! No clock here bears on safety, because etcd checks that key in every write. A manager that
-//! loses touch with etcd stays on as a caretaker, which can change nothing in the catalog, until it
-//! learns of a successor.
+//! Each manager keeps an etcd lease, and the leader is the one that has created [`LEADER_KEY`]
+//! under its lease. The preferred manager also holds [`PREFERRED_KEY`], and any other leader steps
+//! down when it sees that key.
+//!
+//! Safety does not depend on any clock, because etcd checks the leader key in every catalog write.
+//! A leader that loses contact with etcd therefore keeps running, unable to change the catalog,
+//! until it learns of a successor. This keeps `status` and `group promote` available.
 
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
@@ -16,32 +20,35 @@ use twinsite_settings::EtcdSettings;
 use super::{Leader, Leadership};
 use crate::catalog::{Catalog, CatalogError, Etcd, HeadTracker, LEADER_KEY};
 
-/// There for as long as the preferred manager's lease is. The others then make way.
+/// The etcd key that exists while the preferred manager's lease does.
 const PREFERRED_KEY: &str = "twinsite/claim";
 const LEASE: Duration = Duration::from_secs(4);
 const TICK: Duration = Duration::from_millis(250);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long the others leave a vacant office to the preferred manager.
+/// How long the other managers wait before they claim a free leader key, so that the preferred one
+/// gets it.
 const PREFERRED_HEAD_START: Duration = Duration::from_secs(1);
 
 type StartLeader = Box<dyn Fn(Box<dyn Catalog>) -> Result<Leader, CatalogError> + Send>;
 
-/// Dropping it ends this manager's part in the election, and lets its lease run out.
+/// Keeps the election's threads running. Dropping it stops them, and the lease then expires.
 pub(crate) struct ElectionHandle {
     _threads: [SyncSender<()>; 2],
 }
 
+/// This manager's side of the election.
 struct Candidate {
     etcd: Client,
     leadership: Leadership,
     start_leader: StartLeader,
     lease: LeaseId,
-    /// What this run of this manager writes in the keys that it holds.
+    /// The value that this process writes to the keys that it holds. It differs after each restart.
     name: Vec<u8>,
     preferred: bool,
-    /// The incumbent's place in the catalog.
+    /// The catalog's head as this manager last wrote it. It is set only while this manager leads.
     catalog_head: Option<HeadTracker>,
-    /// What operators did in its last tenure that it could not save. It is saved in the next.
+    /// The administrative events that this manager could not save when it last led. It saves them
+    /// when it next leads.
     unsaved_admin_events: Vec<(u64, Event)>,
     leaderless_since: Option<Instant>,
     last_answer: Instant,
@@ -67,7 +74,8 @@ pub(crate) fn start(
         last_answer: Instant::now(),
         warned: false,
     };
-    // Apart, because reading a large catalog may outlast the lease. The candidate reports failures.
+    // The lease is renewed on its own thread, because loading a large catalog may take longer than
+    // the lease. Errors are dropped here, since the election thread logs the same outage.
     let renewing = every_tick("lease", move || drop(etcd.hold(lease, LEASE)))?;
     Ok(ElectionHandle { _threads: [renewing, every_tick("election", move || candidate.tick())?] })
 }
@@ -145,13 +153,16 @@ impl Candidate {
         self.etcd.transact(&[(key, None)], &[Op::PutLeased(key, &self.name, self.lease)])
     }
 
+    /// Whether a command is waiting for reports. A leader does not yield to the preferred manager
+    /// meanwhile.
     fn is_busy(&self) -> bool {
         self.leadership
             .leader()
             .is_some_and(|it| *it.manager.watch_fast_report_requests().borrow() > 0)
     }
 
-    /// An incumbent whom nobody has replaced meanwhile stays, with the events it could not save.
+    /// Acts as the leader in `term`. If the catalog's head is still the one that this manager
+    /// wrote, the running [`Leader`] is kept. Otherwise a new one is loaded from etcd.
     fn lead(&mut self, term: u64) -> anyhow::Result<()> {
         if let Some(head_tracker) = &self.catalog_head
             && head_tracker.is_current(&self.etcd)?

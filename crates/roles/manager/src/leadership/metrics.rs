@@ -1,4 +1,4 @@
-//! What the process tells Prometheus and health checks, whether or not it holds the office.
+//! The metrics and health check of a manager process, whether or not it is the leader.
 
 use twinsite_api::LeaderState;
 use twinsite_metrics::{Health, MetricsSource, Page};
@@ -21,7 +21,8 @@ impl MetricsSource for Leadership {
             .set(&[], leader_state.is_active().into());
         page.gauge("catalog_up", "Whether this manager is in touch with the catalog.")
             .set(&[], has_catalog(leader_state).into());
-        // One that has just taken over, or that everybody has left, takes them all for dead.
+        // A new leader has no reports yet, and a replaced one no longer gets any. Either would
+        // export every group as unavailable, so both export nothing about groups.
         let Some(leader) = self.leader().filter(|it| it.manager.now() >= REPORT_TTL) else {
             return;
         };

@@ -1,6 +1,8 @@
-//! Whether this process is the one that manages, and the [`Manager`] that does so while it is.
+//! Tracks whether this process is the leader, which is the one manager that the other processes
+//! use.
 //!
-//! With the embedded catalog it always is. With etcd that is settled by [`election`].
+//! A manager with the embedded catalog is always the leader. Managers that share an etcd hold an
+//! [`election`].
 
 pub(crate) mod election;
 mod metrics;
@@ -16,19 +18,22 @@ use twinsite_api::admin::CatalogState;
 use crate::manager::Manager;
 use crate::monitoring::SnapshotCache;
 
-/// A manager at work. Dropping it ends its tasks, and the requests that it is serving.
+/// Everything that exists only while this process leads. Dropping it ends the background tasks and
+/// the requests in progress.
 pub(crate) struct Leader {
     pub manager: Manager,
     pub snapshots: Arc<SnapshotCache>,
-    /// For callers with a certificate.
+    /// The routes for callers that have a certificate.
     pub routes: Router,
-    /// For callers who have shown the token.
+    /// The routes for callers on loopback that have shown a token.
     pub local_routes: Router,
-    /// Never sends. Requests watch for it to close.
+    /// Nothing is ever sent on this channel. Requests in progress are cancelled when it closes.
     pub stepped_down: watch::Sender<()>,
     pub _tasks: JoinSet<()>,
 }
 
+/// The shared cell that holds the [`Leader`] while this process is one. The election writes it, and
+/// the listeners read it.
 #[derive(Clone)]
 pub(crate) struct Leadership(Arc<Mutex<Inner>>);
 

@@ -1,19 +1,20 @@
-//! The latest events. A split decides thousands of groups at once, and is told in a line or two.
+//! Condenses the latest events for the console. A split causes one arbitration for each of
+//! thousands of groups, so similar events are folded into one entry.
 
 use serde::Serialize;
 use twinsite_api::admin::{Event, EventKind};
 
 const ENTRIES_MAX: usize = 50;
 
-/// Of a time in RFC 3339.
+/// The length of the prefix of an RFC 3339 time that identifies its minute.
 const UP_TO_THE_MINUTE: usize = "2000-01-01T00:00".len();
 
 #[derive(Debug, Serialize)]
 pub(crate) struct Entry {
-    /// The latest of its kind.
+    /// The latest of the folded events.
     #[serde(flatten)]
     event: Event,
-    /// How many more like it there were.
+    /// How many other events this entry stands for.
     others: usize,
 }
 

@@ -1,4 +1,4 @@
-//! The sites, their processes, and the paths between them.
+//! The console's map of the sites, their processes, and the network paths between them.
 
 use serde::Serialize;
 use twinsite_api::admin::{ConnectivityView, Liveness, MetricsView, NodeView, RoleKind};
@@ -47,9 +47,9 @@ pub(crate) enum PathState {
     /// Some heartbeats get through, and some do not.
     Partial,
     Down,
-    /// Nobody who is heard has a use for it.
+    /// No reporting node uses the path.
     Idle,
-    /// Nobody is heard at either end.
+    /// No process reports from either end.
     Unknown,
 }
 
@@ -67,7 +67,7 @@ impl Map {
 }
 
 fn link(sites: &[SiteMap; 2], metrics: &[MetricsView]) -> Path {
-    // A node that is dialled in vain because it has failed says nothing of the network.
+    // A connection that is down because its target has failed says nothing about the network.
     let failed = sites.each_ref().map(|site| {
         site.nodes.iter().filter(|node| node.condition != Condition::Up).count() as u32
     });
@@ -94,7 +94,8 @@ fn of(
     metrics.iter().filter(move |it| (it.role, it.site) == (role, site))
 }
 
-/// A node whose disk has stalled talks to nobody, which says nothing of the network.
+/// The metrics of the site's reporting nodes. A node whose disk has stalled is left out, because it
+/// stops talking to its peers even if the network works.
 fn heard(metrics: &[MetricsView], site: Site) -> impl Iterator<Item = &MetricsView> {
     of(metrics, RoleKind::Node, Some(site)).filter(|it| it.reachable && !it.disk_stalled)
 }

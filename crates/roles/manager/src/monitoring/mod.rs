@@ -1,4 +1,4 @@
-//! The whole deployment at a glance, for Prometheus and for the console. Nothing here changes anything.
+//! Read-only summaries of the whole deployment, for Prometheus and for the web console.
 
 mod digest;
 mod map;

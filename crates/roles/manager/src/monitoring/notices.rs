@@ -23,7 +23,7 @@ enum Severity {
     Good,
 }
 
-/// The most urgent first. There is always one.
+/// Returns at least one notice, with the most urgent first.
 pub(super) fn of(snapshot: &StatusSnapshot) -> Vec<Notice> {
     let mut all = advice::of(&snapshot.status, ClusterContext::of(&snapshot.status));
     all.extend([witness_path(snapshot), exposure(snapshot)].into_iter().flatten());

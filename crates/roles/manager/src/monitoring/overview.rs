@@ -1,6 +1,7 @@
-//! All that the console shows. Its size does not grow with the number of groups.
+//! The response that the console polls. It holds one page of groups, so its size does not grow with
+//! their number.
 //!
-//! It goes only to the page that the same binary served, so it is no part of the stable API.
+//! Only the console of the same binary reads it, so it is not part of the stable API.
 
 use serde::{Deserialize, Serialize};
 use twinsite_api::admin::{GroupState, GroupView, ResyncControl};
@@ -14,6 +15,7 @@ use crate::state::Point;
 
 const PAGE: usize = 50;
 
+/// The console's query string.
 #[derive(Debug, Default, Deserialize)]
 #[serde(default)]
 pub(crate) struct OverviewQuery {
@@ -21,7 +23,7 @@ pub(crate) struct OverviewQuery {
     /// Part of the name of a group, or of a node that has a copy of it.
     search: String,
     offset: usize,
-    /// The console has the points up to this time.
+    /// The console already has the traffic history up to this time.
     pub after: WallTime,
 }
 
@@ -71,7 +73,7 @@ fn page<'a>(groups: &'a [GroupView], query: &OverviewQuery) -> GroupPage<'a> {
         query.state.is_none_or(|state| state == group.state)
             && (is_found(group.name.as_str()) || group.copies.iter().any(|it| is_found(&it.node)))
     }));
-    // The list shrinks under a reader who watches a resync from its last page.
+    // The filtered list may have shrunk since the last request, so clamp to its last page.
     let offset = query.offset.min(matches.len().saturating_sub(1)) / PAGE * PAGE;
     let groups = matches[offset..].iter().copied().take(PAGE).collect();
     GroupPage { groups, offset, size: PAGE, matched: matches.len() }

@@ -1,4 +1,5 @@
-//! The manager's metrics. None has a label for a group or a volume: the API names those.
+//! The manager's Prometheus metrics. None has a label for a group or a volume, which bounds their
+//! number.
 
 use twinsite_api::admin::ResyncPhase;
 use twinsite_metrics::Page;

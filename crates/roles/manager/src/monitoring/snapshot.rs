@@ -1,4 +1,4 @@
-//! One look at everything, which all who watch share.
+//! A cached snapshot of the cluster's status, which all scrapes and console sessions share.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use super::{digest, notices};
 use crate::manager::Manager;
 use crate::ops::{inspect, nodes};
 
-/// Taking a census holds up reports, so however many watch, there is at most one in this time.
+/// How long a snapshot is reused. Building one holds the state's lock and so delays reports.
 const SNAPSHOT_TTL: Duration = Duration::from_millis(900);
 
 const STATES: [GroupState; 5] = {
@@ -23,7 +23,7 @@ const STATES: [GroupState; 5] = {
 };
 
 pub(crate) struct StatusSnapshot {
-    /// With the worst groups first.
+    /// The status, with the least healthy groups first.
     pub status: Status,
     pub totals: Totals,
     pub nodes: Vec<NodeView>,
@@ -32,13 +32,13 @@ pub(crate) struct StatusSnapshot {
     pub events: Vec<digest::Entry>,
 }
 
-/// Sums over the groups. Pairs are by site.
+/// Sums over all groups. Arrays of two are indexed by site.
 #[derive(Debug, Default, Serialize)]
 pub(crate) struct Totals {
     pub groups: usize,
     pub states: BTreeMap<GroupState, usize>,
     pub serving: [usize; 2],
-    /// By the site that alone holds the writes.
+    /// The writes at risk, by the site that alone holds them.
     pub at_risk: [Risk; 2],
     pub resync: Resyncs,
     pub with_warnings: usize,
@@ -48,7 +48,7 @@ pub(crate) struct Totals {
     pub volumes: usize,
     pub size_bytes: u64,
     pub scrubbed_bytes: u64,
-    /// Of the group whose scrub is furthest behind.
+    /// The lag of the group whose scrub is furthest behind.
     pub scrub_lag_seconds: u64,
 }
 
@@ -57,7 +57,7 @@ pub(crate) struct Risk {
     pub groups: usize,
     pub writes: u64,
     pub bytes: u64,
-    /// The earliest.
+    /// When the earliest of these exposures began.
     pub since: Option<String>,
 }
 
@@ -70,10 +70,10 @@ pub(crate) struct Resyncs {
     pub seconds_left: Option<u64>,
 }
 
-/// Keeps the latest census of one manager.
+/// Holds the latest [`StatusSnapshot`] of one manager.
 pub(crate) struct SnapshotCache {
     pub manager: Manager,
-    /// Taken before the manager's state.
+    /// This lock must be taken before the manager's state.
     kept: Mutex<Option<(Instant, Arc<StatusSnapshot>)>>,
 }
 
@@ -82,7 +82,7 @@ impl SnapshotCache {
         Arc::new(SnapshotCache { manager, kept: Mutex::default() })
     }
 
-    /// Less than a second old.
+    /// Returns a snapshot that is less than a second old.
     pub(crate) fn snapshot(&self) -> Arc<StatusSnapshot> {
         let mut kept = self.kept.lock().expect("nothing panics while it holds the census");
         kept.take_if(|(taken, _)| taken.elapsed() > SNAPSHOT_TTL);
@@ -113,7 +113,8 @@ impl StatusSnapshot {
     }
 }
 
-/// Until all are done: not before the slowest, nor before the queue has had its turn at this pace.
+/// Estimates the seconds until all resyncs end: the larger of the slowest group's estimate and the
+/// time that all remaining bytes take at the total rate. `None` if any resync needs the operator.
 fn seconds_left(all: &Resyncs, groups: &[GroupView]) -> Option<u64> {
     let slowest = groups.iter().filter_map(|group| group.resync.as_ref()?.seconds_left).max()?;
     let at_this_pace = all.remaining_bytes.checked_div(all.bytes_per_second)?;

@@ -1,8 +1,8 @@
-//! Copies the catalog out, and brings back what it has lost.
+//! Backs up and restores the catalog.
 //!
-//! A restore only adds. It leaves alone whatever the catalog has or knows to have been deleted, so
-//! backups can be restored in any order. It brings back names, and orders no change: placements, sizes
-//! and settings are taken from the nodes, as [`crate::rules::revisions`] explains.
+//! A restore only adds records. It skips whatever the catalog already has or knows to be deleted,
+//! so backups can be restored in any order. For groups it brings back names, and takes placements,
+//! sizes and settings from the nodes, as [`crate::rules::revisions`] explains.
 
 use std::collections::{HashMap, HashSet};
 
@@ -27,7 +27,7 @@ pub(crate) struct Backup {
     records: Vec<Record>,
 }
 
-/// Without the events, which describe the past and not what is wanted.
+/// Returns every record except the event history.
 pub(crate) async fn back_up(manager: Manager) -> Result<Backup, Error> {
     let mut records = manager.records().await?;
     records.retain(|record| !matches!(record, Record::Event(..)));
@@ -49,7 +49,7 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
     let Restored { groups, volumes } = restored;
     record(&manager, None, format!("restored {groups} group(s) and {volumes} volume(s)"));
 
-    // Those of a group that does not serve stay unconfirmed, and do not hold up the reply for long.
+    // The volumes of an unavailable group stay unconfirmed, so this wait is short and may time out.
     let all_confirmed = |state: &State| {
         let is_confirmed =
             |it: &Group| !it.is_restored() && it.volumes.iter().all(|it| !it.unconfirmed);
@@ -118,8 +118,8 @@ fn check(records: &[Record]) -> Result<(), String> {
     Ok(())
 }
 
-/// Other processes keep the highest value that they have seen of such a counter. One that could not
-/// rise any more would make every later command that depends on it do nothing.
+/// Whether a counter has room to rise. Other processes keep the highest value that they have seen,
+/// so a counter near its maximum would make every later command that raises it do nothing.
 fn can_rise(counter: u64) -> bool {
     i64::try_from(counter).is_ok()
 }
@@ -153,7 +153,8 @@ fn plan(
                 restored.volumes += volumes.len();
                 match current {
                     Some(_) if volumes.is_empty() => {}
-                    // The layout leaves these volumes out for now, so it needs no new revision.
+                    // Unconfirmed volumes are not part of the layout, so adding them needs no new
+                    // revision.
                     Some(current) => {
                         let volumes = [current.volumes.clone(), volumes].concat();
                         edits.push(Group { volumes, ..current.clone() }.into());
@@ -182,7 +183,8 @@ fn plan(
                 }
                 edits.push(tombstone.into());
             }
-            // A pause may have been ended since, and would leave groups on one site.
+            // Never restore a pause: it may have been ended since, and would leave groups on one
+            // site.
             Record::ResyncControl(control) => {
                 let control = ResyncControl { paused: false, ..control };
                 edits.push(Edit::Put(Record::ResyncControl(control)));
@@ -210,7 +212,8 @@ fn lost_volumes(
         if state.wanted.volume(&volume.name).is_ok() {
             return Err(Error::NameTaken { kind: "volume", name: volume.name.clone() });
         }
-        // The catalog may not know of its shard yet. The copy that confirms it corrects this.
+        // The catalog may not know of the volume's shard yet. The copy that confirms the volume
+        // corrects its shard.
         let mut volume = volume.clone();
         volume.spec.shard = volume.spec.shard.min(last_shard);
         Ok(volume)
@@ -218,7 +221,8 @@ fn lost_volumes(
     .collect()
 }
 
-/// A drain may have been undone since the backup, and a removed node may have been added again.
+/// Returns the record to restore for a node. A drain is not restored, because it may have been
+/// undone since. A removal is restored unless reports show that the node is back.
 fn node(state: &State, saved: Node) -> Result<Node, Error> {
     let alike = state.fleet.nodes().iter().filter(|it| it.id == saved.id || it.name == saved.name);
     for Node { id, name, site, .. } in alike {

@@ -1,4 +1,6 @@
-//! Lists, fetches and discards what an ex-survivor gave up. The manager keeps none of it.
+//! Lists, reads and discards diverged extents: the data that a former survivor saved before a
+//! resync overwrote it after a promotion. The extents stay on the nodes, and the manager only
+//! relays them.
 
 use twinsite_api::Name;
 use twinsite_api::admin::{Diverged, DivergedSetHandle, ReadDiverged};
@@ -40,8 +42,8 @@ pub(crate) async fn read(manager: Manager, request: ReadDiverged) -> Result<Expo
     }
 }
 
-/// Returns what there was. The order holds only while the command runs, so that it cannot destroy
-/// what a later promotion sets aside.
+/// Discards a group's diverged extents, and returns the list of them. The order is withdrawn when
+/// the command ends, so that it cannot destroy extents from a later promotion.
 pub(crate) async fn discard(manager: Manager, name: Name) -> Result<Diverged, Error> {
     let (id, discarded, transient_orders) = {
         let state = manager.state();
@@ -80,7 +82,7 @@ pub(crate) async fn discard(manager: Manager, name: Name) -> Result<Diverged, Er
     Ok(discarded)
 }
 
-/// Returns the node's name.
+/// Returns the node's name, or an error if the node is not reporting.
 fn require_in_reach(state: &State, node: NodeId) -> Result<String, Error> {
     let name = state.fleet.name(node);
     if state.reports.hears(node, state.now) {

@@ -1,4 +1,8 @@
-//! Brings new groups into being: all of them, or none.
+//! Creates a batch of groups, all or none.
+//!
+//! The groups are first recorded with `founded` unset, which sends their layouts to the nodes.
+//! Reconciliation sets it once every copy has reported a configuration. If progress stalls before
+//! that, the whole batch is deleted again.
 
 use std::collections::BTreeSet;
 
@@ -13,17 +17,19 @@ use crate::rules::placement::shape::VolumeTotals;
 use crate::rules::relocation;
 use crate::state::State;
 
-/// How many of those who are missing an error names.
+/// The most missing processes that an error message names.
 const NAMES_MAX: usize = 8;
 
+/// A group that is to be created.
 pub(crate) struct NewGroup {
     pub name: Name,
     pub prefer: Site,
-    /// The volumes that it is about to be given.
+    /// The volumes that the group is about to be given, which decide its number of shards.
     pub totals: VolumeTotals,
 }
 
-/// Returns once every group is durably founded, and so may have volumes.
+/// Creates the groups, and returns once the catalog records each as founded and so able to take
+/// volumes.
 pub(crate) async fn create_groups(
     manager: &Manager,
     groups: Vec<NewGroup>,
@@ -34,7 +40,7 @@ pub(crate) async fn create_groups(
     }
     check(&manager.state(), &groups, options)?;
     let _fast_reports = manager.request_fast_reports();
-    // If they do not turn up, planning says who they are.
+    // If processes are still missing after this wait, `plan` fails with their names.
     let all_present = |state: &State| missing_processes(state, options).is_empty().then_some(());
     manager.wait_until(manager.command_timeout() / 2, all_present).await;
     let ids = manager.edit(move |state| plan(state, groups, options)).await?;
@@ -47,7 +53,7 @@ pub(crate) async fn create_groups(
     Err(cannot_create(missing))
 }
 
-/// Deletes groups that were founded in vain, unless somebody has put volumes in them.
+/// Rolls back the creation of these groups, except for any that has been given volumes meanwhile.
 pub(crate) async fn undo(manager: &Manager, ids: Vec<GroupId>) -> Result<(), Error> {
     let delete_group = move |state: &State| {
         let groups = ids.iter().filter_map(|id| state.wanted.get(*id));
@@ -88,7 +94,7 @@ fn plan(
     let copies = options.copies_per_site;
     let shards = |totals: VolumeTotals| totals.shards(copies, nodes).max(options.shards);
     let weight = |totals: VolumeTotals| totals.weight_per(shards(totals));
-    // The heavy go first, so that the light can level what they leave.
+    // Place the heaviest groups first, so that the lighter ones can even out the load.
     groups.sort_by(|one, other| weight(other.totals).total_cmp(&weight(one.totals)));
     let placed = groups.into_iter().map(|NewGroup { name, prefer, totals }| {
         let options = GroupOptions { shards: shards(totals), ..options };
@@ -110,7 +116,7 @@ fn nodes_per_site(options: GroupOptions) -> usize {
     usize::from(options.copies_per_site) * usize::from(options.shards)
 }
 
-/// Those whose silence keeps a group of this shape from being placed and founded.
+/// Names the processes whose silence prevents the creation of a group with these options.
 fn missing_processes(state: &State, options: GroupOptions) -> Vec<String> {
     let mut missing = Vec::new();
     for site in Site::BOTH {
@@ -130,8 +136,8 @@ fn unfounded<'a>(state: &'a State, ids: &'a [GroupId]) -> impl Iterator<Item = &
     ids.iter().filter_map(|id| state.wanted.get(*id)).filter(|group| !group.founded)
 }
 
-/// Those whom a founding that has stalled is waiting for. Anybody who is silent would stall all
-/// the others, so the others are named only if nobody is.
+/// Names the processes that a stalled creation is waiting for. One silent process stalls all the
+/// others, so nodes that are reporting are named only if no process is silent.
 fn blocking_processes(state: &State, ids: &[GroupId]) -> Vec<String> {
     let mut nodes: BTreeSet<NodeId> = BTreeSet::new();
     for group in unfounded(state, ids) {

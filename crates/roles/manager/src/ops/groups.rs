@@ -23,7 +23,7 @@ pub(crate) async fn create(manager: Manager, request: CreateGroup) -> Result<Gro
     .await?;
     record(&manager, Some(&name), format!("created, preferring site {prefer}"));
 
-    // The group exists whatever happens now. The wait only spares the reply a passing state.
+    // The group now exists. This wait only keeps a transient state out of the reply.
     let _fast_reports = manager.request_fast_reports();
     let serves = |state: &State| {
         let group = state.wanted.find(&name)?;
@@ -33,7 +33,8 @@ pub(crate) async fn create(manager: Manager, request: CreateGroup) -> Result<Gro
     inspect::group(&manager.state(), &name)
 }
 
-/// Only copies in service can show that a group is empty, because the catalog may be old.
+/// Deletes an empty group. The catalog may be stale, so serving copies must confirm that the group
+/// has no volumes.
 pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
     if forget_if_held_nowhere(&manager, &name).await? {
         record(&manager, Some(&name), "taken out of the catalog, since no node held it".to_owned());
@@ -62,8 +63,9 @@ pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
     Ok(())
 }
 
-/// Such a group can never serve. It gets no tombstone, so nothing is erased if a disk turns up after
-/// all, and a backup can bring the record back.
+/// Drops the record of a group of which no node holds data, and returns whether it did. No
+/// tombstone is written, so nothing is erased if a disk turns up later, and a backup can restore
+/// the record.
 async fn forget_if_held_nowhere(manager: &Manager, name: &Name) -> Result<bool, Error> {
     let name = name.clone();
     let plan = move |state: &State| {

@@ -1,4 +1,4 @@
-//! Gives more shards to groups that are about to outgrow theirs.
+//! Adds shards to groups that are about to outgrow the ones that they have.
 
 use twinsite_api::Name;
 use twinsite_api::admin::EventKind;
@@ -13,8 +13,8 @@ use crate::rules::placement::shape::VolumeTotals;
 use crate::rules::{relocation, revisions};
 use crate::state::State;
 
-/// Takes what is about to be added to each group. Shards that are slow to come into force hold
-/// nothing up for long: the volumes then go to the shards that there are.
+/// Adds the shards that each group needs for the volumes in `more`. If the new shards do not become
+/// active in time, this still succeeds, and the volumes go to the existing shards.
 pub(super) async fn add_shards_for(
     manager: &Manager,
     more: Vec<(Name, VolumeTotals)>,
@@ -50,7 +50,7 @@ fn grow(
 ) -> Option<Group> {
     let (totals, copies) = (VolumeTotals::of(group).and(more), group.options.copies_per_site);
     let (had, wanted) = (group.shards_placed(), totals.shards(copies, state.open_nodes()));
-    // A shard is founded only while both sites are in.
+    // A shard can be added only while both sites are current.
     let is_mirrored = state.config(group.id).is_some_and(|config| config.exposed.is_empty());
     if wanted <= had || !is_mirrored || !GroupHealth::of(state, group).serves() {
         return None;

@@ -1,7 +1,7 @@
-//! Says which hosts may use a volume, and how.
+//! The commands that control which hosts may use a volume: attach, detach, set and unfence.
 //!
-//! Attaching concerns only gateways, so it works while a group does not. The other commands change
-//! the volume's fences, and return once its shard has committed that.
+//! An attachment concerns only gateways, so it works even while the group is unavailable. The other
+//! commands change the volume's fence policy, and return once its shard has committed the change.
 
 use twinsite_api::Name;
 use twinsite_api::admin::VolumeView;
@@ -27,8 +27,9 @@ pub(crate) async fn attach(manager: Manager, name: Name, host: Name) -> Result<V
     inspect::volume(&manager.state(), &name)
 }
 
-/// It is recorded even if the group is down, since gateways can still obey it. A host that is not
-/// attached is an error, or a misspelt name would leave the real one in.
+/// Detaches a host. The change is recorded even if the group is unavailable, since gateways can
+/// still enforce it. Naming a host that is not attached is an error, so that a misspelt name does
+/// not pass for a successful detachment.
 pub(crate) async fn detach(manager: Manager, name: Name, host: Name) -> Result<VolumeView, Error> {
     let (detached, event) = (host.clone(), format!("volume {name} detached from {host}"));
     let detach = move |volume: &mut Volume| match volume.detach(&detached) {
@@ -76,7 +77,8 @@ async fn commit(
     inspect::volume(&manager.state(), name)
 }
 
-/// The edit starts from what the shard has committed, which an old catalog may not have.
+/// Applies `edit` to the volume, after merging in the fence policy that its shard has committed,
+/// which a stale catalog may lack.
 async fn change(
     manager: &Manager,
     name: &Name,

@@ -43,7 +43,7 @@ pub(crate) async fn import(manager: Manager, request: Import) -> Result<Imported
     Ok(imported)
 }
 
-/// The groups that valid rows name, with what the rows add to each.
+/// The groups that the rows of an import name, each with the totals of its new volumes.
 struct ImportGroups {
     missing: Vec<NewGroup>,
     existing: Vec<(Name, VolumeTotals)>,
@@ -78,7 +78,7 @@ fn validate_rows(state: &State, rows: &[ImportRow]) -> Result<ImportGroups, Erro
 fn plan(state: &State, rows: &[ImportRow]) -> Result<(Vec<Edit>, Vec<GroupId>), Error> {
     let mut groups: HashMap<GroupId, Group> = HashMap::new();
     for row in rows {
-        // Another command may have taken the name while the groups were being founded.
+        // Another command may have taken the name while the groups were being created.
         volumes::check_new(state, &row.volume, row.size_bytes)?;
         let group = state.wanted.founded_group(&row.group)?;
         let revised = match groups.entry(group.id) {

@@ -1,4 +1,4 @@
-//! The commands that change nothing.
+//! The read-only commands.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -22,10 +22,11 @@ use crate::rules::fences;
 use crate::rules::health::{self, GroupHealth};
 use crate::state::{Measured, REPORT_TTL, State};
 
-/// Enough for a role that is up to notice that the manager is.
+/// Enough time for a running process to reconnect to a manager that has just started.
 const REDIAL: Duration = Duration::from_millis(300);
 
-/// A manager that has just started would take everybody for dead. This waits until it knows better.
+/// Waits until every node and a witness have reported, or have had time to. Before that, a manager
+/// that has just started would show them all as down.
 pub(crate) async fn await_first_reports(manager: &Manager) {
     let has_first_reports = |state: &State| {
         let mut nodes = state.fleet.present();
@@ -145,7 +146,7 @@ pub(crate) fn volumes(state: &State, group: Option<&Name>) -> Result<Vec<VolumeV
     Ok(views)
 }
 
-/// A deleted group still has a history.
+/// Returns the events of one group, or of all. The group may have been deleted since.
 pub(crate) fn events(state: &State, group: Option<&Name>) -> Result<Vec<Event>, Error> {
     let concerns = |event: &&Event| group.is_none() || event.group.as_ref() == group;
     let events: Vec<_> = state.history.events().filter(concerns).cloned().collect();
@@ -155,8 +156,9 @@ pub(crate) fn events(state: &State, group: Option<&Name>) -> Result<Vec<Event>, 
     Ok(events)
 }
 
-/// Succeeds only on reports that were gathered a whole lease after it was called. Until then a copy
-/// that has just been cut off still says, truthfully, that it serves.
+/// Waits until every group is in sync, judging only by reports that were gathered at least one
+/// lease after the call. Until its lease expires, a copy that has just been cut off still reports
+/// that it serves.
 pub(crate) async fn wait_in_sync(manager: Manager, timeout: Duration) -> Result<(), Error> {
     let lease = with_drift(LEASE);
     let after = manager.now() + lease;
@@ -165,7 +167,7 @@ pub(crate) async fn wait_in_sync(manager: Manager, timeout: Duration) -> Result<
     };
     let all_in_sync =
         |state: &State| state.wanted.groups().all(|it| is_fully_in_sync(state, it)).then_some(());
-    // However short the timeout, the nodes get the time to answer once.
+    // Even with a short timeout, give the nodes time to report once after the lease.
     if manager.wait_until(timeout.max(lease + REPORT_TTL), all_in_sync).await.is_some() {
         return Ok(());
     }

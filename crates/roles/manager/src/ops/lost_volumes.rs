@@ -1,7 +1,9 @@
-//! Gives up the volumes of shards that have no image left, so that a promotion can go on without them.
+//! Deletes the volumes of shards that have no image left, so that the rest of the group can be
+//! promoted.
 //!
-//! Such a shard starts again on an empty copy. That copy would create every volume that its layout
-//! lists, and serve it as zeros, so it is named to the witness only once its layout deletes them.
+//! Such a shard restarts on an empty copy. An empty copy creates every volume that its layout
+//! lists, and would serve the lost volumes as zeros. So the copy is named to the witness only after
+//! it has reported a layout in which those volumes are deleted.
 
 use twinsite_api::Name;
 use twinsite_api::admin::EventKind;
@@ -59,7 +61,7 @@ pub(super) async fn give_up(
     ready.ok_or_else(|| Error::EmptyCopyUnheard(name.clone()))
 }
 
-/// Moves a placement of each shard that has no copy on a running node.
+/// For each of `shards` that has no copy on a running node, moves one placement to a running node.
 fn place_empty_copies(
     state: &State,
     name: &Name,
@@ -79,7 +81,8 @@ fn place_empty_copies(
     Ok((edit.into_iter().collect(), ()))
 }
 
-/// Waits until each shard has a copy to start again on, with a layout as new as `revision`.
+/// Waits until each shard has a copy to restart on whose layout is at least `revision`, and returns
+/// the nodes of those copies.
 async fn await_copies(
     manager: &Manager,
     id: GroupId,

@@ -1,4 +1,4 @@
-//! The operator's commands.
+//! The operator's commands, and the background task that moves copies.
 
 pub(crate) mod backup;
 pub(crate) mod diverged;
@@ -24,7 +24,8 @@ use crate::rules::health::GroupHealth;
 use crate::rules::revisions;
 use crate::state::State;
 
-/// Waits out an arbitration, so that a command for a group that stays down changes nothing.
+/// Waits for a group to serve, long enough for an arbitration to finish. Commands call this first,
+/// so that they change nothing in a group that stays unavailable.
 async fn await_service(manager: &Manager, name: &Name) -> Result<(), Error> {
     let serves = |state: &State| match state.wanted.founded_group(name) {
         Ok(group) => GroupHealth::of(state, group).serves().then_some(Ok(())),
@@ -35,7 +36,8 @@ async fn await_service(manager: &Manager, name: &Name) -> Result<(), Error> {
     })
 }
 
-/// Gives a manager that has just started time to hear the members, without which it changes nothing.
+/// Waits until the group's members have reported. A manager that has just started cannot revise a
+/// group before that.
 async fn await_members(manager: &Manager, name: &Name) {
     let heard = |state: &State| {
         let group = state.wanted.founded_group(name).and_then(|it| revisions::current(state, it));
@@ -44,7 +46,7 @@ async fn await_members(manager: &Manager, name: &Name) {
     manager.wait_until(manager.command_timeout() / 2, heard).await;
 }
 
-/// How a group is doing, in words.
+/// Describes the group's health, for an error message.
 fn reason(manager: &Manager, name: &Name) -> String {
     let state = manager.state();
     let reason = state.wanted.find(name).map(|group| GroupHealth::of(&state, group).reason());

@@ -1,4 +1,4 @@
-//! What the manager does unasked: it moves placements off nodes that are lost, drained or overloaded.
+//! The background task that moves copies off nodes that are lost, draining or overloaded.
 
 use std::time::Duration;
 
@@ -14,7 +14,8 @@ use crate::state::State;
 
 const PERIOD: Duration = Duration::from_millis(500);
 
-/// Planning rests this many times as long as it worked, since it holds the state meanwhile.
+/// The task sleeps this many times as long as planning took, because planning holds the state's
+/// lock.
 const IDLE_FACTOR: u32 = 10;
 
 pub(crate) async fn run(manager: Manager, repair_after: Duration) {
@@ -33,9 +34,10 @@ pub(crate) async fn run(manager: Manager, repair_after: Duration) {
     }
 }
 
+/// The outcome of one planning pass.
 struct MovePlan {
     moves: Vec<(Name, Move)>,
-    /// Rebalancing was asked for, and has nothing left to do.
+    /// True if rebalancing was requested and has nothing left to move.
     is_balanced: bool,
 }
 

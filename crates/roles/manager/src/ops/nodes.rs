@@ -1,4 +1,4 @@
-//! Lists, adds, drains and removes nodes. The moves that follow are `mover`'s.
+//! Lists, adds, drains and removes nodes. [`super::mover`] makes the moves that follow from that.
 
 use std::collections::HashMap;
 
@@ -15,7 +15,7 @@ use crate::manager::Manager;
 use crate::rules::relocation;
 use crate::state::{REPORT_TTL, State};
 
-/// What one node has.
+/// The copies that one node holds, summed over all groups.
 #[derive(Clone, Copy, Default)]
 struct Holding {
     copies: usize,
@@ -125,7 +125,7 @@ pub(crate) async fn drain(manager: Manager, name: Name) -> Result<Nodes, Error> 
     .await
 }
 
-/// Also cancels the moves away from the node that have not finished.
+/// Puts a node back in service, and cancels the unfinished moves away from it.
 pub(crate) async fn undrain(manager: Manager, name: Name) -> Result<Nodes, Error> {
     let planned = name.clone();
     let plan = move |state: &State| {
@@ -142,7 +142,7 @@ pub(crate) async fn undrain(manager: Manager, name: Name) -> Result<Nodes, Error
     Ok(list(&manager.state()))
 }
 
-/// Every role refuses the node's credential from then on.
+/// Removes a node that is empty or lost. Every process refuses its credential from then on.
 pub(crate) async fn remove(manager: Manager, name: Name) -> Result<Nodes, Error> {
     change(&manager, format!("{name} removed"), move |state| {
         let node = find(state, &name)?;
@@ -155,7 +155,8 @@ pub(crate) async fn remove(manager: Manager, name: Name) -> Result<Nodes, Error>
     .await
 }
 
-/// It is at least the time of day, so that it exceeds any revision that an old catalog has lost.
+/// Returns the node's next removal revision. It is at least the wall-clock time in milliseconds, so
+/// that it exceeds any revision that a rolled-back catalog has forgotten.
 fn next_removal_revision(state: &State, node: NodeId) -> u64 {
     let known = state.removals.get(node).map_or(0, |removal| removal.revision);
     known.saturating_add(1).max(clock::wall_time().0)
@@ -192,7 +193,7 @@ async fn change(
 ) -> Result<Nodes, Error> {
     manager.edit(|state| Ok((vec![Edit::Put(Record::Node(plan(state)?))], ()))).await?;
     record(manager, None, event);
-    // A role that is out of reach, or cannot save the list, gets it with a later call.
+    // A process that is unreachable, or cannot save the list of removals, gets it in a later call.
     let enforced = |state: &State| state.reports.all_enforce(&state.removals, state.now);
     manager.wait_until(REPORT_TTL * 2, |state| enforced(state).then_some(())).await;
     Ok(list(&manager.state()))

@@ -1,4 +1,9 @@
-//! The two things that only an operator may say after a site was lost.
+//! `group promote` and `group resume`, the two commands that an operator gives after the loss of a
+//! site.
+//!
+//! The witness decides whether a promotion is allowed. The manager adds checks that need its wider
+//! view: it does not ask while it hears the group serving, it skips a witness that cannot hear a
+//! serving copy, and it first sends the newest fences to the copies that would be promoted.
 
 use std::time::Duration;
 
@@ -15,8 +20,8 @@ use crate::rules::health::GroupHealth;
 use crate::rules::revisions;
 use crate::state::{Moment, State};
 
-/// The witness takes a moment to miss a survivor that has just been switched off, and to hear from
-/// copies that have just been started, so a refusal stands only once it has lasted this long.
+/// How long a refused promotion is retried. The witness needs a moment to notice that a survivor
+/// has been switched off, and to hear from copies that have just started.
 const REFUSAL_GRACE: Duration = Duration::from_secs(3);
 const ASK_AGAIN: Duration = Duration::from_millis(250);
 
@@ -56,10 +61,11 @@ pub(crate) async fn promote(
     })
 }
 
-/// Returns what the promotion gives up, as that was known just before it was granted.
+/// Asks the witnesses for the promotion until one grants it or the refusal is final. Returns the
+/// data loss, as it was known just before the grant.
 ///
-/// The request's further consents are passed on only after a refusal has stood for some time, so
-/// that every witness has been able to hear of better images.
+/// `accept_older_image` and `give_up_lost_volumes` take effect only after [`REFUSAL_GRACE`], so
+/// that every witness has had time to hear of better images.
 async fn request_promotion(
     manager: &Manager,
     name: &Name,
@@ -123,9 +129,10 @@ async fn request_promotion(
     }
 }
 
-/// The copies that are promoted must have the newest layout, which holds the fences that their logs
-/// may lack. They put those into the log before they number a write. A node that has just
-/// been started may reach the witness first, so one that is not heard is waited for a while too.
+/// Waits until the nodes whose copies may be promoted have the newest layout. It holds the fences
+/// that their logs may lack, and a promoted copy logs those before any write. A node that has just
+/// started may reach the witness before the manager, so silent nodes are waited for too, for
+/// [`REFUSAL_GRACE`].
 async fn await_fences(
     manager: &Manager,
     name: &Name,
@@ -172,15 +179,17 @@ fn is_futile(state: &State, group: GroupId, plan: &PromotionPlan) -> bool {
     plan.needs_link() && state.wanted.get(group).is_some_and(waits_for_link)
 }
 
-/// A witness that the copies have left for a standby does not know it, and just finds no image, or
-/// only an older one.
+/// Asks the witnesses that know the group, best placed first. A witness that the copies have
+/// abandoned for a standby is unaware of that and finds no image or an older one, so after such a
+/// refusal the next witness is asked.
 async fn ask_witnesses(
     manager: &Manager,
     name: &Name,
     group: GroupId,
     promotion: Promotion,
 ) -> Result<Result<(), PromotionRefused>, Error> {
-    // The witness that is asked may be a standby, which does not hear the survivor although we do.
+    // The witness may be a standby that cannot hear the survivor, so check the manager's own
+    // reports first.
     let server = |state: &State| GroupHealth::of(state, state.wanted.get(group)?).server();
     if let Some(node) = server(&manager.state()) {
         return Ok(Err(PromotionRefused::CurrentCopyReachable(node)));
@@ -215,8 +224,9 @@ async fn ask_witnesses(
     Ok(Err(refusal))
 }
 
-/// A shard may serve although its group does not. A witness that does not hear that copy could not
-/// stop it, so after a promotion by that witness both sites would take writes.
+/// Returns a serving copy that `witness` does not hear. One shard may serve while its group is
+/// unavailable. That witness could not stop the copy, so after its promotion both sites would take
+/// writes.
 fn server_unheard_by(state: &State, witness: WitnessId, group: GroupId) -> Option<NodeId> {
     let witnesses = state.reports.witnesses_by_rank(group, state.now);
     let status = witnesses.into_iter().find(|(id, _)| *id == witness).and_then(|(_, it)| it);
@@ -242,7 +252,8 @@ async fn ask_witness(
     answer.ok_or_else(|| Error::NoWitness(name.clone()))
 }
 
-/// Lets a site's hosts back in, after the losses so far but not after the next.
+/// Lets a held site's hosts use the group again. This acknowledges the site's losses so far, so the
+/// next lost arbitration holds it again.
 pub(crate) async fn resume(manager: Manager, name: Name, site: Site) -> Result<GroupView, Error> {
     let _fast_reports = manager.request_fast_reports();
     await_members(&manager, &name).await;

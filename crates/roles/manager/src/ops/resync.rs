@@ -1,4 +1,4 @@
-//! Pauses, caps and orders resyncs.
+//! The commands that show, pause and cap resync, and `group set`.
 
 use twinsite_api::Name;
 use twinsite_api::admin::{
@@ -14,7 +14,7 @@ use crate::rules::health::GroupHealth;
 use crate::rules::revisions;
 use crate::state::State;
 
-/// Below this a cap is surely a slip, such as a missing unit.
+/// The lowest cap, in bytes per second. A lower one is probably a mistake, such as a missing unit.
 pub(crate) const CAP_MIN: u64 = 64 << 10;
 
 pub(crate) fn overview(state: &State) -> Resyncs {
@@ -89,7 +89,8 @@ pub(crate) async fn set_group(
     Ok(await_orders_applied(&manager, nodes).await)
 }
 
-/// A cut that follows the command must find the new preference in force.
+/// Waits until the group's configuration has the new preferred site, so that it decides any split
+/// that follows the command.
 async fn await_preference(manager: &Manager, name: Name) -> Result<(), Error> {
     let _fast_reports = manager.request_fast_reports();
     let in_force = |state: &State| {
@@ -103,7 +104,7 @@ fn pause_message(paused: bool) -> String {
     format!("resync {}", if paused { "paused" } else { "resumed" })
 }
 
-/// Waits until those of the nodes that are in reach have taken all their orders so far.
+/// Waits until each of `nodes` has either applied all its orders so far or fallen silent.
 async fn await_orders_applied(manager: &Manager, nodes: Vec<NodeId>) -> OrderReceipt {
     let _fast_reports = manager.request_fast_reports();
     let goals: Vec<_> = {

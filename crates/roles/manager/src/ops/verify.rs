@@ -1,4 +1,4 @@
-//! Has a group's copies compared.
+//! `group verify`: asks each shard to compare its copies, and sums the results.
 
 use twinsite_api::Name;
 use twinsite_api::admin::Verification;
@@ -11,7 +11,7 @@ use crate::manager::Manager;
 use crate::rules::revisions;
 use crate::state::State;
 
-/// How far the shards have got.
+/// The progress of a comparison, summed over the group's shards.
 #[derive(Clone, Copy, PartialEq)]
 struct Progress {
     sum: Verification,
@@ -23,7 +23,7 @@ pub(crate) async fn verify(manager: Manager, name: Name) -> Result<Verification,
     let planned = name.clone();
     let raise = move |state: &State| {
         let mut group = revisions::next(state, state.wanted.founded_group(&planned)?)?;
-        // Requests then rise as revisions do, whatever has become of the catalog.
+        // Using the revision as the request's number keeps it rising even after a catalog rollback.
         group.verify = group.revision;
         let (id, request) = (group.id, group.verify);
         Ok((vec![group.into()], (id, request)))
@@ -35,7 +35,7 @@ pub(crate) async fn verify(manager: Manager, name: Name) -> Result<Verification,
         let moved = |state: &State| {
             Some(progress(state, state.wanted.get(id)?, request)).filter(|now| Some(*now) != last)
         };
-        // A scan may go a long way without finding a block to count.
+        // The timeout is long because a scan of a sparse volume may count no block for a long time.
         last = manager.wait_until(manager.command_timeout() * 3, moved).await;
         match last {
             None => {

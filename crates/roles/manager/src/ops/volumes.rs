@@ -71,8 +71,8 @@ pub(super) fn check_new(state: &State, name: &Name, size: u64) -> Result<(), Err
     }
 }
 
-/// Waits until the groups have committed what was ordered for the volumes that `is_ours` picks,
-/// and the gateways in reach have heard.
+/// Waits until the groups have committed the pending changes to the volumes that `is_ours` selects,
+/// and the reachable gateways have the new directory.
 pub(super) async fn await_commit(
     manager: &Manager,
     groups: &[GroupId],
@@ -93,7 +93,8 @@ pub(super) async fn await_commit(
 }
 
 pub(super) async fn await_gateways(manager: &Manager) {
-    // A gateway either takes the directory or falls silent, and gets it when it returns.
+    // Each gateway either applies the directory or falls silent. A silent one gets it when it
+    // returns.
     let version = manager.state().orders.directory_version();
     let told = |state: &State| state.reports.gateways_have(version, state.now).then_some(());
     manager.wait_until(manager.command_timeout(), told).await;
@@ -114,7 +115,8 @@ fn check_size(name: &Name, size: u64) -> Result<(), Error> {
     Ok(())
 }
 
-/// The next revision of a volume's group. `change` gets the volume and that revision's number.
+/// Returns the next revision of a volume's group, after `change` has been called with the volume
+/// and that revision's number.
 fn revise(
     state: &State,
     name: &Name,
@@ -130,7 +132,8 @@ fn revise(
     Ok(group)
 }
 
-/// `plan` is tried before any waiting, so that a bad request is refused at once.
+/// Commits the group that `plan` returns, and waits for the volume's change to take effect. `plan`
+/// is also called once before any waiting, so that a bad request is refused at once.
 async fn change(
     manager: &Manager,
     name: &Name,
@@ -138,7 +141,7 @@ async fn change(
     event: String,
 ) -> Result<(), Error> {
     let group = match plan(&manager.state()) {
-        // A manager that has just started hears the members while it waits for service.
+        // A manager that has just started will hear the members during the wait for service below.
         Ok(Group { name: group, .. }) | Err(Error::MembersUnheard(group)) => group,
         Err(error) => return Err(error),
     };

@@ -1,4 +1,4 @@
-//! What the nodes of a group keep from before a promotion.
+//! Summarises the diverged extents that a group's nodes have saved after a promotion.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +10,7 @@ use twinsite_protocol::types::ids::{NodeId, VolumeId};
 use crate::catalog::Group;
 use crate::state::State;
 
-/// As the nodes last said, however long ago.
+/// Lists the diverged extents by volume and node, from the latest reports, however old those are.
 pub(crate) fn volumes(state: &State, group: &Group) -> Vec<DivergedVolume> {
     let view = |node: NodeId, status: &DivergedSetStatus| DivergedVolume {
         volume: volume_name(group, status.set.volume),
@@ -29,7 +29,7 @@ pub(crate) fn volumes(state: &State, group: &Group) -> Vec<DivergedVolume> {
     volumes
 }
 
-/// Two copies in one site give up the same blocks, which count once.
+/// Sums the diverged bytes. Two copies in one site save the same blocks, which count once.
 pub(crate) fn bytes<'a>(sets: impl Iterator<Item = &'a DivergedSetStatus>) -> u64 {
     let mut most = BTreeMap::new();
     for status in sets {
@@ -39,7 +39,8 @@ pub(crate) fn bytes<'a>(sets: impl Iterator<Item = &'a DivergedSetStatus>) -> u6
     most.into_values().fold(0, u64::saturating_add)
 }
 
-/// A volume that is gone is told apart from any that has taken its name.
+/// Returns the volume's name. A deleted volume is named by its id too, since its name may have been
+/// reused.
 fn volume_name(group: &Group, id: VolumeId) -> Name {
     match group.volumes.iter().find(|volume| volume.spec.id == id) {
         Some(volume) => volume.name.clone(),

@@ -1,7 +1,7 @@
-//! Keeps the catalog's fence policies level with those that the shards have committed.
+//! Merges the fence policies that shards have committed into the catalog.
 //!
-//! A policy only moves forwards, so what nodes report is merged into the catalog. That corrects a
-//! catalog that is old, and keeps each takeover for a copy that may be promoted without it.
+//! A policy only moves forwards, so merging is always safe. It repairs a stale catalog, and it
+//! preserves each takeover for a copy that missed it and may later be promoted.
 
 use std::collections::HashMap;
 
@@ -15,8 +15,8 @@ use super::revisions;
 use crate::catalog::{Group, Volume};
 use crate::state::State;
 
-/// What members last said, however long ago. The takeovers of a history that a promotion has
-/// abandoned are left out, since they would fence the hosts of the new one.
+/// The latest reports of the group's members, however old. Reports from a timeline that a promotion
+/// has abandoned are skipped, because their takeovers would fence the hosts of the new timeline.
 fn members<'a>(state: &'a State, group: &'a Group) -> impl Iterator<Item = &'a ReplicaStatus> {
     let timeline = state.config(group.id).map(|config| config.id.timeline);
     state.reports.copies(group).map(|copy| copy.status).filter(move |copy| {
@@ -25,7 +25,7 @@ fn members<'a>(state: &'a State, group: &'a Group) -> impl Iterator<Item = &'a R
     })
 }
 
-/// The group as it should be recorded, if the reports change that.
+/// Returns the group with the reported fence policies merged in, or `None` if that changes nothing.
 pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
     let mut changed: Option<Group> = None;
     let mut indexes: Option<HashMap<VolumeId, usize>> = None;
@@ -55,9 +55,9 @@ pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
     changed.map(|changed| revised(state, group, changed))
 }
 
-/// Gives `changed` a new revision if its fences differ. A record that the members have not shown to
-/// be current keeps its revision: nodes that have that one still take the fences, and nodes that
-/// have a newer layout are not overridden.
+/// Gives `changed` a new revision if its fences differ from those of `before`. A record that is not
+/// known to be current keeps its revision. Nodes with that same revision still take the fences, and
+/// nodes with a newer layout are not overridden.
 pub(crate) fn revised(state: &State, before: &Group, changed: Group) -> Group {
     let has_changed = changed.layout().fences != before.layout().fences;
     if has_changed && revisions::is_current(state, before) {
@@ -67,8 +67,8 @@ pub(crate) fn revised(state: &State, before: &Group, changed: Group) -> Group {
     }
 }
 
-/// Each volume's fence state, from the member that has seen the most takeovers. The members that
-/// are heard now go before those that are not.
+/// Returns each volume's fence status from the member that has seen the most takeovers, preferring
+/// members that are reporting now.
 pub(crate) fn statuses<'a>(
     state: &'a State,
     group: &'a Group,
@@ -84,7 +84,7 @@ pub(crate) fn statuses<'a>(
     reported.into_iter().map(|(_, volume, status)| (volume, status)).collect()
 }
 
-/// The volumes that keep out a client which may be reconnecting, according to `copies`.
+/// Names the volumes that would fence some client's new connection, according to `copies`.
 pub(crate) fn with_fenced_clients(group: &Group, copies: &[&ReplicaStatus]) -> Vec<Name> {
     let serving = copies.iter().filter(|copy| copy.state == ReplicaState::Serving);
     let with_fenced_clients =
@@ -94,8 +94,8 @@ pub(crate) fn with_fenced_clients(group: &Group, copies: &[&ReplicaStatus]) -> V
     volumes.map(|volume| volume.name.clone()).collect()
 }
 
-/// Whether the catalog has yet to take in something that has been reported. A catalog that is down
-/// is not waited for.
+/// Whether a reported fence policy has yet to be saved. Always false while the catalog is down, so
+/// that a promotion does not wait for it.
 pub(crate) fn is_unsaved(state: &State, group: &Group) -> bool {
     state.catalog != CatalogState::Down && follow(state, group).is_some()
 }

@@ -1,4 +1,4 @@
-//! The manager's decisions, as functions of what it knows.
+//! The manager's decisions, as functions of its state. None of them does I/O.
 
 pub(crate) mod diverged;
 pub(crate) mod fences;

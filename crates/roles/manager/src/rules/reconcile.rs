@@ -1,7 +1,8 @@
-//! What the catalog should record, given what has been reported.
+//! Derives the catalog edits that follow from the reports.
 //!
-//! Commands only write down what is wanted. Everything that follows from a report happens here, so
-//! it happens even if the command timed out or the manager restarted meanwhile.
+//! Commands only record what is wanted. Every later step, such as marking a group as founded or a
+//! volume as committed, is taken here. So it is taken even if the command timed out or the manager
+//! restarted meanwhile.
 
 use super::{fences, relocation, revisions, volumes};
 use crate::catalog::{Edit, Group, Key, Record};
@@ -18,6 +19,7 @@ pub(crate) fn edits(state: &State) -> Vec<Edit> {
         .collect()
 }
 
+/// Returns the group's next record, if the reports call for one.
 fn advance(state: &State, group: &Group) -> Option<Group> {
     if !group.founded {
         let configured = state.reports.copies(group).filter(|copy| copy.status.config.is_some());
@@ -33,9 +35,9 @@ fn advance(state: &State, group: &Group) -> Option<Group> {
         .or_else(|| fences::follow(state, group))
 }
 
-/// A group that the catalog shows as half founded is deleted only if its nodes bear that out: all
-/// are heard, one still has that layout, and none has a later one. Otherwise the catalog may be
-/// old and the group may hold data, perhaps on other nodes by now, so it is merely forgotten.
+/// Cleans up a group whose creation an earlier leader left unfinished. The group is deleted only if
+/// all its nodes are reporting and their newest layout is the catalog's. Otherwise the catalog may
+/// be stale and the group may hold data, so its record is at most dropped, with no tombstone.
 fn clean_up_abandoned(state: &State, group: &Group) -> Option<Edit> {
     let newest = state.reports.all_copies(group.id).map(|(_, copy)| copy.layout_revision).max();
     let all_heard =
@@ -46,7 +48,7 @@ fn clean_up_abandoned(state: &State, group: &Group) -> Option<Edit> {
     (all_heard || newest > Some(group.revision)).then_some(Edit::Remove(Key::Group(group.id)))
 }
 
-/// The removals, and the returns from removal, that a witness knows of and the catalog has lost.
+/// Saves the node removals and re-additions that a witness knows of and the catalog has lost.
 fn removals(state: &State) -> impl Iterator<Item = Edit> {
     state.removals.iter().filter_map(|(id, removal)| {
         let node = state.fleet.get(id).filter(|node| node.removal() < Some(removal))?;

@@ -1,4 +1,8 @@
-//! Keeps a group's placements in step with its members, and finds the placements that should move.
+//! Decides which copies move, and tracks each move to its end.
+//!
+//! A move replaces a placement in the group's record, and lists the old one as *vacating*. The
+//! nodes resync the new copy, and the witness then admits it and retires the old one. [`follow`]
+//! drops the vacating placement only when the configuration no longer needs it.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -15,10 +19,11 @@ use super::revisions;
 use crate::catalog::Group;
 use crate::state::State;
 
-/// A node with less than one part in this many free is given copies only if no other can be.
+/// A node with less than this fraction (one in so many) of its disk free is ranked as short of
+/// space.
 const FREE_PARTS_MIN: u64 = 10;
 
-/// A placer that has counted every group.
+/// Returns a placer that is loaded with the placements of every group.
 pub(crate) fn placer(state: &State) -> Placer {
     let infos = state.fleet.nodes().iter().map(|node| {
         let disk = state.reports.disk(node.id).unwrap_or_default();
@@ -42,7 +47,8 @@ pub(crate) fn placer(state: &State) -> Placer {
     placer
 }
 
-/// The next revision, if the newest configuration calls for one.
+/// Returns the group's next revision, if `config` changes its placements, its vacating placements
+/// or its number of active shards.
 pub(crate) fn follow(group: &Group, config: &Config) -> Option<Group> {
     let mut placements = group.placements.clone();
     keep_unplanned_members(&mut placements, group, config);
@@ -54,8 +60,8 @@ pub(crate) fn follow(group: &Group, config: &Config) -> Option<Group> {
         .then(|| Group { placements, vacating, options, ..revisions::raised(group) })
 }
 
-/// A copy may be admitted just as its move is cancelled. If the copy that it replaced has then been
-/// retired, the new one keeps the placement.
+/// Handles a copy that was admitted just as its move was cancelled. If the copy that it replaced
+/// has been retired, the new copy gets the placement after all.
 fn keep_unplanned_members(placements: &mut [Placement], group: &Group, config: &Config) {
     for unplanned in
         vacating(placements, &[], config).into_iter().filter(|it| !group.vacating.contains(it))
@@ -88,7 +94,7 @@ fn vacating(placements: &[Placement], before: &[Placement], config: &Config) -> 
     vacating
 }
 
-/// The groups whose placements should move now, revised, each with its moves.
+/// Plans the moves to start now. Returns the next revision of each affected group, with its moves.
 pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
     let mut move_candidates = move_candidates(state);
     if move_candidates.is_empty() {
@@ -102,7 +108,8 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
     for (reason, original, placement) in move_candidates {
         let group = moved.get(&original.id).map_or(original, |(group, _)| group);
         let former: Vec<_> = state.reports.former(original).collect();
-        // A placement that has just been moved off a node leaves its copy there.
+        // A node whose placement moved earlier in this pass still holds its copy, so exclude it
+        // too.
         let former =
             [former, original.placements.iter().map(|placement| placement.node).collect()].concat();
         let back = predecessor(state, group, placement).filter(|_| reason != MoveReason::Balance);
@@ -122,8 +129,8 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
     moved.into_values().collect()
 }
 
-/// The group's next revision, in which `node` has back the placement that it is vacating. None if it is
-/// vacating none, or if its replacement has been admitted already.
+/// Returns the group's next revision, in which `node` gets back the placement that it is vacating.
+/// `None` if it is vacating none, or if its replacement has already been admitted.
 pub(crate) fn cancel_move(state: &State, group: &Group, node: NodeId) -> Option<Group> {
     let old = group.vacating.iter().find(|placement| placement.node == node)?;
     let config = state.config(group.id)?;
@@ -186,6 +193,7 @@ fn same_shard_and_site(one: &Placement, other: &Placement) -> bool {
     (one.shard, one.site) == (other.shard, other.site)
 }
 
+/// Lists the placements that should move, each with the reason.
 fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
     let mut move_candidates = Vec::new();
     let is_leaving = |node| {
@@ -199,7 +207,8 @@ fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
     };
     for group in state.wanted.groups().filter(|group| group.founded).filter(may_move) {
         let Some(config) = state.config(group.id) else { continue };
-        // A copy is rebuilt from one that serves. With none, the lost node may be the only hope.
+        // A new copy is built from one that serves. If none does, the lost node may hold the only
+        // data.
         let evidence = GroupHealth::of(state, group);
         if evidence.serves() && revisions::is_current(state, group) {
             let balance =
@@ -219,6 +228,7 @@ fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
     move_candidates
 }
 
+/// Says why a placement must leave its node regardless of balance, if it must.
 fn forced_move_reason(
     state: &State,
     config: &Config,
@@ -226,11 +236,12 @@ fn forced_move_reason(
     placement: Placement,
 ) -> Option<MoveReason> {
     let node = placement.node;
-    // A node that its group still counts on is not lost, even if the manager cannot hear it.
+    // A node that is still a member is alive, even if the manager cannot hear it.
     if state.failure_detector.is_lost(node) && !config.has(node) {
         return Some(MoveReason::Repair);
     }
-    // In a site that is out, a sound copy need only catch up, and can then be copied locally.
+    // If the site is out of sync, let the draining node catch up first. It needs only the missed
+    // writes, and the move can then copy within the site.
     let awaits_its_site = is_site_out(config, placement)
         && evidence.is_merely_behind(node)
         && !blocks_its_site(config, evidence, placement);

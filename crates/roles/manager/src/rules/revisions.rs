@@ -1,8 +1,12 @@
-//! Keeps an old catalog from overriding the nodes.
+//! Keeps a stale catalog from overriding the nodes.
 //!
-//! The catalog may have been rolled back or restored, and only the nodes can show that. So a group
-//! gets a new revision only from a record that its members have confirmed to be current. A record
-//! that they show to be old is first replaced by what they hold, and keeps only its names.
+//! A node accepts the layout with the highest revision. The catalog may have been rolled back or
+//! restored from a backup, so raising the revision of one of its records could undo later changes.
+//! Only the nodes can reveal that a record is stale. Hence two rules:
+//! - A group gets a new revision only after a member of every shard has reported, and no node has
+//!   reported a newer layout.
+//! - If a node reports a newer layout, the record takes that layout's settings and revision, and
+//!   its volumes become unconfirmed until a serving copy lists them.
 
 use twinsite_api::admin::ResumeMode;
 use twinsite_protocol::types::ids::ShardIndex;
@@ -15,12 +19,13 @@ use crate::clock;
 use crate::error::Error;
 use crate::state::State;
 
-/// A copy of a founded group for a command to make changes in.
+/// Returns the group's current record with a new revision, for a command to change and commit.
 pub(crate) fn next(state: &State, group: &Group) -> Result<Group, Error> {
     current(state, group).map(|group| raised(&group))
 }
 
-/// The record of a founded group, with all that its nodes have reported since it was written.
+/// Returns the group's record, updated from the nodes' reports. Fails if the members have not yet
+/// confirmed that it is current.
 pub(crate) fn current(state: &State, group: &Group) -> Result<Group, Error> {
     let group = refreshed(state, group).unwrap_or_else(|| group.clone());
     if !is_current(state, &group) {
@@ -60,14 +65,14 @@ pub(super) fn is_current(state: &State, group: &Group) -> bool {
         && newer_layout(state, group).is_none()
 }
 
-/// A copy with a higher revision. That is at least the time of day, so that it also outranks a
-/// layout that reached only nodes which are not heard.
+/// Returns the group with a higher revision. The revision is at least the wall-clock time in
+/// milliseconds, so that it also exceeds that of a layout that only silent nodes hold.
 pub(super) fn raised(group: &Group) -> Group {
     Group { revision: (group.revision + 1).max(clock::wall_time().0), ..group.clone() }
 }
 
-/// The group as its nodes have it, if they have a newer layout than the catalog. It takes their
-/// revision and no higher one, so that a node that reports later can still show a newer layout.
+/// Rebuilds the record from a node's layout, if that is newer than the catalog's. The record takes
+/// exactly that revision, so that a still newer layout is recognised when another node reports it.
 pub(super) fn refreshed(state: &State, group: &Group) -> Option<Group> {
     let copy = newer_layout(state, group)?;
     let LayoutSettings {
@@ -112,8 +117,8 @@ pub(super) fn refreshed(state: &State, group: &Group) -> Option<Group> {
     group.check().is_ok().then_some(group)
 }
 
-/// The report with the highest revision above the catalog's. Nodes that have lost their placement have
-/// no say.
+/// Returns the report with the highest layout revision above the catalog's. Nodes that neither have
+/// a placement nor are needed by the configuration are ignored.
 fn newer_layout<'a>(state: &'a State, group: &Group) -> Option<&'a ReplicaStatus> {
     let has_placement = |node| {
         group.holders().any(|placement| placement.node == node)

@@ -9,8 +9,8 @@ use twinsite_protocol::types::status::ReplicaState;
 use crate::catalog::{Group, Volume};
 use crate::state::State;
 
-/// Notes the creations, growths and deletions that a serving copy shows to be committed, and
-/// confirms or forgets the volumes of an old record. None if that changes nothing.
+/// Records the creations, growths and deletions that a serving copy reports as committed, and
+/// confirms or drops the unconfirmed volumes. Returns `None` if nothing changes.
 pub(super) fn confirm_pending(state: &State, group: &Group) -> Option<Group> {
     if group.is_restored() || !group.volumes.iter().any(Volume::is_pending) {
         return None;

@@ -1,4 +1,4 @@
-//! What an operator should know of a group even when it is in sync.
+//! The texts of the warnings that a group can have even while it is in sync.
 
 use twinsite_api::Name;
 

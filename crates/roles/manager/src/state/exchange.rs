@@ -1,4 +1,5 @@
-//! The manager's half of the exchange with each role.
+//! Merges the calls of nodes, gateways and witnesses into the state, and selects the orders for
+//! each.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -16,23 +17,26 @@ use crate::catalog::Node;
 use crate::clock;
 use crate::error::Error;
 
+/// The manager's handling of one kind of process in the sync protocol.
 pub(crate) trait Role: 'static {
     type Id: Copy + DeserializeOwned + Send;
     type Body: DeserializeOwned + Send;
     type Order: Serialize + Send;
     const PEER: fn(Self::Id) -> Peer;
-    /// Whether commands wait for what it reports.
+    /// Whether commands wait for this role's reports, so that its long polls are shortened
+    /// meanwhile.
     const HAS_STATUS: bool = true;
 
     fn hear(state: &mut State, call: Call<Self::Id, Self::Body>) -> Result<CallOutcome, Error>;
 
-    /// The orders after `version`, and the version that they lead to.
+    /// Returns the orders newer than `version`, and the version that the process has once it
+    /// applies them.
     fn orders(state: &State, id: Self::Id, version: u64) -> (Vec<Self::Order>, u64);
 }
 
 pub(crate) struct CallOutcome {
     pub wants_full: bool,
-    /// Whether it said anything new that the catalog might have to follow.
+    /// Whether the call reported a change that may need a catalog edit.
     pub had_changes: bool,
 }
 
@@ -61,7 +65,8 @@ impl Role for Nodes {
             return Err(Error::Malformed(message));
         };
         state.check_not_removed(call.id)?;
-        // Only a node that is heard is given placements, so no copy is ever placed in the wrong site.
+        // Only a node whose reports are accepted gets placements, so this check keeps copies out of
+        // the wrong site.
         state.check_site(node)?;
         let report_cache = state.reports.nodes.entry(call.id).or_default();
         let Some(report) = call.report else {
@@ -72,8 +77,9 @@ impl Role for Nodes {
             return Ok(CallOutcome::nothing(true));
         }
         let NodeReport { mut copies, mut diverged, disk } = report.body;
-        // A node is believed only about groups in which it has been given a placement. The key shows
-        // that even where the catalog is older than the placement, or has lost the group.
+        // Accept a status only if it carries the group's key, which a node learns by being given a
+        // placement. This proof works even if the catalog predates the placement or has lost the
+        // group.
         copies.changed.retain(|it| group_id_of(it.key) == it.group && it.placement.node == call.id);
         diverged.changed.retain(|it| group_id_of(it.key) == it.group);
         let routine =
@@ -109,7 +115,9 @@ impl Role for Gateways {
         let last_call =
             GatewayCall { at: state.now, directory_version: state.version_of(call.applied) };
         state.reports.gateways.insert(call.id, last_call);
-        // It may have heard from a successor, and nothing tells it whose attachments are newer.
+        // A leader without its catalog may have been replaced. Refuse a gateway that has not
+        // applied this leader's orders before: it may hold a successor's attachments, and cannot
+        // tell which are newer.
         if state.catalog == CatalogState::Down && state.version_of(call.applied) == 0 {
             return Err(Error::CatalogDown);
         }
@@ -179,17 +187,19 @@ impl State {
         }
     }
 
-    /// How far a role has got through the orders of this run.
+    /// The version of this run's orders that a cursor stands for. A cursor from another run counts
+    /// as 0.
     pub(crate) fn version_of(&self, cursor: Option<Cursor>) -> u64 {
         cursor.filter(|cursor| cursor.manager == self.run).map_or(0, |cursor| cursor.version)
     }
 
-    /// Draws the conclusions from a node's news of one group.
+    /// Updates everything that is derived from one node's status of one group.
     fn follow_copy(&mut self, node: NodeId, group: GroupId, was_away: bool) {
         self.reports.note_reporter(node, group);
         self.notify_if_former(node, group);
         self.update_last_known(group);
-        // Its groups may have stopped long ago.
+        // A node that was away may report a stop that happened long ago, which must not be
+        // debounced.
         if was_away {
             self.reconfig_debounce.forget(group);
         }

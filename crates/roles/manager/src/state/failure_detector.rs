@@ -1,4 +1,5 @@
-//! Tells a node that is lost from one that is restarting, and from a site that is out of reach.
+//! Decides when a silent node counts as lost, so that its copies are rebuilt elsewhere. A short
+//! restart does not count, and nor does a whole site that is unreachable.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
@@ -9,7 +10,7 @@ use super::{Fleet, Moment};
 
 #[derive(Default)]
 pub(crate) struct FailureDetector {
-    /// Since when each node has been silent while its site was heard.
+    /// For each silent node, the time since which it has been silent while its site was reachable.
     since: HashMap<NodeId, Moment>,
     lost: HashSet<NodeId>,
 }
@@ -19,10 +20,10 @@ impl FailureDetector {
         self.lost.contains(&node)
     }
 
-    /// Takes the roll, and returns the nodes that have just come to count as lost.
+    /// Updates the timers, and returns the nodes that have just come to count as lost.
     ///
-    /// While most of a site is silent nothing is known of any node there, and when the site returns
-    /// each of its nodes has the whole of `repair_after` to follow.
+    /// While most of a site is silent, no node there counts as lost. When the site returns, each of
+    /// its nodes again has the whole of `repair_after` to report.
     pub(super) fn detect_lost_nodes(
         &mut self,
         fleet: &Fleet,

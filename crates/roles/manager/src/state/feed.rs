@@ -1,10 +1,12 @@
-//! The latest order on each subject, in the order that they changed.
+//! A versioned list of orders that keeps only the latest order on each subject, like a compacted
+//! log.
 
 use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
 use std::ops::Bound;
 
-/// A reader needs only to remember one version, and one that starts from 0 gets everything.
+/// A reader remembers the last version that it applied, and asks for the orders since. A reader
+/// that starts from version 0 gets every current order.
 pub(super) struct Feed<Subject, Order> {
     version: u64,
     versions: HashMap<Subject, u64>,
@@ -39,7 +41,7 @@ impl<Subject: Hash + Eq, Order: PartialEq> Feed<Subject, Order> {
         }
     }
 
-    /// Has every reader get the order on this subject again, if there is one.
+    /// Gives the order on this subject a new version, so that every reader gets it again.
     pub(super) fn repeat(&mut self, subject: Subject) {
         if let Some(order) = self.remove(&subject) {
             self.set(subject, order);

@@ -1,4 +1,4 @@
-//! Records an event for each piece of bad news in a node's reports, once.
+//! Records each problem that a node reports in the event history, once.
 
 use std::collections::BTreeSet;
 
@@ -23,7 +23,8 @@ impl State {
             .chain(sets.map(|status| Finding::Diverged(status.set.timeline)))
             .collect();
 
-        // Other findings can pass and come back, but a timeline is given up only once.
+        // Other findings can clear and recur, but a timeline diverges only once, so that finding is
+        // kept.
         last_known.findings.retain(|(at, finding)| {
             *at != node || matches!(finding, Finding::Diverged(_)) || found.contains(finding)
         });

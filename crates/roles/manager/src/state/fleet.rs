@@ -1,4 +1,4 @@
-//! The nodes: those in the settings, and those that the operator has added since.
+//! The list of nodes: those in the manager's settings, and those that an operator has added since.
 
 use twinsite_api::admin::AdminState;
 use twinsite_protocol::types::ids::{NodeId, Site};
@@ -6,7 +6,7 @@ use twinsite_settings::NodeEntry;
 
 use crate::catalog::Node;
 
-/// In order of id.
+/// All known nodes, in order of id.
 #[derive(Debug)]
 pub(crate) struct Fleet(Vec<Node>);
 
@@ -25,12 +25,12 @@ impl Fleet {
         Fleet(nodes.into_iter().map(listed).collect())
     }
 
-    /// Those that have been removed too, because groups may still have placements on them.
+    /// All nodes, including removed ones, because groups may still have placements on those.
     pub(crate) fn nodes(&self) -> &[Node] {
         &self.0
     }
 
-    /// All but those that have been removed.
+    /// The nodes that have not been removed.
     pub(crate) fn present(&self) -> impl Iterator<Item = &Node> {
         self.0.iter().filter(|node| node.duty != AdminState::Removed)
     }
@@ -51,7 +51,7 @@ impl Fleet {
         self.get(id).map_or_else(|| format!("node {}", id.0), |node| node.name.clone())
     }
 
-    /// A record that leaves out a label keeps the one that the settings give.
+    /// Adds or replaces a node. If the record has no rack or host, the node keeps its previous one.
     pub(super) fn put(&mut self, mut node: Node) {
         match self.position(node.id) {
             Ok(index) => {

@@ -1,4 +1,4 @@
-//! The latest events, and how far the catalog has kept up with them.
+//! The event history, and which of its events the catalog has saved.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -7,23 +7,23 @@ use twinsite_api::admin::{Event, EventKind};
 
 use crate::catalog::{Edit, Key, Record};
 
-/// Two splits and heals of 12,000 groups.
+/// The most events that are kept. It is enough for two splits and heals of 12,000 groups.
 const EVENTS_MAX: usize = 50_000;
 
 #[derive(Default)]
 pub(crate) struct History {
     events: VecDeque<(u64, Event)>,
-    /// The catalog has no event outside this range.
+    /// The catalog has no event whose number is outside this range.
     saved: Range<u64>,
 }
 
 impl History {
-    /// Oldest first.
+    /// The events, oldest first.
     pub(crate) fn events(&self) -> impl DoubleEndedIterator<Item = &Event> {
         self.events.iter().map(|(_, event)| event)
     }
 
-    /// What would bring the catalog up to date.
+    /// The edits that save the new events and remove the expired ones.
     pub(crate) fn edits(&self) -> impl Iterator<Item = Edit> {
         let oldest = self.events.front().map_or(0, |(number, _)| *number);
         let dropped = self.saved.start..oldest.min(self.saved.end);
@@ -37,13 +37,14 @@ impl History {
         self.events.range(self.events.partition_point(|(number, _)| *number < self.saved.end)..)
     }
 
-    /// What operators have done that may not be in the catalog. A successor would learn of any other
-    /// event from the reports.
+    /// The administrative events that may not be in the catalog. Other events need no such care,
+    /// because the next leader learns of them from the reports.
     pub(crate) fn unsaved_admin_events(&self) -> impl Iterator<Item = (u64, Event)> {
         self.unsaved().filter(|(_, event)| event.kind == EventKind::Administration).cloned()
     }
 
-    /// Takes on a predecessor's [`History::unsaved_admin_events`], but for those that were saved after all.
+    /// Appends the previous leader's [`History::unsaved_admin_events`], except those that were
+    /// saved after all.
     pub(crate) fn inherit(&mut self, mut acts: Vec<(u64, Event)>) {
         acts.retain(|act| {
             let place = self.events.partition_point(|(number, _)| *number < act.0);
@@ -60,7 +61,7 @@ impl History {
         }
     }
 
-    /// Takes the catalog's events, oldest first.
+    /// Appends an event that was loaded from the catalog. The calls must come in order of number.
     pub(super) fn restore(&mut self, number: u64, event: Event) {
         self.events.push_back((number, event));
         self.mark_saved(number);

@@ -1,13 +1,13 @@
-//! How fast a resync has been going.
+//! Estimates a resync's rate and remaining time over a sliding window.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::{Moment, REPORT_TTL};
 
-/// The pace is that of about this long.
+/// The length of the sliding window.
 const WINDOW: Duration = Duration::from_secs(5);
-/// Readings are kept no closer than this, and no pace is judged from less.
+/// The least time between two stored readings, and the shortest span from which a rate is computed.
 const SPACING: Duration = Duration::from_millis(700);
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -18,7 +18,7 @@ pub(crate) struct Reading {
 
 #[derive(Default)]
 pub(crate) struct RateMeter {
-    /// Oldest first.
+    /// The readings in the window, oldest first.
     readings: VecDeque<(Moment, Reading)>,
     /// When the counts last changed.
     noted: Moment,
@@ -33,7 +33,8 @@ pub(crate) struct Rate {
 impl RateMeter {
     pub(super) fn note(&mut self, now: Moment, reading: Reading) {
         self.noted = now;
-        // A count that falls belongs to a resync that has started over.
+        // If the copied bytes have fallen, the resync has restarted and the older readings are
+        // void.
         self.readings.retain(|(_, earlier)| earlier.copied_bytes <= reading.copied_bytes);
         if self.readings.back().is_none_or(|(then, _)| now - *then >= SPACING) {
             self.readings.push_back((now, reading));
@@ -43,9 +44,10 @@ impl RateMeter {
         }
     }
 
-    /// The time left counts what live writes add, so it follows what remains, not what is copied.
+    /// Returns the recent rate. The time left is based on how fast the remaining bytes fall, not on
+    /// the copy rate, so it allows for what live writes add.
     pub(crate) fn rate(&self, now: Moment, latest: Reading) -> Option<Rate> {
-        // Between two reports the counts only seem to stand still.
+        // The counts change only with a report, so measure up to the last one while it is fresh.
         let now = if now - self.noted <= REPORT_TTL { self.noted } else { now };
         let old = self.readings.iter().rfind(|(then, _)| now - *then >= WINDOW);
         let (then, earlier) =

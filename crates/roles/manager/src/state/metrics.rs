@@ -1,4 +1,4 @@
-//! What the roles have measured.
+//! The latest metrics that each process has reported.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,14 +22,15 @@ pub(crate) struct Measurements {
     plotted_at: Moment,
 }
 
-/// One run of one process.
+/// The metrics of one run of one process.
 pub(crate) struct Measured {
     pub latest: ProcessMetrics,
-    /// As they stood at the timeline's last point.
+    /// The metrics as they were at the latest point of the traffic history.
     plotted: ProcessMetrics,
     run: RunId,
     heard_at: Moment,
-    /// Its syncs as they stood when the last window and this one began.
+    /// The histogram of journal syncs at the start of the previous window, and at the start of the
+    /// current one.
     earlier_syncs: [Histogram; 2],
     window_began: Moment,
 }
@@ -59,7 +60,8 @@ impl Measured {
         Measured { latest, plotted, run, heard_at: now, earlier_syncs, window_began: now }
     }
 
-    /// A call that was overtaken, or that repeats a stuck process's last vitals, says nothing.
+    /// Takes a new sample. One that arrives out of order, or that a stuck process repeats, is
+    /// ignored.
     fn hear(&mut self, now: Moment, metrics: ProcessMetrics) {
         if metrics.taken_at <= self.latest.taken_at {
             return;
@@ -76,7 +78,8 @@ impl Measured {
         now - self.heard_at <= REPORT_TTL
     }
 
-    /// Those of the last window or two. If there were none, all that there have been.
+    /// The journal syncs of the last one or two windows or, if there were none, all since the
+    /// process started.
     pub(crate) fn recent_syncs(&self) -> Histogram {
         let recent = self.latest.syncs.since(&self.earlier_syncs[0]);
         if recent.count() > 0 { recent } else { self.latest.syncs.clone() }

@@ -1,4 +1,4 @@
-//! Everything that the manager has in memory. Nothing here does I/O.
+//! The manager's in-memory state. Nothing in this module does I/O.
 
 mod exchange;
 mod failure_detector;
@@ -40,27 +40,31 @@ use crate::catalog::{Edit, Group, Key, LastKnown, Record};
 use crate::clock;
 use crate::rules::health::GroupHealth;
 
+/// The catalog's contents, the latest reports, the pending orders, and what is derived from them.
 pub(crate) struct State {
+    /// Identifies this instance of the state. Stamps and cursors from any other are not trusted.
     pub run: RunId,
-    /// Set each time the state is locked.
+    /// The current time. It is updated whenever the state is locked.
     pub now: Moment,
     pub catalog: CatalogState,
     pub fleet: Fleet,
-    /// Merged from the catalog and the witnesses. An old catalog is brought up to date from it.
+    /// The removed nodes, merged from the catalog and the witnesses. Reconciliation saves any that
+    /// the catalog lacks.
     pub removals: Removals,
     pub wanted: wanted::Wanted,
     pub reports: Reports,
     pub orders: orders::Orders,
     pub history: history::History,
-    /// Follows the reports at once, and the catalog follows it.
+    /// The last known state of each group, which is updated with every report.
     pub last_known_states: Map<GroupId, LastKnown>,
+    /// The last known states as the catalog has them. Reconciliation saves the difference.
     pub saved_last_known_states: Map<GroupId, LastKnown>,
     pub resync_control: ResyncControl,
     pub meters: Map<GroupId, RateMeter>,
     pub failure_detector: failure_detector::FailureDetector,
     pub reconfig_debounce: reconfig_debounce::ReconfigDebounce,
     pub metrics: metrics::Measurements,
-    /// From the operator's word until no move would be an improvement.
+    /// True from `twinsite rebalance` until no move would improve the balance.
     pub rebalancing: bool,
 }
 
@@ -98,7 +102,8 @@ impl State {
         state
     }
 
-    /// Takes an edit that is durable.
+    /// Applies an edit that the catalog has made durable, and issues the orders that follow from
+    /// it.
     pub(crate) fn apply(&mut self, edit: Edit) {
         match edit {
             Edit::Put(Record::Group(group)) => {
@@ -122,7 +127,8 @@ impl State {
                 self.fleet.put(node);
                 self.share_resync_cap();
             }
-            // A node that is removed keeps its record, which outweighs the settings.
+            // Node records are never deleted: a removed node keeps its record, which overrides the
+            // settings.
             Edit::Remove(Key::Node(_)) => {}
             Edit::Remove(Key::ResyncControl) => self.set_resync_control(ResyncControl::default()),
             Edit::Remove(Key::Group(group)) => self.forget(group),
@@ -134,7 +140,7 @@ impl State {
         }
     }
 
-    /// Nodes go by the settings. The others are known only by their certificates.
+    /// The name of a process. A node's comes from its record, and any other's from its certificate.
     pub(crate) fn name_of(&self, peer: Peer) -> String {
         match (peer, self.reports.certificates.get(&peer)) {
             (Peer::Node(id), _) => self.fleet.name(id),
@@ -151,7 +157,7 @@ impl State {
         }
     }
 
-    /// Adds an operator's act to the history.
+    /// Adds an administrative event to the history.
     pub(crate) fn record(&mut self, by: Option<&str>, group: Option<&Name>, message: String) {
         self.push_event(EventKind::Administration, by, group, message);
     }
@@ -179,7 +185,8 @@ impl State {
         });
     }
 
-    /// Takes up a restored group, whose reports may have come while it was unknown.
+    /// Sets the last known state of a restored group, from the backup and from any reports that
+    /// arrived while the group was unknown.
     pub(crate) fn restore_last_known(&mut self, id: GroupId, last_known: Option<LastKnown>) {
         // A copy in service knows the configuration better than any backup does.
         let last_known = last_known.filter(|_| self.reports.serving_copies(id).next().is_none());
@@ -187,7 +194,8 @@ impl State {
         self.update_last_known(id);
     }
 
-    /// Notes where a group that has a copy to admit serves, or that it has ceased to.
+    /// Tells the [`reconfig_debounce`] at which sites the group serves now, unless it is fully in
+    /// sync.
     fn watch_service(&mut self, id: GroupId) {
         let Some(group) = self.wanted.get(id) else { return };
         let evidence = GroupHealth::of(self, group);
@@ -198,7 +206,7 @@ impl State {
         self.reconfig_debounce.see(id, sites, self.now);
     }
 
-    /// Brings a group's memory up to date with the reports.
+    /// Merges the latest reports into the group's last known state.
     fn update_last_known(&mut self, id: GroupId) {
         let Some(group) = self.wanted.get(id) else { return };
         let of_copies = self.reports.all_copies(id).filter_map(|(_, copy)| copy.config.as_ref());
@@ -230,7 +238,8 @@ impl State {
     }
 }
 
-/// A damaged record counts as a lost one: the group goes on serving, and a backup can replace it.
+/// Whether a loaded record is valid. An invalid one is treated as lost: the group keeps serving,
+/// and a backup can replace the record.
 fn is_usable(group: &Group) -> bool {
     let complain = |invalid: &_| {
         tracing::error!("the catalog's record of group {} is ignored: {invalid}", group.name);
@@ -238,7 +247,8 @@ fn is_usable(group: &Group) -> bool {
     group.check().inspect_err(complain).is_ok()
 }
 
-/// The copies of one shard count the same writes, and those of different shards different ones.
+/// Counts the writes at risk at `site`. Copies of one shard count the same writes, so this takes
+/// the maximum within each shard and the sum over the shards.
 fn counted_by_copies(
     reports: &Reports,
     group: &Group,
@@ -250,7 +260,8 @@ fn counted_by_copies(
         copies
             .filter(|copy| (copy.placement.shard, copy.placement.site) == (shard, site))
             .filter(|copy| {
-                // An ex-survivor knows the new configuration, but its counts are of what it gave up.
+                // A former survivor knows the new configuration, but its counts are of its diverged
+                // writes.
                 let as_member =
                     copy.config.as_ref().filter(|config| config.has(copy.placement.node));
                 as_member.is_some_and(|config| last_known.is_exposure_of(config))

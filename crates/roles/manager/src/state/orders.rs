@@ -1,4 +1,8 @@
-//! What each role is to be told. Only durable edits of the catalog, and promotions, get here.
+//! The orders for nodes, gateways and witnesses.
+//!
+//! Most orders are derived from durable catalog records, so a new leader issues them again.
+//! Promotions, and orders to read or discard diverged extents, exist only in memory while their
+//! command runs.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -20,6 +24,7 @@ pub(super) enum Subject {
     OrderId(OrderId),
 }
 
+/// One feed of orders for each node, one for all gateways, and one for all witnesses.
 #[derive(Default)]
 pub(crate) struct Orders {
     pub(super) nodes: HashMap<NodeId, Feed<Subject, NodeOrder>>,
@@ -30,12 +35,13 @@ pub(crate) struct Orders {
     deleted: HashMap<GroupId, Vec<VolumeId>>,
     /// The promotions under way, each with the witness's answer once there is one.
     promotions: HashMap<GroupId, Option<Result<(), PromotionRefused>>>,
-    /// The errands under way, each with the excerpt that it fetched once there is one.
+    /// The transient orders under way, each with the chunk that it has fetched, if any.
     transient_orders: HashMap<OrderId, Option<Result<ExportChunk, String>>>,
 }
 
 impl Orders {
-    /// `others` are nodes that may have no placement, but need to know so.
+    /// Sends the group's layout to its nodes, and its volumes to the gateways. `others` are further
+    /// nodes that need the layout, to learn that they have no placement.
     pub(super) fn publish(&mut self, group: &Group, others: impl Iterator<Item = NodeId>) {
         if self.deleted.remove(&group.id).is_some() {
             self.witnesses.remove(&group.id);
@@ -132,14 +138,15 @@ impl Orders {
         self.promotions.get(&group)?.clone()
     }
 
-    /// The operator's word holds only while the command runs, so no witness may find it later.
+    /// Withdraws the promotion order. The operator's assurance that the survivor is off holds only
+    /// while the command runs, so no witness may receive the order later.
     pub(crate) fn end_promotion(&mut self, group: GroupId) {
         if self.promotions.remove(&group).is_some() {
             self.witnesses.remove(&group);
         }
     }
 
-    /// An errand is an order that holds only until it is ended.
+    /// Issues an order that is valid only until [`Orders::end_transient_order`] withdraws it.
     pub(crate) fn begin_transient_order(
         &mut self,
         node: NodeId,

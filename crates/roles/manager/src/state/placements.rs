@@ -1,4 +1,5 @@
-//! Who may be given placements, and who has to be told that it has none.
+//! Says which nodes may be given placements, and tells nodes of the placements that they gain or
+//! lose.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use super::orders::Subject;
 use crate::catalog::Group;
 
 impl State {
-    /// The newest that anybody has reported.
+    /// The group's newest configuration that any node or witness has reported.
     pub(crate) fn config(&self, group: GroupId) -> Option<&Config> {
         self.last_known_states.get(&group).map(|last_known| &last_known.config)
     }
@@ -50,7 +51,7 @@ impl State {
             && kept.all(|(node, kept)| !is_present(node) || kept.sets.is_empty())
     }
 
-    /// Takes a group out of memory, and orders nobody to delete anything.
+    /// Drops a group from the state, without ordering any process to delete data.
     pub(super) fn forget(&mut self, id: GroupId) {
         self.wanted.get(id).into_iter().for_each(|group| self.orders.unpublish(group));
         self.wanted.remove(id);
@@ -58,12 +59,13 @@ impl State {
         self.reconfig_debounce.forget(id);
     }
 
-    /// Only a node that is heard, so that it is known which copies it still holds.
+    /// Whether a node may be given placements. It must be reporting, so that the copies that it
+    /// still holds are known.
     pub(crate) fn is_open(&self, node: NodeId) -> bool {
         self.fleet.duty(node) == AdminState::InService && self.reports.hears(node, self.now)
     }
 
-    /// In the site that has fewer.
+    /// The number of nodes that may be given placements, in the site that has fewer.
     pub(crate) fn open_nodes(&self) -> usize {
         let open = |site| self.fleet.in_service(site).filter(|node| self.is_open(node.id)).count();
         open(Site::A).min(open(Site::B))
@@ -80,7 +82,8 @@ impl State {
         }
     }
 
-    /// Tells the nodes that have a placement, those that are just losing theirs, and those that had one.
+    /// Sends the group's new layout to the nodes that have a placement, are losing one, or still
+    /// hold a former copy.
     pub(super) fn publish(&mut self, group: &Group) {
         let listed = group.volumes.iter().filter(|volume| volume.committed.is_some());
         let listed: HashSet<_> = listed.map(|volume| volume.spec.id).collect();
@@ -93,8 +96,9 @@ impl State {
         self.orders.publish(group, others);
     }
 
-    /// The catalog does not list former copies: a node's own report shows that it has one, however
-    /// long it was away and whatever disk it has come back on.
+    /// Tells a node that has reported a copy without a placement of the current layout, or of the
+    /// group's deletion. The catalog does not list former copies, so this relies on the node's own
+    /// report, which works however long it was away and whatever disk it has.
     pub(super) fn notify_if_former(&mut self, node: NodeId, id: GroupId) {
         let order = match self.wanted.get(id) {
             Some(group) if group.is_restored() => return,

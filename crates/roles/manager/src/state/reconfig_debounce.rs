@@ -1,6 +1,7 @@
-//! Tells a group that is between two configurations from one that has stopped.
+//! Keeps `status` from showing a group as unavailable during a routine reconfiguration.
 //!
-//! An admission takes milliseconds, but a report that was gathered in it stands until the next.
+//! Admitting a copy pauses service for milliseconds, but a report that was gathered during the
+//! pause stays in effect until the next report.
 
 use std::time::Duration;
 
@@ -9,10 +10,11 @@ use twinsite_protocol::util::tables::Map;
 
 use super::Moment;
 
-/// Long enough for every member to have reported again.
+/// How long a pause is hidden. It is enough for every member to report again.
 const GRACE: Duration = Duration::from_secs(2);
 
-/// Knows only the groups that lacked a copy when they last served.
+/// Where each group last served. It tracks only groups that were not fully in sync, since only
+/// those expect a reconfiguration.
 #[derive(Default)]
 pub(crate) struct ReconfigDebounce(Map<GroupId, LastService>);
 
@@ -22,7 +24,7 @@ struct LastService {
 }
 
 impl ReconfigDebounce {
-    /// Takes the sites at which a group that lacks a copy serves now.
+    /// Records the sites at which the group serves now. An empty list starts the grace period.
     pub(super) fn see(&mut self, group: GroupId, sites: Vec<Site>, now: Moment) {
         if !sites.is_empty() {
             self.0.insert(group, LastService { sites, ended: None });

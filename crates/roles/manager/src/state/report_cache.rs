@@ -1,4 +1,8 @@
-//! What one node or witness has said, and when that stops counting.
+//! Caches the per-group statuses that one node or witness has reported, and tracks their age.
+//!
+//! A report carries the stamp of the manager's previous reply, and was gathered after that reply.
+//! Its age is measured from the stamp, on the manager's own clock, so a report that the network
+//! delayed never looks fresher than it is.
 
 use std::time::Duration;
 
@@ -10,18 +14,18 @@ use twinsite_protocol::util::tables::Map;
 /// The time since the manager started.
 pub(crate) type Moment = Duration;
 
-/// A report older than this says nothing about the present.
+/// How long a report counts as fresh. A process with no fresher report is *silent*.
 pub(crate) const REPORT_TTL: Duration = Duration::from_millis(1500);
 
-/// All that one node or witness has said of its groups.
+/// The latest status of each group, from one node or witness.
 pub(super) struct ReportCache<Status> {
-    /// None until a whole report has come.
+    /// The run of the process that sent the statuses. `None` until a full report has arrived.
     run: Option<RunId>,
     gathered_after: Moment,
     pub(super) groups: Map<GroupId, Status>,
 }
 
-/// What somebody said of a group, which was true at some time after `gathered_after`.
+/// A reported status, which was true at some time after `gathered_after`.
 pub(crate) struct Timestamped<'a, Status> {
     pub status: &'a Status,
     pub gathered_after: Moment,
@@ -48,8 +52,9 @@ impl<Status> ReportCache<Status> {
         self.run == Some(run)
     }
 
-    /// Whether the report can be taken, in which case its changes must be merged next. One that
-    /// the network held back until a later one came cannot, nor changes to what is not known.
+    /// Returns whether to accept a report, in which case the caller must merge its changes next. A
+    /// report is rejected if it answers another run of the manager, if a later one has overtaken
+    /// it, or if it is incremental and its base is unknown.
     pub(super) fn admit<Body>(
         &mut self,
         manager: RunId,
@@ -70,7 +75,7 @@ impl<Status> ReportCache<Status> {
         admitted
     }
 
-    /// Returns the groups that it has news of.
+    /// Applies the changes of an accepted report, and returns the groups that have a new status.
     pub(super) fn merge(
         &mut self,
         changes: Changes<Status>,
@@ -96,12 +101,13 @@ impl<Status> ReportCache<Status> {
 }
 
 impl ReportCache<ReplicaStatus> {
-    /// Such news never stops, even when all is idle.
+    /// Whether only the scrub's progress has changed. It changes constantly, even in an idle
+    /// cluster.
     pub(super) fn differs_only_in_scrub(&self, new: &ReplicaStatus) -> bool {
         let old = self.groups.get(&new.group);
         let is_rescrubbed =
             |old: &ReplicaStatus| ReplicaStatus { scrub: new.scrub, ..old.clone() } == *new;
-        // The state is looked at first, to save a clone for most news.
+        // Compare the state first, which avoids the clone for most changes.
         old.is_some_and(|old| old.state == new.state && is_rescrubbed(old))
     }
 }

@@ -1,4 +1,4 @@
-//! The latest word from each role.
+//! The latest report from each node, gateway and witness.
 
 use std::collections::BTreeMap;
 use std::time::SystemTime;
@@ -16,18 +16,18 @@ use crate::catalog::Group;
 #[derive(Default)]
 pub(crate) struct Reports {
     pub(super) nodes: Map<NodeId, ReportCache<ReplicaStatus>>,
-    /// What each node keeps of each group from before a promotion.
+    /// The diverged extents that each node has saved, by group.
     diverged: Map<NodeId, Map<GroupId, DivergedStatus>>,
     /// The nodes that have said anything of each group, in order of id.
     reporters: Map<GroupId, SmallVec<NodeId, 4>>,
     pub(super) disks: Map<NodeId, DiskUse>,
-    /// The version of the orders that each node had obeyed before its latest report.
+    /// The version of the orders that each node had applied before its latest report.
     pub(super) applied: Map<NodeId, u64>,
     pub(super) witnesses: BTreeMap<WitnessId, ReportCache<GroupStatus>>,
     pub(super) gateways: BTreeMap<GatewayId, GatewayCall>,
-    /// As of each one's latest call.
+    /// The certificate of each process, as of its latest call.
     pub certificates: BTreeMap<Peer, Certificate>,
-    /// What each one said that it enforces, in its latest call that was accepted.
+    /// The node removals that each process enforces, with the time of its latest accepted call.
     pub removals: BTreeMap<Peer, (Moment, Removals)>,
     /// For each witness, its run and the last notice taken from it.
     pub(super) notices_taken: Map<WitnessId, (RunId, u64)>,
@@ -46,6 +46,7 @@ pub(super) struct GatewayCall {
 }
 
 impl Reports {
+    /// Whether the node's latest report is fresh.
     pub(crate) fn hears(&self, node: NodeId, now: Moment) -> bool {
         self.nodes.get(&node).is_some_and(|report_cache| report_cache.is_fresh(now))
     }
@@ -56,7 +57,8 @@ impl Reports {
         certificate.holder.role().site().filter(|_| is_recent(certificate.shown_at, now))
     }
 
-    /// Whether every role in reach enforces these removals.
+    /// Whether every reachable process enforces these removals, apart from the removed nodes
+    /// themselves.
     pub(crate) fn all_enforce(&self, removals: &Removals, now: Moment) -> bool {
         let refused = |peer| removals.removed_nodes().any(|node| Peer::Node(node) == peer);
         let mut in_reach = self.removals.iter().filter(|(_, (at, _))| is_recent(*at, now));
@@ -85,7 +87,7 @@ impl Reports {
         }
     }
 
-    /// Returns the nodes that have said anything of a group that is now deleted.
+    /// Drops the index of a deleted group, and returns the nodes that have reported on it.
     pub(super) fn forget(&mut self, group: GroupId) -> Vec<NodeId> {
         self.reporters.swap_remove(&group).unwrap_or_default().into_vec()
     }
@@ -94,7 +96,8 @@ impl Reports {
         self.reporters.get(&group).into_iter().flatten().copied()
     }
 
-    /// Takes part of a report that has been admitted, and returns the groups that it has news of.
+    /// Merges the diverged extents of an accepted report, and returns the groups that have a new
+    /// status.
     pub(super) fn merge_diverged(
         &mut self,
         node: NodeId,
@@ -108,7 +111,8 @@ impl Reports {
         changed
     }
 
-    /// What nodes last said that they keep, however long ago, and whether or not they have a placement.
+    /// Each node's latest report of the group's diverged extents, however old, and whether or not
+    /// the node has a placement.
     pub(crate) fn diverged(
         &self,
         group: &Group,
@@ -136,7 +140,7 @@ impl Reports {
         in_reach.all(|last_call| last_call.directory_version >= version)
     }
 
-    /// What the group's nodes last said, however long ago.
+    /// The latest status from each node that has a placement in the group, however old.
     pub(crate) fn copies(
         &self,
         group: &Group,
@@ -144,7 +148,7 @@ impl Reports {
         group.holders().filter_map(|placement| self.nodes.get(&placement.node)?.of(group.id))
     }
 
-    /// With those of nodes that have no placement.
+    /// Like [`Reports::copies`], but also includes nodes that have no placement.
     pub(crate) fn all_copies(
         &self,
         group: GroupId,
@@ -178,7 +182,7 @@ impl Reports {
         nodes.filter(|node| group.holders().all(|placement| placement.node != *node))
     }
 
-    /// What the witnesses last said, however long ago.
+    /// Each witness's latest status of the group, however old.
     pub(crate) fn witness_statuses(
         &self,
         group: GroupId,
@@ -196,7 +200,8 @@ impl Reports {
         self.witnesses_by_rank(group, now).into_iter().next()
     }
 
-    /// The witnesses heard now, the best placed first.
+    /// The reporting witnesses, with their status of the group. They are ranked by newest
+    /// configuration, then by readiness to arbitrate, then by the number of members that they hear.
     pub(crate) fn witnesses_by_rank(
         &self,
         group: GroupId,

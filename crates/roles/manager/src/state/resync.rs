@@ -1,4 +1,4 @@
-//! Follows the resyncs, and shares the operator's cap among the nodes that send.
+//! Measures running resyncs, and divides the operator's bandwidth cap among the nodes that send.
 
 use std::collections::HashSet;
 
@@ -30,7 +30,8 @@ impl State {
         self.share_resync_cap();
     }
 
-    /// A group has a meter only while it moves, so that waiting does not count against its pace.
+    /// Updates the group's rate meter. The meter exists only while a resync runs, so that time
+    /// spent queued or paused does not lower the rate.
     pub(super) fn meter(&mut self, id: GroupId) {
         let copies = self.wanted.get(id).into_iter().flat_map(|group| self.reports.copies(group));
         let fresh = copies.filter(|copy| copy.is_fresh(self.now));
@@ -42,8 +43,9 @@ impl State {
         }
     }
 
-    /// Those that send across the link get equal parts of their site's cap. The others get what
-    /// they would if all were sending, which is theirs to start with even if the manager is away.
+    /// Sends each node its part of the cap. The nodes that send across the link split their site's
+    /// cap equally. Every other node gets the part that it would have if all were sending, so that
+    /// it can start a resync while the manager is down.
     pub(super) fn share_resync_cap(&mut self) {
         let cap = self.resync_control.cap_bytes_per_second;
         let senders = if cap.is_some() { self.senders() } else { HashSet::new() };
@@ -60,7 +62,8 @@ impl State {
         }
     }
 
-    /// A node that has fallen silent may still be sending, so its last word counts.
+    /// The nodes that are sending resync data across the link. A silent node may still be sending,
+    /// so old reports count.
     fn senders(&self) -> HashSet<NodeId> {
         let groups = self.meters.keys().filter_map(|id| self.wanted.get(*id));
         let copies = groups.flat_map(|group| self.reports.copies(group)).map(|copy| copy.status);

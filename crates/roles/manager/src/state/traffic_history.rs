@@ -7,7 +7,7 @@ use twinsite_api::sync::ProcessMetrics;
 use twinsite_metrics::Histogram;
 use twinsite_protocol::types::time::WallTime;
 
-/// There is about one a second.
+/// The most points that are kept. One is added about every second.
 const POINTS_MAX: usize = 900;
 
 #[derive(Default)]
@@ -16,11 +16,11 @@ pub(crate) struct TrafficHistory(VecDeque<Point>);
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Point {
     at: WallTime,
-    /// None for a site from which nothing was heard.
+    /// The traffic of each site. `None` for a site from which no process reported.
     sites: [Option<Traffic>; 2],
 }
 
-/// Counts are per second.
+/// One site's traffic. The counts of requests and bytes are per second.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 struct Traffic {
     served: f32,
@@ -34,8 +34,8 @@ struct Traffic {
 }
 
 impl TrafficHistory {
-    /// Takes each process's earlier and later vitals. Rates go by its own clock, since reports
-    /// come at no fixed times.
+    /// Adds a point, given two successive samples of each process's metrics. Rates are computed on
+    /// each process's own clock, since reports arrive at irregular times.
     pub(super) fn add<'a>(
         &mut self,
         at: WallTime,

@@ -1,4 +1,4 @@
-//! The catalog's groups, found by id, by name or by volume.
+//! The catalog's groups, indexed by id, by name and by the names of their volumes.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -14,13 +14,14 @@ pub(crate) struct Wanted {
     groups: Map<GroupId, Group>,
     group_names: BTreeMap<Name, GroupId>,
     volume_names: HashMap<Name, GroupId>,
-    /// Groups that an earlier run of the manager had not founded. They have no name and are
-    /// ordered from nobody, because the catalog may be older than their founding.
+    /// Groups whose creation an earlier leader did not finish. They are not indexed by name, and no
+    /// layout is sent for them, because the catalog may be stale and the creation may have finished
+    /// after all.
     abandoned: HashMap<GroupId, Group>,
 }
 
 impl Wanted {
-    /// In order of name.
+    /// The groups, in order of name.
     pub(crate) fn groups(&self) -> impl ExactSizeIterator<Item = &Group> {
         self.group_names.values().map(|id| &self.groups[id])
     }

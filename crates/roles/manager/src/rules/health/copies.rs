@@ -1,4 +1,4 @@
-//! How each copy of a group is doing, and whom it waits for.
+//! Derives the condition of each copy of a group, and what it is waiting for.
 
 use twinsite_api::admin::{Condition, CopyView, Scrub, ScrubProgress};
 use twinsite_protocol::types::ids::{NodeId, ShardIndex};

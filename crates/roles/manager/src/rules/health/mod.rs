@@ -1,7 +1,8 @@
-//! How a group is doing.
+//! Derives a group's health from the reports.
 //!
-//! Membership comes from the newest configuration that anybody has ever reported, and service only
-//! from reports that are fresh. So a dead node's last words never make a group look well.
+//! Membership comes from the newest configuration that any process has ever reported, but a copy
+//! counts as serving only on a fresh report. So the last report of a dead node never makes a group
+//! look healthy.
 
 mod copies;
 mod promotion;
@@ -24,19 +25,20 @@ use crate::catalog::{Finding, Group, LastKnown};
 use crate::clock;
 use crate::state::{Fleet, Moment, RateMeter, State};
 
-/// All that a group's health follows from.
+/// The inputs from which one group's health is derived, at one moment.
 pub(crate) struct GroupHealth<'a> {
     fleet: &'a Fleet,
     group: &'a Group,
     last_known: Option<&'a LastKnown>,
-    /// From fresh reports only.
+    /// The status of each copy whose node's report is fresh.
     copies: Vec<&'a ReplicaStatus>,
-    /// From a fresh report of the witness in charge.
+    /// The group's status according to the best-placed witness whose report is fresh.
     witness_status: Option<&'a GroupStatus>,
-    /// As last reported, because it stays on a node's disk when the node is down.
+    /// Each node's diverged extents. Old reports count too, because the extents stay on disk while
+    /// a node is down.
     diverged: Vec<(NodeId, &'a DivergedStatus)>,
     meter: Option<&'a RateMeter>,
-    /// Where it served until a moment ago, while it had a copy to admit.
+    /// The sites at which the group served until a moment ago, if it was short of a copy then.
     just_served: &'a [Site],
     now: Moment,
 }
@@ -49,7 +51,8 @@ pub(crate) fn view(state: &State, group: &Group) -> GroupView {
     view
 }
 
-/// The exposure that is going on, even if no write has been counted in it.
+/// The writes at risk in the current exposure, even if the count is zero. `None` if no shard is
+/// exposed.
 pub(crate) fn exposure(last_known: &LastKnown) -> Option<AtRisk> {
     let exposed = &last_known.config.exposed;
     let first = exposed.iter().min_by_key(|exposed| exposed.since)?;
@@ -75,7 +78,8 @@ impl<'a> GroupHealth<'a> {
         GroupHealth::gathered_after(state, group, Moment::ZERO)
     }
 
-    /// Leaves out what nodes may have seen before `moment`.
+    /// Like [`GroupHealth::of`], but ignores node reports that may have been gathered before
+    /// `moment`.
     pub(crate) fn gathered_after(state: &'a State, group: &'a Group, moment: Moment) -> Self {
         let copies = state.reports.copies(group);
         let copies =
@@ -101,7 +105,8 @@ impl<'a> GroupHealth<'a> {
             _ => self.is_shown_serving(site),
         };
         let serves_hosts = |site: &Site| is_serving(*site) && !held_sites.contains(site);
-        // A survivor that has gone may have acknowledged writes that it had no time to tell of.
+        // A count of zero is shown only for an unavailable group, whose survivor may have
+        // acknowledged writes that it had no time to report.
         let is_real = |at_risk: &AtRisk| at_risk.writes > 0 || state == GroupState::Unavailable;
         let at_risk = self.last_known.and_then(exposure).filter(is_real);
         let shares = Site::BOTH.into_iter().filter_map(|site| exposure_at(self.last_known?, site));
@@ -157,7 +162,8 @@ impl<'a> GroupHealth<'a> {
         }
     }
 
-    /// Whether every placement says that it serves, under a configuration that is just as wanted.
+    /// Whether every wanted copy reports that it serves, under a configuration with exactly the
+    /// wanted members and preferred site.
     pub(crate) fn is_fully_in_sync(&self) -> bool {
         let is_wanted = |config: &Config| {
             config.members.len() == self.group.placements.len()
@@ -168,7 +174,8 @@ impl<'a> GroupHealth<'a> {
             && self.copies.iter().all(|it| it.config.as_ref().is_some_and(is_wanted))
     }
 
-    /// Whether nothing remains to be done about placements or preference.
+    /// Whether every wanted copy is in sync, no move is under way, and the wanted preferred site is
+    /// active.
     fn is_arranged(&self) -> bool {
         self.group.placements.iter().all(|placement| self.is_in_sync(*placement))
             && !self.group.is_moving()
@@ -179,7 +186,8 @@ impl<'a> GroupHealth<'a> {
         self.config().is_none_or(|config| config.prefer == self.group.prefer)
     }
 
-    /// A copy that is being replaced counts for as long as it is in sync.
+    /// Whether each shard has enough copies in sync at each site. A copy that is being replaced
+    /// counts while it is in sync.
     fn has_all_copies(&self) -> bool {
         let wanted = usize::from(self.group.options.copies_per_site);
         let is_full =
@@ -219,7 +227,8 @@ impl<'a> GroupHealth<'a> {
         self.serves().then_some(placement.node)
     }
 
-    /// A copy that serves its own shard, whatever the others do, and that a witness does not hear.
+    /// Returns a copy that serves its own shard and that `witness` does not hear, even if the group
+    /// as a whole is unavailable.
     pub(crate) fn server_unheard_by(&self, witness: Option<&GroupStatus>) -> Option<NodeId> {
         let servers = self.group.holders().filter(|placement| self.is_in_sync(**placement));
         servers
@@ -252,12 +261,14 @@ impl<'a> GroupHealth<'a> {
         (count > 0).then(|| format!("{count} of {total} volumes still served: {names}"))
     }
 
-    /// Only what is shown overlooks an interlude. Commands go by [`GroupHealth::serves_at`].
+    /// Like [`GroupHealth::serves_at`], but ignores the brief pause of a reconfiguration. It is for
+    /// display only, and commands must not rely on it.
     fn is_shown_serving(&self, site: Site) -> bool {
         self.serves_at(site) || self.is_reconfiguring_at(site)
     }
 
-    /// Whether it has only just stopped, and all its members are there to carry on.
+    /// Whether the group stopped serving at `site` only a moment ago, and all its members are
+    /// reporting and able to continue.
     fn is_reconfiguring_at(&self, site: Site) -> bool {
         let is_able = |copy: &ReplicaStatus| {
             !matches!(copy.state, ReplicaState::Waiting(Wait::Disk | Wait::Promotion))
@@ -273,7 +284,7 @@ impl<'a> GroupHealth<'a> {
             })
     }
 
-    /// What is wrong with each copy that is not in sync.
+    /// Describes everything that keeps the group from being in sync as wanted.
     pub(crate) fn reason(&self) -> String {
         let placements =
             self.group.placements.iter().filter(|placement| !self.is_in_sync(**placement));

@@ -1,4 +1,4 @@
-//! What a promotion would do to a group that does not serve.
+//! Previews what a promotion would do to an unavailable group.
 
 use twinsite_api::admin::{Image, ImageKind, PromotionPlan, ShardPlan};
 use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
@@ -8,8 +8,8 @@ use super::GroupHealth;
 use crate::clock;
 
 impl GroupHealth<'_> {
-    /// A witness that has missed a configuration would call images current that are not, so it is
-    /// believed only if it knows the newest.
+    /// Returns a plan for each site that could be promoted. The witness is believed only if it
+    /// knows the newest configuration, because otherwise it could report stale images as current.
     pub(crate) fn promotions(&self) -> Vec<PromotionPlan> {
         let newest = self.config().map(|config| config.id);
         let witness_status =
@@ -32,7 +32,8 @@ impl GroupHealth<'_> {
         self.copies.iter().any(|copy| copy.placement.shard == shard && !copy.volumes.is_empty())
     }
 
-    /// The nodes that have a placement for `shard` but no current image, and a layout as new as `revision`.
+    /// The nodes on which `shard` could restart empty: they have a placement for it, no current
+    /// image, and a layout of at least `revision`.
     pub(crate) fn copies_to_restart(&self, shard: ShardIndex, revision: u64) -> Vec<NodeId> {
         let copies = self.copies.iter().filter(|copy| {
             copy.placement.shard == shard

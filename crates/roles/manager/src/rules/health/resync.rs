@@ -1,4 +1,4 @@
-//! How a group's resync is going.
+//! Derives the progress of a group's resync from the reports of its source copies.
 
 use twinsite_api::admin::{Resync, ResyncPhase, SpaceShortage};
 use twinsite_protocol::types::ids::NodeId;
@@ -8,11 +8,13 @@ use super::GroupHealth;
 use crate::state::{is_moving, reading};
 
 impl<'a> GroupHealth<'a> {
-    /// None unless some copy that is behind is in its source's reach.
+    /// The group's resync, summed over its shards. `None` unless a source can reach some copy that
+    /// is behind.
     pub(crate) fn resync(&self) -> Option<Resync> {
         let phases = self.resyncs().filter_map(|resync| Some((phase(resync)?, resync.joiner)));
         let (state, joiner) = phases.max()?;
-        // A site is admitted whole, so what remains includes the shards that wait their turn.
+        // All of a site's shards rejoin together, so the remaining bytes include the shards that
+        // are queued.
         let sum = reading(self.resyncs());
         let rate = self.meter.and_then(|meter| meter.rate(self.now, sum));
         Some(Resync {
@@ -38,12 +40,13 @@ impl<'a> GroupHealth<'a> {
         self.resyncs().any(|resync| resync.joiner == node && self.shortage(resync).is_some())
     }
 
-    /// A joiner's report can be ahead of its source's, which then still has it as away.
+    /// Whether a source lists `node` as away. The source's report may be older than the joiner's,
+    /// so the resync may have begun all the same.
     pub(crate) fn may_have_begun_to_catch_up(&self, node: NodeId) -> bool {
         self.resyncs().any(|resync| resync.joiner == node && resync.state == ResyncState::Away)
     }
 
-    /// What a copy that is behind, and in its source's reach, is doing.
+    /// Describes the resync of the copy on `node`, if its source can reach it.
     pub(super) fn progress_of(&self, node: NodeId) -> Option<&'static str> {
         let phase = self.resyncs().filter(|resync| resync.joiner == node).find_map(phase)?;
         Some(match phase {

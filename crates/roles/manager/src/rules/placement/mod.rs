@@ -1,8 +1,12 @@
-//! Chooses the nodes that hold copies. Nothing here knows of reports, time or the catalog's edits.
+//! Chooses the nodes that hold copies. The algorithm is greedy, and knows nothing of reports or
+//! time.
 //!
-//! One ranking serves new shards, repair, draining and rebalancing: see [`Rank`]. A node's
-//! *partners* are those that it shares a shard with. Connections, leases and batches are all per
-//! partner, so few are cheap; but a lost node is rebuilt from its partners, so several are quick.
+//! New shards, repair, draining and rebalancing all use one ranking of nodes, [`Rank`]. A node's
+//! *partners* are the nodes with which it shares a shard. Connections, leases and batches are per
+//! partner, so few partners are cheaper. But a lost node is rebuilt from its partners, so more of
+//! them repair faster. The ranking therefore aims at a fixed number of partners.
+//!
+//! A shard's *weight* estimates its load in bytes: see [`shape`].
 
 pub(crate) mod moves;
 mod rank;
@@ -19,13 +23,15 @@ use self::moves::MoveReason;
 use self::rank::Rank;
 use crate::catalog::Group;
 
-/// A node may carry this many times its site's mean load, to stay with its partners.
+/// A node is overloaded only above this multiple of its site's mean load. The slack lets new shards
+/// go to nodes that are partners already.
 const SLACK: f64 = 1.08;
-/// What may be on its way to one node. The first move is allowed whatever it weighs.
+/// The most copies, and the most weight, that may be moving to one node at a time. A single move
+/// may exceed the weight.
 const INCOMING_MOVES_MAX: u32 = 32;
 const INCOMING_WEIGHT_MAX: f64 = (4u64 << 40) as f64;
 
-/// What placement knows of a node.
+/// The facts about a node that placement takes as input.
 #[derive(Clone, Debug)]
 pub(crate) struct NodeInfo<'a> {
     pub node: NodeId,
@@ -34,19 +40,20 @@ pub(crate) struct NodeInfo<'a> {
     pub host: Option<&'a str>,
     pub capacity_bytes: u64,
     pub short_of_room: bool,
-    /// Whether it may be given placements.
+    /// Whether the node may be given new placements.
     pub open: bool,
 }
 
-/// The nodes, and what they have been given.
+/// Tracks the load and the partners of every node, and chooses nodes for new placements.
 pub(crate) struct Placer {
-    /// In order of id. Elsewhere a `usize` is an index into this.
+    /// The nodes in order of id. In this module, a node is named by its index in this list.
     nodes: Vec<NodeLoad>,
-    /// How many shards each pair of nodes shares, row by row.
+    /// The number of shards that each pair of nodes shares, as a matrix in row-major order.
     shared: Vec<u32>,
     sites: [OpenNodes; 2],
 }
 
+/// One node's failure domains and capacity, and the load that it has been given.
 struct NodeLoad {
     node: NodeId,
     site: Site,
@@ -61,6 +68,7 @@ struct NodeLoad {
     incoming_weight: f64,
 }
 
+/// The nodes of one site that may be given placements, with their total capacity and weight.
 #[derive(Default)]
 struct OpenNodes {
     all: Vec<usize>,
@@ -72,10 +80,10 @@ struct OpenNodes {
 struct PlacementRequest<'a> {
     site: Site,
     weight: f64,
-    /// The shard's other placements.
+    /// The nodes that hold the shard's other copies.
     peers: &'a [usize],
     copies_per_site: u8,
-    /// None in a new shard, to which no data has to be copied.
+    /// Why the copy moves. `None` for a new shard, to which no data has to be copied.
     reason: Option<MoveReason>,
 }
 
@@ -115,7 +123,8 @@ impl Placer {
         placer
     }
 
-    /// Takes note of a group that has its placements. `is_incoming` picks those still to be filled.
+    /// Adds an existing group's placements to the nodes' loads. `is_incoming` selects the
+    /// placements whose data has yet to be copied.
     pub(crate) fn count(&mut self, group: &Group, is_incoming: impl Fn(Placement) -> bool) {
         let weights = shape::weights(group);
         for (index, placement) in group.placements.iter().enumerate() {
@@ -132,8 +141,8 @@ impl Placer {
         }
     }
 
-    /// Placements new shards, each expected to weigh `weight`, on nodes that are not `taken`.
-    /// Stops at the first for which a site has too few nodes.
+    /// Places new shards, each expected to weigh `weight`, on nodes that are not `taken`. Stops at
+    /// the first shard for which a site has too few nodes.
     pub(crate) fn place(
         &mut self,
         shards: impl Iterator<Item = ShardIndex>,
@@ -185,7 +194,7 @@ impl Placer {
             .reduce(|best, next| if next.1 < best.1 { next } else { best })
     }
 
-    /// Its load, as a multiple of its site's mean.
+    /// The node's weight per byte of capacity, as a multiple of its site's mean.
     fn share(&self, node: usize) -> f64 {
         let usage = &self.nodes[node];
         let site = &self.sites[usage.site.index()];
@@ -237,7 +246,7 @@ impl Placer {
         peers.filter_map(|placement| self.index(placement.node)).collect()
     }
 
-    /// None for a node that the settings no longer list.
+    /// The node's index, or `None` if the manager no longer knows the node.
     fn index(&self, node: NodeId) -> Option<usize> {
         self.nodes.binary_search_by_key(&node, |usage| usage.node).ok()
     }

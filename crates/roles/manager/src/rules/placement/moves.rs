@@ -1,4 +1,4 @@
-//! Chooses the placements that move, and where to.
+//! Chooses the destination of a copy that should move.
 
 use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::layout::Placement;
@@ -7,17 +7,18 @@ use super::rank::SharedFailureDomain;
 use super::{PlacementRequest, Placer, shape};
 use crate::catalog::Group;
 
-/// The most urgent first.
+/// Why a copy moves. The variants are ordered with the most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum MoveReason {
     Repair,
     Drain,
-    /// The placement's node has no room for the copy, and the node that it replaces can take it back.
+    /// The new node has no room for the copy, and the node that it was to replace can take it back.
     NoRoom,
-    /// The placement moves only if that is an improvement.
+    /// The operator asked for rebalancing. The copy moves only if another node ranks better.
     Balance,
 }
 
+/// The decision to move one placement to another node in the same site.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Move {
     pub from: Placement,
@@ -26,9 +27,12 @@ pub(crate) struct Move {
 }
 
 impl Placer {
-    /// Moves a placement of a group that has been counted, unless no node should take it just now.
-    /// Placements are best offered node by node: those of one node bring their heir the same partners.
-    /// `former` are the nodes that hold a copy of the group without a placement.
+    /// Chooses a new node for a placement of a group that has been counted, and updates the loads.
+    /// Returns `None` if no node should take it now. `former` are the nodes that still hold a copy
+    /// of the group without a placement.
+    ///
+    /// Callers should pass all of one node's placements in a row, because those tend to give their
+    /// destination the same partners.
     pub(crate) fn relocate(
         &mut self,
         group: &Group,
@@ -52,7 +56,8 @@ impl Placer {
             reason: Some(reason),
         };
 
-        // The choice is made as if the placement were gone, because the partners that it brings will be.
+        // Rank the nodes without the old placement, because its partnerships will end with the
+        // move.
         old.inspect(|old| self.remove_placement(*old, &peers, weight));
         let new = self.choose(&request, &taken).filter(|(_, rank)| {
             let improves = |old| rank.improves_on(&self.rank(old, &request));
@@ -70,7 +75,8 @@ impl Placer {
             || self.shared_domain(node, peers) != SharedFailureDomain::Apart
     }
 
-    /// One new node among many lowers the mean too little to make any of the others overloaded.
+    /// Whether the node's site has an idle node that can take a move. Overload alone is not enough
+    /// of a test, because one new node among many barely lowers the mean.
     fn has_idle_neighbour(&self, node: usize) -> bool {
         let mut neighbours = self.sites[self.nodes[node].site.index()].all.iter();
         neighbours.any(|other| self.is_idle(*other) && !self.nodes[*other].is_busy())

@@ -1,32 +1,37 @@
-//! How well a node suits a placement.
+//! Ranks the candidate nodes for a placement.
 
 use super::moves::MoveReason;
 use super::{NodeLoad, PlacementRequest, Placer};
 
-/// A node is given more partners than this only if no other choice keeps its copies apart.
+/// A node gets more partners than this only if every other choice shares a failure domain or is
+/// short of space.
 pub(super) const PARTNERS_MAX: usize = 32;
-/// New partners are sought until a node has this many for each other copy in a shard.
+/// The number of partners that a node aims for, per other copy in a shard.
 pub(super) const SCATTER_WIDTH: usize = 4;
-/// A placement moves for balance only to a node whose load is then lower by this factor.
+/// Rebalancing moves a copy only if the new node's load would be lower than the old one's by this
+/// factor.
 const GAIN_MIN: f64 = 1.02;
 
-/// What speaks against a node, the gravest first.
+/// The penalties of one candidate node. Ranks compare field by field in this order, and the lowest
+/// wins.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 pub(super) struct Rank {
     shared_domain: SharedFailureDomain,
     short_of_room: bool,
     partners_over_max: usize,
     pub busy: bool,
-    /// Zero within the slack.
+    /// The node's load if it is overloaded, and otherwise zero.
     overload: f64,
-    /// Only rebalancing seeks out idle nodes, whatever partners that brings.
+    /// True during rebalancing for a node that is not idle, so that idle nodes win whatever
+    /// partners they gain.
     has_its_share: bool,
-    /// Partners beyond the scatter, and chances missed to come up to it.
+    /// The new partners beyond the scatter width, plus the missed chances to gain one while below
+    /// it.
     off_scatter: usize,
     load: f64,
 }
 
-/// What one failure could take from a shard, besides this copy.
+/// The smallest failure domain that a copy would share with another copy of its shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum SharedFailureDomain {
     Apart,
@@ -35,8 +40,8 @@ pub(super) enum SharedFailureDomain {
 }
 
 impl Rank {
-    /// Every such move parts two copies, or else lowers the higher load of its two nodes, so
-    /// rebalancing comes to an end.
+    /// Whether a move from `old` to this node is worthwhile. Each such move either separates two
+    /// copies or lowers the higher load of the two nodes, so rebalancing terminates.
     pub(super) fn improves_on(&self, old: &Rank) -> bool {
         let levels = self.shared_domain == old.shared_domain
             && self.partners_over_max == 0
@@ -75,7 +80,8 @@ impl Placer {
         local.map(shared_domain).max().unwrap_or(SharedFailureDomain::Apart)
     }
 
-    /// How many ends of the partnerships that joining `peers` would begin are beyond `limit`.
+    /// Counts the new partners that `node` and `peers` would gain beyond `limit` each, if they
+    /// shared a shard.
     fn partners_over(&self, limit: usize, node: usize, peers: &[usize]) -> usize {
         let (mut mine, mut over) = (self.nodes[node].partners, 0);
         for &peer in peers.iter().filter(|peer| self.shared[self.pair(**peer, node)] == 0) {

@@ -1,4 +1,4 @@
-//! How many shards a group needs, and which of them takes a volume.
+//! Decides how many shards a group needs, and which shard takes a new volume.
 
 use twinsite_protocol::types::ids::ShardIndex;
 
@@ -8,11 +8,11 @@ use crate::catalog::Group;
 const SHARD_VOLUMES: u64 = 64;
 const SHARD_BYTES: u64 = 4 << 40;
 
-/// Nothing is known of a volume's traffic when it is placed, so each counts as this many bytes
-/// more than its size. A shard that is full by number then weighs as one that is full by size.
+/// The bytes that each volume weighs on top of its size, since its traffic is unknown when it is
+/// placed. The value makes the two limits above weigh the same.
 const VOLUME_WEIGHT: f64 = (SHARD_BYTES / SHARD_VOLUMES) as f64;
 
-/// Some volumes, summed.
+/// The number and total size of a set of volumes.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct VolumeTotals {
     volumes: u64,
@@ -27,7 +27,7 @@ impl VolumeTotals {
             .fold(VolumeTotals::default(), |totals, volume| totals.with(volume.spec.size))
     }
 
-    /// With one more volume.
+    /// Adds one volume of `size` bytes.
     pub(crate) fn with(self, size: u64) -> VolumeTotals {
         self.and(VolumeTotals { volumes: 1, bytes: size })
     }
@@ -39,13 +39,14 @@ impl VolumeTotals {
         }
     }
 
-    /// An empty shard is there to be given a volume, so it weighs something already.
+    /// The weight of each of `shards` equal shards. An empty shard weighs as much as one empty
+    /// volume, since it will soon be given one.
     pub(crate) fn weight_per(self, shards: u16) -> f64 {
         (self.weight() / f64::from(shards)).max(VOLUME_WEIGHT)
     }
 
-    /// How many shards it calls for, where the smaller site has `nodes`. A node has one placement in a
-    /// group at most, so one node is left out: it is what a lost copy is rebuilt on.
+    /// The number of shards that these volumes need, if the smaller site has `nodes` nodes. A node
+    /// holds at most one copy of a group, so one node is kept free for rebuilding a lost copy.
     pub(crate) fn shards(self, copies_per_site: u8, nodes: usize) -> u16 {
         let by_totals = self.volumes.div_ceil(SHARD_VOLUMES).max(self.bytes.div_ceil(SHARD_BYTES));
         let by_nodes = nodes.saturating_sub(1) as u64 / u64::from(copies_per_site);
@@ -57,7 +58,7 @@ impl VolumeTotals {
     }
 }
 
-/// Of the shards in force.
+/// Returns the active shard that has the least weight.
 pub(crate) fn lightest_shard(group: &Group) -> ShardIndex {
     let shard_totals = shard_totals(group);
     let weight = |shard: &ShardIndex| shard_totals[usize::from(shard.0)].weight();
@@ -65,7 +66,7 @@ pub(crate) fn lightest_shard(group: &Group) -> ShardIndex {
     lightest.expect("a group has a shard")
 }
 
-/// Of each shard that has placements.
+/// Returns the weight of each shard that has placements.
 pub(super) fn weights(group: &Group) -> Vec<f64> {
     shard_totals(group).into_iter().map(|totals| totals.weight_per(1)).collect()
 }
