@@ -1,4 +1,5 @@
-//! Of several managers, one at a time is active. Callers find it by asking them all.
+//! Finds the leader. Of several managers only one leads at a time, and a client finds it by asking
+//! them all.
 
 use std::sync::mpsc;
 use std::time::Duration;
@@ -8,18 +9,20 @@ use serde::{Deserialize, Serialize};
 
 const ASK_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// From the least use to a caller to the most.
+/// A manager's part in the leader election. The states are ordered from the least useful to a
+/// client to the most.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
 )]
 #[serde(tag = "standing", rename_all = "lowercase")]
 pub enum LeaderState {
-    /// Not active, and out of touch with the catalog.
+    /// It is not the leader, and cannot reach the catalog.
     #[serde(rename = "stranded")]
     Isolated,
-    /// In touch with the catalog, so some manager is active or soon will be.
+    /// It is not the leader, but it reaches the catalog, so some manager leads or soon will.
     Standby,
-    /// It was active, has lost touch with the catalog, and knows of no successor.
+    /// It was the leader, has lost contact with the catalog, and knows of no successor. It cannot
+    /// change the catalog.
     #[serde(rename = "caretaker")]
     ReadOnlyLeader {
         term: u64,
@@ -31,7 +34,7 @@ pub enum LeaderState {
 
 impl LeaderState {
     pub const PATH: &str = "/v1/standing";
-    /// Marks a caretaker's replies, so that its callers look out for a successor.
+    /// The header on a read-only leader's replies, which tells its clients to look for a successor.
     pub const READ_ONLY_HEADER: &str = "twinsite-caretaker";
 
     pub fn is_active(self) -> bool {
@@ -44,8 +47,8 @@ pub(crate) fn split_list(list: &str) -> impl Iterator<Item = &str> {
     list.split(',').map(str::trim)
 }
 
-/// Asks all at once, and stops at the first that is active. Returns those that answered, each by
-/// its place in `urls`, the best last.
+/// Asks all managers for their state in parallel, and stops waiting once one is the active leader.
+/// Returns the answers with their indexes in `urls`, sorted with the best last.
 pub(crate) fn query_managers(
     agent: &ureq::Agent,
     urls: &[String],

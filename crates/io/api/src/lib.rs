@@ -1,8 +1,9 @@
-//! The manager's HTTP interface, seen from outside.
+//! The types and clients of the manager's HTTP interface.
 //!
 //! Operators use [`admin`], which speaks JSON. Nodes, gateways and witnesses use [`sync`], which
-//! speaks a compact encoding and sends only what changed. Everybody dials the manager, and no I/O
-//! or failover waits for it. [`advice`] is what the command line and the console make of a status.
+//! uses a compact binary encoding and sends only what has changed. The manager never opens a
+//! connection to them, and no I/O or failover waits for it. [`advice`] turns a status into the
+//! advice that the command line and the console show.
 
 pub mod admin;
 pub mod advice;

@@ -1,4 +1,4 @@
-//! What operators call groups and volumes.
+//! The validated name of a group, volume, node or host.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,7 @@ const LEN_MAX: usize = 128;
 #[serde(try_from = "String")]
 pub struct Name(String);
 
+/// The error for a string that is not a valid [`Name`].
 #[derive(Debug, thiserror::Error)]
 #[error(
     "{0:?} is not a valid name: use 1 to {LEN_MAX} letters, digits and _ - . : \

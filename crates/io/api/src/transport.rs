@@ -1,4 +1,4 @@
-//! How HTTP clients reach the manager or etcd: by TLS under their own identity, or plainly on loopback.
+//! The HTTP clients for the manager and etcd. They use mutual TLS, or plain HTTP on loopback.
 
 use std::io::{Read, Write};
 use std::sync::Arc;
@@ -14,7 +14,8 @@ use ureq::unversioned::transport::{
     TransportAdapter,
 };
 
-/// It talks only to servers that have the role `server`.
+/// Returns a client that shows `credential`, and accepts only servers whose certificate has the
+/// role `server`.
 pub fn tls_agent(credential: &Credential, server: Role, connect_timeout: Duration) -> Agent {
     let connector =
         ().chain(TcpConnector::default()).chain(RoleConnector(server, credential.client()));
@@ -25,13 +26,14 @@ pub(crate) fn plain_agent(connect_timeout: Duration) -> Agent {
     config(connect_timeout).into()
 }
 
-/// Goes straight to the server, and leaves error statuses to the caller.
+/// The common settings: no proxy, no redirects, and HTTP error statuses are returned as responses.
 fn config(connect_timeout: Duration) -> Config {
     let builder = Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false);
     builder.timeout_connect(Some(connect_timeout)).build()
 }
 
-/// Knows a server by the role in its certificate, where ureq's own TLS would go by the address.
+/// A TLS connector that checks the role in the server's certificate. ureq's own would check the
+/// host name.
 #[derive(Debug)]
 struct RoleConnector(Role, Arc<ClientConfig>);
 

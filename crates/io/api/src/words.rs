@@ -6,11 +6,12 @@ use bytesize::ByteSize;
 
 use crate::admin::SpaceShortage;
 
+/// Formats a number with a singular or plural noun, such as "3 groups".
 pub fn count(number: u64, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
 
-/// The first few names, and how many others there are.
+/// Joins the first three names in alphabetical order, and says how many others there are.
 pub fn some_of<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
     const SHOWN: usize = 3;
     let names = Vec::from_iter(BTreeSet::from_iter(names));
@@ -20,6 +21,7 @@ pub fn some_of<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
     }
 }
 
+/// Tells the operator how much space to free on a node, so that its resync can continue.
 pub fn shortage(SpaceShortage { node, needed_bytes, free_bytes }: &SpaceShortage) -> String {
     // A node with no room at all must first make up its reserve.
     let more = if *free_bytes == 0 { "more than " } else { "" };

@@ -6,22 +6,24 @@ use serde_json::{Value, json};
 use crate::wire::{self, encode};
 use crate::{Client, Error, LeaseId};
 
+/// The value of one key.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Entry {
     #[serde(default, deserialize_with = "wire::bytes")]
     pub value: Vec<u8>,
-    /// The revision of the whole store in which the key came to be.
+    /// The store's revision at which the key was created.
     #[serde(deserialize_with = "wire::number")]
     pub create_revision: u64,
 }
 
+/// One write in a transaction.
 #[derive(Clone, Copy, Debug)]
 pub enum Op<'a> {
     Put(&'a str, &'a [u8]),
-    /// The key goes when the lease does.
+    /// Puts a key that is deleted when the lease expires.
     PutLeased(&'a str, &'a [u8], LeaseId),
     Delete(&'a str),
-    /// From the first key up to, but without, the second.
+    /// Deletes the keys from the first, inclusive, to the second, exclusive.
     DeleteRange(&'a str, &'a str),
 }
 
@@ -42,13 +44,14 @@ impl Client {
         Ok(self.call::<Found>("kv/range", &json!({"key": encode(key)}))?.kvs.pop())
     }
 
-    /// In order, from `start` up to, but without, `end`.
+    /// Returns up to `limit` entries in order of key, from `start`, inclusive, to `end`, exclusive.
     pub fn range(&self, start: &str, end: &str, limit: u32) -> Result<Vec<Entry>, Error> {
         let request = json!({"key": encode(start), "range_end": encode(end), "limit": limit});
         Ok(self.call::<Found>("kv/range", &request)?.kvs)
     }
 
-    /// Does all of `ops` if each key has the value that is expected of it, where `None` is no value.
+    /// Atomically applies `ops` if each key in `expected` has the given value, and returns whether
+    /// it did. `None` means that the key must not exist.
     pub fn transact(&self, expected: &[(&str, Option<&[u8]>)], ops: &[Op]) -> Result<bool, Error> {
         let compare = Value::from_iter(expected.iter().map(|(key, value)| match value {
             Some(value) => json!({"key": encode(key), "target": "VALUE", "value": encode(value)}),

@@ -1,4 +1,4 @@
-//! Leases, which take their keys with them unless they are renewed.
+//! Leases. etcd deletes a lease's keys unless the lease is renewed in time.
 
 use std::time::Duration;
 
@@ -8,11 +8,12 @@ use serde_json::json;
 
 use crate::{Client, Error, wire};
 
+/// The id of a lease, which the client chooses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LeaseId(pub(crate) u64);
 
 impl LeaseId {
-    /// etcd takes only positive 64-bit numbers.
+    /// Makes an id from random bits. etcd accepts only positive signed 64-bit numbers.
     pub fn from_random(bits: u64) -> LeaseId {
         LeaseId((bits >> 1).max(1))
     }
@@ -30,7 +31,8 @@ struct Remaining {
 }
 
 impl Client {
-    /// Renews the lease. One that has run out, or never was, is granted anew, with no keys.
+    /// Renews the lease. If it has expired or never existed, it is granted anew for `life`, with no
+    /// keys.
     pub fn hold(&self, lease: LeaseId, life: Duration) -> Result<(), Error> {
         let id = lease.0.to_string();
         let renewal: Renewal = self.call("lease/keepalive", &json!({"ID": id}))?;

@@ -1,8 +1,8 @@
-//! The few calls to etcd that the catalog and the lab need. They go through its JSON gateway, so
-//! that the build needs no protobuf compiler.
+//! A small etcd client, with the calls that the catalog and the lab need. It uses etcd's JSON
+//! gateway, so that the build needs no protobuf compiler.
 //!
-//! A call asks one member, once. If it fails it may still take effect, and the next call goes to
-//! the next member.
+//! Each call goes to one member and is not retried. A call that fails may still take effect, and
+//! the next call goes to the next member.
 
 mod kv;
 mod lease;
@@ -20,6 +20,7 @@ use serde_json::Value;
 
 const REPLY_BYTES_MAX: u64 = 1 << 30;
 
+/// Why a call to etcd failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("no answer from etcd at {url}: {reason}")]
@@ -30,7 +31,7 @@ pub enum Error {
     InvalidResponse { url: String, reason: serde_json::Error },
 }
 
-/// Its clones share what it has learned of which member answers.
+/// A blocking client of an etcd cluster. Its clones share the choice of which member to call.
 #[derive(Clone)]
 pub struct Client {
     agent: ureq::Agent,
@@ -52,7 +53,7 @@ impl Client {
     fn call<Reply: DeserializeOwned>(&self, path: &str, request: &Value) -> Result<Reply, Error> {
         let failures = self.failures.load(Ordering::Relaxed);
         let url = &self.urls[failures % self.urls.len()];
-        // Several calls that fail at one member move on by one.
+        // Concurrent calls that fail at the same member advance to the next member only once.
         let move_on = |_: &Error| _ = self.failures.fetch_max(failures + 1, Ordering::Relaxed);
         self.call_at(url, path, request).inspect_err(move_on)
     }

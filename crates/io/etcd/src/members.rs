@@ -1,4 +1,4 @@
-//! The cluster's own membership.
+//! Changes the membership of the etcd cluster itself.
 
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -20,7 +20,8 @@ struct Member {
 }
 
 impl Client {
-    /// A member that has lost its disk has forgotten its votes, so it may return only as a new one.
+    /// Removes the member at `peer_url`, and adds a new one there. A member that has lost its disk
+    /// has forgotten its votes, so it may rejoin only under a new identity.
     pub fn replace_member(&self, peer_url: &str) -> Result<(), Error> {
         let Members { members } = self.call("cluster/member/list", &json!({}))?;
         for old in members.iter().filter(|it| it.peer_urls.iter().any(|url| url == peer_url)) {

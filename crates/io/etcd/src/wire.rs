@@ -1,4 +1,5 @@
-//! The gateway writes bytes in base64 and 64-bit numbers as strings, and leaves out whatever is zero.
+//! The encoding of etcd's JSON gateway: bytes are in base64, 64-bit numbers are strings, and fields
+//! with a zero value are omitted.
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;

@@ -45,7 +45,8 @@ pub(crate) fn run(client: &Client, command: Command) -> anyhow::Result<()> {
     }
 }
 
-/// An earlier backup of the same name stays whole until this one is durable.
+/// Writes the file atomically, so that an earlier backup at `path` stays intact until the new one
+/// is durable.
 fn save(path: &Path, contents: &[u8]) -> std::io::Result<()> {
     let path = std::path::absolute(path)?;
     let folder = path.parent().ok_or(std::io::ErrorKind::IsADirectory)?;

@@ -1,4 +1,4 @@
-//! Asks a person before something is destroyed. A script is never asked.
+//! Asks for confirmation before a destructive command, but only at a terminal.
 
 use std::io::IsTerminal;
 
@@ -13,7 +13,8 @@ pub struct Confirmation {
 }
 
 impl Confirmation {
-    /// Has the name typed, because `y` is typed from habit. `describe_loss` is called only to ask.
+    /// Makes the operator type `name`, because `y` is typed from habit. `describe_loss` is called
+    /// only if the question is asked.
     pub(crate) fn ask(
         self,
         name: &Name,

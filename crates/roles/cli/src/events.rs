@@ -11,23 +11,23 @@ use crate::output::{Format, table};
 
 const ROWS: usize = 40;
 
-/// More groups than this, decided alike and at once, share a row.
+/// If more arbitrations than this in one burst have the same outcome, they share one row.
 const FOLD_THRESHOLD: usize = 3;
-/// Decisions with no more than this between them have one cause.
+/// Arbitrations that are at most this far apart belong to one burst.
 const GAP: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// Show only this group's.
+    /// Show only the events of this group.
     #[arg(long)]
     group: Option<Name>,
     /// Show only this kind. May be repeated.
     #[arg(long, value_parser = kind_parser())]
     kind: Vec<EventKind>,
-    /// Show only those of this last while, such as 2h.
+    /// Show only the events within this time before now, such as 2h.
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     since: Option<Duration>,
-    /// Show all that are kept, each on a row of its own. So does --json.
+    /// Show every stored event on a row of its own, as --json also does.
     #[arg(long)]
     all: bool,
     #[command(flatten)]
@@ -63,7 +63,7 @@ fn digest(events: &[Event]) -> String {
 #[derive(Clone, Copy)]
 struct Row<'a> {
     first: &'a Event,
-    /// How many more it stands for.
+    /// How many other events this row stands for.
     others: usize,
 }
 
@@ -71,7 +71,8 @@ fn are_of_one_cause(one: &Event, next: &Event) -> bool {
     one.rule.is_some() && next.rule.is_some() && age(one).abs_diff(age(next)) <= GAP
 }
 
-/// A split is an event for each of thousands of groups, which would bury all else.
+/// Folds similar arbitrations into one row. A split causes one for each of thousands of groups,
+/// which would hide all other events.
 fn fold(burst: &[Event]) -> Vec<Row<'_>> {
     let is_alike =
         |one: &Event, other: &Event| (one.rule, one.winner) == (other.rule, other.winner);

@@ -6,7 +6,7 @@ use twinsite_api::admin::ImportRow;
 
 const COLUMNS: [&str; 4] = ["group", "volume", "size_bytes", "prefer_site"];
 
-/// The columns may come in any order, among others.
+/// Parses the CSV file. The required columns may come in any order, and other columns are ignored.
 pub(crate) fn read_rows(file: impl std::io::Read) -> anyhow::Result<Vec<ImportRow>> {
     let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(file);
     let header = reader.headers()?;

@@ -1,4 +1,5 @@
-//! The administration commands. Each is a call or two to the manager, and a way to show the answer.
+//! The administration commands. Each makes a few calls to the manager, and prints the answer as
+//! text or JSON.
 
 mod catalog;
 mod confirm;
@@ -45,10 +46,10 @@ pub enum Command {
     /// Back up and restore the catalog: the list of groups and volumes.
     #[command(subcommand)]
     Catalog(catalog::Command),
-    /// Wait for something to come about.
+    /// Wait until the cluster reaches a given state.
     #[command(subcommand)]
     Wait(wait::Condition),
-    /// Show the latest arbitrations, warnings and administrative acts, oldest first.
+    /// Show the latest arbitrations, warnings and administrative actions, oldest first.
     Events(events::Args),
 }
 

@@ -20,15 +20,15 @@ pub enum Command {
     /// Let a new node take copies. List it in the settings of every node and gateway first.
     Add {
         name: Name,
-        /// The id in its settings.
+        /// The id in the node's settings.
         #[arg(long)]
         id: u32,
         #[arg(long, value_name = "a|b")]
         site: Site,
-        /// A site's two copies are kept in different racks.
+        /// The node's rack. A site's two copies are kept in different racks if possible.
         #[arg(long)]
         rack: Option<String>,
-        /// The same for all the nodes of one machine.
+        /// The node's machine. Give the same name to all the nodes of one machine.
         #[arg(long)]
         host: Option<String>,
         #[command(flatten)]

@@ -1,4 +1,4 @@
-//! Writes answers for people or for scripts.
+//! Prints results as text for people, or as JSON for scripts.
 
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::time::Duration;
@@ -30,14 +30,15 @@ impl Format {
         if !self.json {
             return write_line(&in_words(answer));
         }
-        // It may run to megabytes, so it is never held whole.
+        // The JSON may be megabytes long, so it is streamed.
         let mut out = BufWriter::with_capacity(JSON_BUFFER, io::stdout().lock());
         let written = serde_json::to_writer(&mut out, answer).map_err(io::Error::from);
         ignore_broken_pipe(written.and_then(|()| writeln!(out)).and_then(|()| out.flush()))
             .map(drop)
     }
 
-    /// Something to read before the answer. It stays out of the way of JSON.
+    /// Prints a note before the result. With `--json` it goes to stderr, so that stdout stays valid
+    /// JSON.
     pub(crate) fn remark(self, text: &str) -> anyhow::Result<()> {
         if self.json { Ok(writeln!(io::stderr(), "{text}")?) } else { write_line(text) }
     }
@@ -47,7 +48,7 @@ fn write_line(text: &str) -> anyhow::Result<()> {
     write_stdout(&format!("{text}\n")).map(drop)
 }
 
-/// Returns false if the reader, such as `head`, has had enough.
+/// Writes to stdout. Returns false if the reader, such as `head`, has closed the pipe.
 pub(crate) fn write_stdout(text: &str) -> anyhow::Result<bool> {
     let mut out = io::stdout().lock();
     ignore_broken_pipe(out.write_all(text.as_bytes()).and_then(|()| out.flush()))
@@ -70,13 +71,13 @@ pub(crate) fn table<const COLUMNS: usize>(
     table.trim_fmt()
 }
 
-/// To two units at most, because an estimate has no more to say.
+/// Formats an estimated duration with at most two units, such as "1h 5m".
 pub(crate) fn roughly(seconds: u64) -> String {
     let exact = humantime::format_duration(Duration::from_secs(seconds)).to_string();
     exact.split(' ').take(2).collect::<Vec<_>>().join(" ")
 }
 
-/// A time from the manager, and how long ago that was by this machine's clock.
+/// Formats a time from the manager, with how long ago it was by this machine's clock.
 pub(crate) fn moment(rfc3339: &str) -> String {
     let Ok(time) = humantime::parse_rfc3339(rfc3339) else { return rfc3339.to_owned() };
     let age = time.elapsed().unwrap_or_default().as_secs();

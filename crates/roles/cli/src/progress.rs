@@ -1,4 +1,4 @@
-//! Shows a person at a terminal how long work is going.
+//! Progress bars and spinners for long commands.
 
 use std::io::IsTerminal;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -10,11 +10,12 @@ use crate::output::Format;
 
 pub(crate) const REFRESH: Duration = Duration::from_millis(500);
 
-/// For work whose size is known.
+/// The template of a bar, for work whose size is known.
 pub(crate) const BAR: &str = "[{bar:50}] {percent:>3}% {elapsed}\n{msg}";
 pub(crate) const SPINNER: &str = "{spinner} {elapsed} {msg}";
 
-/// It is hidden from scripts, and wiped from the terminal when it is dropped.
+/// Returns a progress bar that is erased when it is dropped. It is hidden with `--json`, or if
+/// stderr is not a terminal.
 pub(crate) fn bar(format: Format, template: &str, len: u64) -> ProgressBar {
     if format.is_json() || !std::io::stderr().is_terminal() {
         return ProgressBar::hidden();
@@ -24,8 +25,8 @@ pub(crate) fn bar(format: Format, template: &str, len: u64) -> ProgressBar {
     bar.with_finish(ProgressFinish::AndClear)
 }
 
-/// Has `refresh` keep the bar current for as long as `work` takes. It may ignore a manager that does
-/// not answer, because the work will report that.
+/// Runs `work`, while another thread calls `refresh` periodically to update the bar. `refresh` may
+/// ignore errors from the manager, because `work` will report them.
 pub(crate) fn during<T>(
     bar: ProgressBar,
     mut refresh: impl FnMut(&ProgressBar) + Send,

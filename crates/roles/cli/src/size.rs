@@ -1,20 +1,20 @@
-//! Sizes as operators write them.
+//! Parses and formats sizes and rates.
 
 use bytesize::ByteSize;
 pub(crate) use twinsite_api::words::size as show;
 
-/// Takes a number of bytes, or one with a unit such as `512MiB`. The manager judges the result.
+/// Parses a number of bytes, with or without a unit such as `MiB`. The manager checks its range.
 pub(crate) fn parse(text: &str) -> Result<u64, String> {
     let size = text.parse::<ByteSize>().map_err(|_| "write a size such as 512MiB or 67GiB")?;
     Ok(size.as_u64())
 }
 
-/// Takes bytes a second, as in `200MiB/s` or just `200MiB`, or a link's speed, as in `2Gbit`.
+/// Parses a rate such as `200MiB/s`, `200MiB` or `2Gbit` into bytes per second.
 pub(crate) fn parse_rate(text: &str) -> Result<u64, String> {
     let amount = text.strip_suffix("/s").unwrap_or(text);
     let rate = match amount.strip_suffix("bit") {
         Some(bits) => parse(bits).ok().map(|bits| bits / 8),
-        // Whether `2Gb` or `2G` is in bits or bytes is anybody's guess.
+        // Refuse `2Gb` and `2G`, which could mean either bits or bytes.
         None => parse(amount).ok().filter(|_| amount.ends_with(|c| matches!(c, 'B' | '0'..='9'))),
     };
     rate.ok_or_else(|| "write a rate such as 2Gbit or 200MiB/s".to_owned())

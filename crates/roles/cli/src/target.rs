@@ -1,4 +1,4 @@
-//! Which deployment a command is for.
+//! The global flags that select a deployment, and the client for it.
 
 use std::path::{Path, PathBuf};
 
@@ -21,7 +21,8 @@ pub struct Target {
 
 impl Target {
     pub fn client(&self) -> anyhow::Result<Client> {
-        // Not left to the parser, for which the variable would be in conflict with --lab.
+        // The variable is read here, because the argument parser would treat it as a conflict with
+        // --lab.
         let api = self.api.clone().or_else(|| std::env::var("TWINSITE_API").ok());
         match (&self.lab, &api) {
             (Some(dir), _) => lab_client(dir),

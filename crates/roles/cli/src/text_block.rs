@@ -4,11 +4,11 @@ use console::Term;
 
 const LABEL_WIDTH: usize = 7;
 
-/// The room that there is for output.
+/// The size of the terminal, in characters.
 #[derive(Clone, Copy)]
 pub(crate) struct TermSize {
     pub rows: usize,
-    /// None in a pipe, where lines are left whole for `grep`.
+    /// `None` if stdout is not a terminal, so that lines are left unwrapped for `grep`.
     pub columns: Option<usize>,
 }
 
@@ -24,11 +24,11 @@ impl TermSize {
         console::truncate_str(line, self.columns.unwrap_or(usize::MAX), "...").into_owned()
     }
 
-    /// Puts `prefix` before the first line, and as much space before the others.
+    /// Wraps `text`, with `prefix` before the first line and an equal indent before the others.
     pub(crate) fn wrap(self, prefix: &str, text: &str) -> Vec<String> {
         let Some(columns) = self.columns else { return vec![format!("{prefix}{text}")] };
         let indent = " ".repeat(console::measure_text_width(prefix));
-        // A name or a flag that is broken in two cannot be pasted.
+        // Never break at a hyphen, so that names and flags can be copied and pasted.
         let options = textwrap::Options::new(columns)
             .word_splitter(textwrap::WordSplitter::NoHyphenation)
             .initial_indent(prefix)
@@ -37,6 +37,7 @@ impl TermSize {
     }
 }
 
+/// A list of paragraphs with labels in the left margin.
 pub(crate) struct TextBlock {
     term: TermSize,
     lines: Vec<String>,
@@ -47,7 +48,7 @@ impl TextBlock {
         TextBlock { term, lines: Vec::new() }
     }
 
-    /// Without paragraphs the label is left out too.
+    /// Adds paragraphs under one label. If there are none, the label is omitted too.
     pub(crate) fn field(&mut self, label: &str, paragraphs: impl IntoIterator<Item = String>) {
         for (index, text) in paragraphs.into_iter().enumerate() {
             self.lines.extend(self.term.wrap(&prefix(label, index), &text));

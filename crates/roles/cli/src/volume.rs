@@ -28,7 +28,7 @@ pub struct Args {
 enum Command {
     /// Create a volume. It is thin, and reads as zeros until it is written.
     Create {
-        /// Also the name of its NBD export.
+        /// The volume's name, which is also the name of its NBD export.
         name: Name,
         #[arg(long)]
         group: Name,
@@ -40,7 +40,7 @@ enum Command {
     },
     /// List the volumes.
     List {
-        /// List only this group's.
+        /// List only the volumes of this group.
         #[arg(long)]
         group: Option<Name>,
     },

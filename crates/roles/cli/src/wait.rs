@@ -12,7 +12,8 @@ use crate::resync;
 
 const POLL: Duration = Duration::from_millis(250);
 
-/// Longer than the manager goes on believing the last report of a witness that has died.
+/// How long a witness must stay ready. It exceeds the time for which the manager trusts a dead
+/// witness's last report.
 const STABLE_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Debug, clap::Subcommand)]

@@ -7,7 +7,7 @@ import * as panels from "./panels.js";
 import * as plots from "./plots.js";
 
 const PERIOD_MS = 1000;
-const PATIENCE_MS = 4000;
+const TIMEOUT_MS = 4000;
 
 const main = document.querySelector("main");
 let asking, timer, lastHeard;
@@ -29,7 +29,7 @@ async function refresh() {
     const query = new URLSearchParams({ ...groups.query(), ...plots.query() });
     const response = await fetch(`/console/overview?${query}`, {
       headers: { authorization: `Bearer ${sessionStorage.token}` },
-      signal: AbortSignal.any([mine.signal, AbortSignal.timeout(PATIENCE_MS)]),
+      signal: AbortSignal.any([mine.signal, AbortSignal.timeout(TIMEOUT_MS)]),
     });
     if (response.status === 401) return askForToken(true);
     const body = await response.json();

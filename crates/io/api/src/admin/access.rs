@@ -1,4 +1,4 @@
-//! What an operator needs to be let in.
+//! An operator's credential for the admin API.
 
 use std::net::IpAddr;
 use std::path::Path;
@@ -6,14 +6,16 @@ use std::path::Path;
 use twinsite_identity::{Credential, secret};
 use ureq::http::Uri;
 
+/// How a client proves its identity to the manager.
 #[derive(Clone)]
 pub enum Access {
-    /// For `https://`. It must be an admin's or a viewer's.
+    /// An admin's or a viewer's certificate and key, for an `https://` URL.
     Credential(Credential),
-    /// For the manager's plain listener, which is on loopback.
+    /// A bearer token, for the manager's plain listener on loopback.
     Token(String),
 }
 
+/// Why a URL and a credential file cannot be used together.
 #[derive(Debug, thiserror::Error)]
 pub enum AccessError {
     #[error(transparent)]
@@ -27,7 +29,8 @@ pub enum AccessError {
 }
 
 impl Access {
-    /// Reads what the URL's scheme calls for. Also returns the URL's `HOST:PORT`.
+    /// Reads a certificate or a token from `file`, according to the URL's scheme. Also returns the
+    /// URL's `HOST:PORT`.
     pub fn load(url: &str, file: &Path) -> Result<(String, Access), AccessError> {
         let bad = || AccessError::BadUrl(url.into());
         let uri: Uri = url.parse().map_err(|_| bad())?;

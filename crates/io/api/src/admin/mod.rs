@@ -1,4 +1,4 @@
-//! What operators ask of the manager, as JSON under `/v1`.
+//! The admin API, which operators use as JSON under `/v1`, and its client.
 
 mod access;
 mod client;

@@ -1,4 +1,4 @@
-//! The nodes, and the commands that change which there are.
+//! The request and reply bodies of the commands that manage nodes.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -6,13 +6,16 @@ use twinsite_protocol::types::ids::{NodeId, Site};
 
 use crate::Name;
 
+/// The list of storage nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Nodes {
-    /// One that has been removed is listed only while it still has copies.
+    /// A removed node is listed only while it still has copies.
     pub nodes: Vec<NodeView>,
+    /// Whether a rebalance is under way.
     pub rebalancing: bool,
 }
 
+/// One storage node, with what it holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct NodeView {
     pub name: String,
@@ -23,37 +26,40 @@ pub struct NodeView {
     pub host: Option<String>,
     pub duty: AdminState,
     pub presence: Liveness,
-    /// Those that it is meant to hold.
+    /// The number of copies that the node is meant to hold.
     pub copies: usize,
-    /// Those that have been given to another node, and that it has yet to drop.
+    /// The number of copies that have been assigned to another node, and that this one has yet to
+    /// drop.
     pub leaving_copies: usize,
-    /// The sizes of the volumes in its copies.
+    /// The total size of the volumes in the node's copies.
     pub provisioned_bytes: u64,
-    /// Of its file system, as it last said.
+    /// The size of the node's file system, as last reported.
     pub capacity_bytes: Option<u64>,
     pub free_bytes: Option<u64>,
 }
 
-/// What the operator wants of a node.
+/// The state that the operator has set for a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum AdminState {
     InService,
-    /// It takes no copies, and those that it has are moved off.
+    /// The node gets no new copies, and its copies are being moved off.
     Draining,
     Removed,
 }
 
+/// Whether a node is reporting to the manager.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Liveness {
     Up,
     Away,
-    /// Away for so long that its copies are rebuilt elsewhere.
+    /// The node has been silent for so long that its copies are rebuilt elsewhere.
     Lost,
 }
 
-/// The settings of the other nodes and of the gateways must give its address first.
+/// A request to add a node. The settings of the other nodes and of the gateways must already list
+/// its address.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AddNode {

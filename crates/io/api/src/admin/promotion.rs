@@ -7,22 +7,25 @@ use twinsite_protocol::types::ids::Site;
 use super::AtRisk;
 use crate::Name;
 
-/// What a promotion would give up.
+/// A preview of the data that a promotion would lose.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Loss {
-    /// None if no site is known to have run alone. The counts may be zero, as a lower bound.
+    /// The writes that only one site holds. The counts are a lower bound and may be zero. Null if
+    /// no site is known to have run alone.
     pub exposure: Option<AtRisk>,
-    /// One for each site that has an image within the witness's reach, while the group is unavailable.
+    /// While the group is unavailable, a plan for each site that has an image which the witness can
+    /// reach.
     pub promotions: Vec<PromotionPlan>,
 }
 
-/// The images that a promotion of `site` would go on from.
+/// The images from which the group would continue if `site` were promoted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct PromotionPlan {
     pub site: Site,
     pub shards: Vec<ShardPlan>,
 }
 
+/// What a promotion would do to one shard and its volumes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ShardPlan {
     pub shard: u16,
@@ -31,23 +34,27 @@ pub struct ShardPlan {
     pub image: Option<Image>,
 }
 
+/// The contents of one copy of a shard, as of some moment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Image {
     pub node: String,
     pub site: Site,
     pub kind: ImageKind,
-    /// It has all that was acknowledged until then. Null if it is current, or of unknown age.
+    /// The image has every write that was acknowledged before this time. Null if it is current, or
+    /// of unknown age.
     pub as_of: Option<String>,
 }
 
+/// How old an image is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum ImageKind {
-    /// It has every write that is known to have been acknowledged.
+    /// The image has every write that is known to have been acknowledged.
     Current,
-    /// It is from the moment when its site dropped out, and so are the images of the other shards.
+    /// The image is from the moment when its site dropped out, as are those of the site's other
+    /// shards.
     FromSplit,
-    /// It is from some other moment, so promoting it needs `accept_older_image`.
+    /// The image is from some other moment, so promoting it needs `accept_older_image`.
     Older,
 }
 
@@ -90,12 +97,14 @@ impl PromotionPlan {
         !self.goes_back() && self.shards_without_image().next().is_none()
     }
 
-    /// Whether it takes an image from the other site, so that the group then needs the link.
+    /// Whether the plan uses an image at the other site, so that the promoted group would need the
+    /// link.
     pub fn needs_link(&self) -> bool {
         self.images().any(|image| image.site != self.site)
     }
 
-    /// What becomes of each volume, in clauses that suit a preview, a refusal and an event alike.
+    /// Describes what happens to each volume, in clauses that fit a preview, an error message or an
+    /// event.
     pub fn consequences(&self) -> Vec<String> {
         let mut clauses: Vec<_> = self.shards.iter().map(ShardPlan::consequence).collect();
         if self.older_images().next().is_some() && self.images().count() > 1 {

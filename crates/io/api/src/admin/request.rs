@@ -1,4 +1,4 @@
-//! The bodies of requests.
+//! The request bodies of the admin API.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -8,14 +8,17 @@ use twinsite_protocol::types::layout::WhenStale;
 
 use crate::Name;
 
+/// A request to create a group: a set of volumes that always fail over together.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct CreateGroup {
     pub name: Name,
+    /// The site that continues when the two cannot reach each other.
     pub prefer: Site,
     #[serde(flatten)]
     pub options: GroupOptions,
 }
 
+/// The settings that are chosen when a group is created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default)]
 pub struct GroupOptions {
@@ -36,7 +39,8 @@ impl Default for GroupOptions {
     }
 }
 
-/// Whether the hosts of a site that lost need the operator's word to use the group again.
+/// Whether the hosts of a site that lost an arbitration may use the group again automatically, or
+/// only after `group resume`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum ResumeMode {
@@ -44,6 +48,7 @@ pub enum ResumeMode {
     Manual,
 }
 
+/// A request to create a volume in an existing group.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct CreateVolume {
     pub name: Name,
@@ -53,25 +58,29 @@ pub struct CreateVolume {
     pub access: Access,
 }
 
+/// A request to make a volume shared or exclusive.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct SetVolume {
     pub access: Access,
 }
 
+/// A request to enlarge a volume to `size_bytes`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct GrowVolume {
     pub size_bytes: u64,
 }
 
-/// Many volumes at once. Nothing is done unless every row is valid.
+/// A request to create many volumes and any missing groups. Nothing is done unless every row is
+/// valid.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Import {
     pub rows: Vec<ImportRow>,
-    /// For the groups that do not exist yet.
+    /// The options of the groups that the import creates.
     #[serde(flatten)]
     pub options: GroupOptions,
 }
 
+/// One volume of an import.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ImportRow {
     pub group: Name,
@@ -80,10 +89,11 @@ pub struct ImportRow {
     pub prefer_site: Site,
 }
 
+/// A request to continue from a site's old copies after the survivor has been lost.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Promote {
     pub site: Site,
-    /// Also the operator's word that the survivor is off.
+    /// Must be true. It also gives the operator's assurance that the survivor is switched off.
     pub accept_data_loss: bool,
     /// Go on even from an image that lacks writes from while the site was in sync.
     #[serde(default)]
@@ -93,11 +103,13 @@ pub struct Promote {
     pub give_up_lost_volumes: bool,
 }
 
+/// A request to let a held site's hosts use a group again.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ResumeSite {
     pub site: Site,
 }
 
+/// A request to wait until every group is in sync.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct WaitInSync {
     pub timeout_ms: u64,

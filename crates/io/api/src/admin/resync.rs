@@ -1,4 +1,5 @@
-//! How resync is going, how it is steered, and what it set aside after a promotion.
+//! The request and reply bodies for resync, and for the diverged extents that it saves after a
+//! promotion.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -15,22 +16,24 @@ pub struct Resync {
     pub to_site: Site,
     pub remaining_bytes: u64,
     pub copied_bytes: u64,
-    /// The copies are still being compared, so more may turn out to remain.
+    /// Whether the copies are still being compared, in which case `remaining_bytes` may grow.
     pub comparing: bool,
-    /// Over the last few seconds. None until it has been moving for a moment.
+    /// The copy rate over the last few seconds. Null until the resync has run for a moment.
     pub bytes_per_second: Option<u64>,
-    /// At the pace at which what remains has been shrinking, if it has.
+    /// The estimated time left, from the rate at which `remaining_bytes` falls. Null if it is not
+    /// falling.
     pub seconds_left: Option<u64>,
     pub short_of_space: Vec<SpaceShortage>,
 }
 
-/// A group is in the last of these that any of its copies is in.
+/// The phase of a resync. If a group's copies are in different phases, the one that is listed last
+/// here is shown.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
 )]
 #[serde(rename_all = "kebab-case")]
 pub enum ResyncPhase {
-    /// Other groups go first.
+    /// The resync waits for those of other groups.
     Queued,
     Paused,
     Copying,
@@ -44,7 +47,7 @@ impl ResyncPhase {
     }
 }
 
-/// A node that cannot stage what its copy has missed.
+/// A node that lacks the space to stage the writes that its copy has missed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SpaceShortage {
     pub node: String,
@@ -52,14 +55,15 @@ pub struct SpaceShortage {
     pub free_bytes: u64,
 }
 
-/// What the operator has said about all resyncs.
+/// The operator's settings for all resyncs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ResyncControl {
     pub paused: bool,
-    /// For each direction of the link.
+    /// The limit on all resync traffic, in each direction of the link. Null if there is none.
     pub cap_bytes_per_second: Option<u64>,
 }
 
+/// A request to change one of the settings for all resyncs.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ControlResync {
@@ -67,7 +71,7 @@ pub enum ControlResync {
     CapBytesPerSecond(Option<u64>),
 }
 
-/// Changes what is given, and leaves the rest.
+/// A request to change a group's settings. Those that are omitted stay as they are.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct SetGroup {
@@ -78,26 +82,29 @@ pub struct SetGroup {
     pub scrub_period_seconds: Option<u64>,
 }
 
-/// An order is recorded, and the nodes in reach follow it.
+/// The reply to a change of settings. The change is recorded, and every reachable node has applied
+/// it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct OrderReceipt {
-    /// Nodes that carry on as before until the manager reaches them.
+    /// The nodes that keep their old settings until they next reach the manager.
     pub unheard_by: Vec<String>,
     #[serde(flatten)]
     pub control: ResyncControl,
-    /// Those paused on their own account.
+    /// The groups whose resync is paused individually.
     pub paused_groups: Vec<Name>,
 }
 
+/// The progress of every resync.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Resyncs {
     #[serde(flatten)]
     pub control: ResyncControl,
-    /// Those that are not in sync, whether or not they can resync yet.
+    /// The number of groups that are not in sync, whether or not they can resync yet.
     pub groups_behind: usize,
     pub groups: Vec<GroupResync>,
 }
 
+/// The resync of one named group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct GroupResync {
     pub name: Name,
@@ -105,30 +112,33 @@ pub struct GroupResync {
     pub resync: Resync,
 }
 
-/// The old contents of the blocks in which an ex-survivor differed from the promoted image.
+/// A group's diverged extents: the old contents of the blocks in which a former survivor differed
+/// from the promoted image.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Diverged {
-    /// What two nodes both keep counts once.
+    /// The total size of the extents. Blocks that two nodes have both saved count once.
     pub bytes: u64,
-    /// Every copy is in sync, so nothing more will be added.
+    /// Whether every copy is in sync, so that no more extents will be added.
     pub complete: bool,
     pub volumes: Vec<DivergedVolume>,
 }
 
+/// The diverged extents that one node has saved of one volume, after one promotion.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DivergedVolume {
     pub volume: Name,
     pub node: String,
-    /// Tells one promotion from another.
+    /// A name that distinguishes one promotion from another.
     pub timeline: Name,
     pub bytes: u64,
     pub extents: u64,
-    /// Of its list of extents, on that node. The data is beside it.
+    /// The path, on the node, of the file that lists the extents. The file with their data is
+    /// beside it.
     pub path: String,
     pub handle: DivergedSetHandle,
 }
 
-/// Means nothing to anybody but the manager.
+/// An opaque handle on one set of diverged extents, to be passed back when reading them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DivergedSetHandle {
     #[schemars(with = "u32")]
@@ -138,9 +148,10 @@ pub struct DivergedSetHandle {
     pub set: DivergedSetId,
 }
 
+/// A request for the next chunk of a set of diverged extents.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ReadDiverged {
     pub handle: DivergedSetHandle,
-    /// 0, or where the last excerpt said to go on.
+    /// 0 for the first chunk, and then the `next` position of the previous chunk.
     pub from: u64,
 }

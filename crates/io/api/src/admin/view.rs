@@ -1,4 +1,4 @@
-//! The bodies of replies. Times are in RFC 3339.
+//! The reply bodies of the admin API. Times are in RFC 3339.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -9,17 +9,20 @@ use twinsite_protocol::types::status::Rule;
 use super::{GroupOptions, PromotionPlan, Resync, ResyncControl};
 use crate::Name;
 
+/// The state of every group and every process.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Status {
     pub groups: Vec<GroupView>,
     pub resync: ResyncControl,
-    /// Those that are down to their reserve of space, so that writes through them get `ENOSPC`.
+    /// The nodes that have only their reserved space left, so that writes to them fail with
+    /// `ENOSPC`.
     pub full_nodes: Vec<String>,
     #[serde(flatten)]
     pub roles: Roles,
 }
 
-/// Every configured node, and the gateways and witnesses that this run of the manager has met.
+/// Every configured node, and the gateways and witnesses that have reported since this manager
+/// became the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Roles {
     pub nodes: Vec<RoleView>,
@@ -28,33 +31,36 @@ pub struct Roles {
     pub catalog: CatalogState,
 }
 
+/// Whether the manager can reach its catalog.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum CatalogState {
     Up,
-    /// Out of this manager's reach. It answers from memory, and can change nothing.
+    /// The manager cannot reach the catalog. It answers from memory, and cannot change the catalog.
     Down,
 }
 
-/// What a backup had that the catalog lacked.
+/// The numbers of groups and volumes that a restore brought back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Restored {
     pub groups: usize,
     pub volumes: usize,
 }
 
+/// One node, gateway or witness.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct RoleView {
     pub name: String,
-    /// None for a witness.
+    /// The site of the process. Null for a witness.
     pub site: Option<Site>,
-    /// Whether it has reported just now.
+    /// Whether the process has reported to the manager in the last 1.5 seconds.
     pub reachable: bool,
 }
 
+/// The certificate that one process uses.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct CertificateView {
-    /// Of its holder.
+    /// The name of the certificate's holder.
     pub name: String,
     pub expires: String,
     /// Set if the holder is a node that is listed in another site than its certificate says. The
@@ -62,6 +68,7 @@ pub struct CertificateView {
     pub wrong_site: Option<String>,
 }
 
+/// The health and the settings of one group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct GroupView {
     pub name: Name,
@@ -69,7 +76,8 @@ pub struct GroupView {
     /// The sites that have a current copy of every shard in service. If no site has, the sites that
     /// have any shard in service.
     pub serving_sites: Vec<Site>,
-    /// Each site has a current copy of only some shards, so the group serves only while the link works.
+    /// Whether each site has a current copy of only some shards, so that the group serves only
+    /// while the link works.
     pub needs_both_sites: bool,
     /// The volumes of an unavailable group that hosts can still read and write, because their own
     /// shard is in service. Null in every other state, in which all volumes are served.
@@ -79,25 +87,27 @@ pub struct GroupView {
     /// The share of `at_risk` that each site holds. Both have one only if the group needs both sites.
     pub at_risk_by_site: Vec<AtRisk>,
     pub resync: Option<Resync>,
-    /// Why it is not in sync, or what is being rearranged, in words.
+    /// A description of why the group is not in sync, or of what is being changed.
     pub reason: Option<String>,
-    /// Who an unavailable group waits for: names of nodes, `witness`, `link` or `operator`.
+    /// What an unavailable group waits for: names of nodes, `witness`, `link` or `operator`.
     pub waiting_for: Vec<String>,
     /// For an unavailable group, what a promotion would do, for each site that could be promoted.
     pub promotions: Vec<PromotionPlan>,
-    /// Whether a witness is heard that could arbitrate now. A new one first needs enough members.
+    /// Whether a reporting witness could arbitrate for the group now. A new witness must first hear
+    /// from enough members.
     pub witness_ready: bool,
-    /// Sites whose hosts are kept out until `group resume`.
+    /// The sites whose hosts are refused until `group resume`.
     pub held_sites: Vec<Site>,
     /// Exclusive volumes that fence a client's new connections until `volume unfence`.
     pub fenced_volumes: Vec<Name>,
-    /// What needs attention even if the group is in sync, in words.
+    /// Descriptions of problems that need attention even if the group is in sync.
     pub warnings: Vec<String>,
-    /// What ex-survivors keep from before a promotion.
+    /// The size of the diverged extents that former survivors have saved after a promotion.
     pub diverged_bytes: u64,
-    /// Higher resyncs first.
+    /// Groups with a higher priority resync first.
     pub priority: i32,
-    /// On its own account, whether or not all resync is.
+    /// Whether this group's resync is paused individually, regardless of the setting for all
+    /// resyncs.
     pub resync_paused: bool,
     pub scrub: ScrubProgress,
     pub prefer: Site,
@@ -120,12 +130,13 @@ impl GroupView {
         self.at_risk_by_site.iter().find(|share| share.site == Some(site))
     }
 
-    /// Whether its members could go on without any one of their number while there is no witness.
+    /// Whether the group could lose any one node and continue while there is no witness.
     pub fn survives_a_node_without_witness(&self) -> bool {
         self.state == GroupState::InSync && self.options.copies_per_site > 1
     }
 }
 
+/// The overall health of a group, from the best to the worst.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
 )]
@@ -153,54 +164,62 @@ impl std::fmt::Display for GroupState {
     }
 }
 
+/// The copy of one shard on one node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct CopyView {
     pub node: String,
     pub site: Site,
     pub shard: u16,
-    /// A member of the newest configuration that has just said that it serves.
+    /// Whether the copy is a member of the newest configuration, and has just reported that it
+    /// serves.
     pub in_sync: bool,
     pub condition: Condition,
-    /// The witness in charge hears it as a member, whether or not the manager does.
+    /// Whether the group's witness hears the copy as a member, regardless of whether the manager
+    /// hears it.
     pub heard_by_witness: bool,
-    /// It is being replaced, and goes once its replacement is in sync.
+    /// Whether the copy is being replaced. It is dropped once its replacement is in sync.
     pub leaving: bool,
-    /// Bytes that failed their checksum and were mended from another copy, since the node started.
+    /// The bytes that failed their checksum and were repaired from another copy, since the node
+    /// started.
     pub repaired_bytes: u64,
-    /// It carried on alone after a restart, and nobody could check that its disk was not older.
+    /// Whether the copy continued alone after a restart, when nobody could check that its disk had
+    /// not been rolled back.
     pub possible_loss: bool,
     /// What the last complete pass of the scrub or of `group verify` found in its shard. Only the
     /// copy that sequences the shard reports it.
     pub scrub: Option<Scrub>,
 }
 
-/// Why a copy is in sync or is not.
+/// What a copy is doing, and why it is not in sync if it is not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Condition {
     Serving,
-    /// Its node does not report it to the manager.
+    /// The copy's node does not report it to the manager.
     Silent,
-    /// Its disk does not answer.
+    /// The copy's disk does not respond.
     Stalled,
-    /// Current, and waiting for the witness or for other copies.
+    /// The copy is current, and waits for the witness or for other copies.
     Waiting,
-    /// Its disk is old or damaged, or it may have been omitted, and no other copy can vouch for it.
+    /// The copy's disk is old or damaged, or it may have been omitted, and no other copy can vouch for it.
     OldDisk,
-    /// Behind, and in touch with a current copy.
+    /// The copy is behind, and a current copy can reach it.
     CatchingUp,
-    /// Behind. It reports, and so does a current copy, which cannot reach it.
+    /// The copy is behind. It reports to the manager, but the current copy cannot reach it.
     CutOff,
-    /// Behind, and no current copy offers to bring it up to date.
+    /// The copy is behind, and no current copy offers to resync it.
     Behind,
 }
 
+/// The results of one complete scrub of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Scrub {
     pub blocks_compared: u64,
-    /// Bad at some copies and good at another: those repaired, and those not.
+    /// The blocks that were bad at some copy and good at another, whether or not they were
+    /// repaired.
     pub blocks_damaged: u64,
-    /// Still bad at some copy after an attempt to repair them.
+    /// Of the damaged blocks, those that were still bad at some copy after an attempt to repair
+    /// them.
     pub blocks_unrepaired: u64,
     pub blocks_lost: u64,
     pub blocks_different: u64,
@@ -219,14 +238,14 @@ pub struct ScrubProgress {
     pub passes: u64,
 }
 
-/// Acknowledged writes that only one site holds; a lower bound. It is zero if that site has stopped
-/// serving before it told of any.
+/// A lower bound on the acknowledged writes that only one site holds. The counts are zero if that
+/// site stopped before it reported any.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct AtRisk {
     pub since: String,
     pub writes: u64,
     pub bytes: u64,
-    /// The site that holds them. Null if each site holds those of different shards.
+    /// The site that holds the writes. Null if each site holds those of different shards.
     pub site: Option<Site>,
 }
 
@@ -237,13 +256,14 @@ impl AtRisk {
     }
 }
 
+/// One volume, with its hosts and fences.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct VolumeView {
     pub name: Name,
     pub group: Name,
     pub shard: u16,
     pub size_bytes: u64,
-    /// Those that it is attached to.
+    /// The hosts to which the volume is attached.
     pub hosts: Vec<Name>,
     pub access: Access,
     /// The gateway through which an exclusive volume was last written.
@@ -251,10 +271,11 @@ pub struct VolumeView {
     /// The clients that have a fenced connection, each as `GATEWAY` or `HOST at GATEWAY`. One that
     /// loses it without closing it is fenced again when it reconnects, until `volume unfence`.
     pub fenced: Vec<String>,
-    /// A change has been ordered and is not known to be committed.
+    /// Whether a change has been ordered and is not yet known to be committed.
     pub pending: bool,
 }
 
+/// The numbers of groups and volumes that an import created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Imported {
     pub groups: usize,
@@ -269,17 +290,20 @@ pub struct Verification {
     /// How many copies each shard should have.
     pub copies_wanted: u32,
     pub blocks_compared: u64,
-    /// Bad at some copies and good at another: the sum of the next two.
+    /// The blocks that were bad at some copy and good at another: `blocks_repaired` plus
+    /// `blocks_unrepaired`.
     pub blocks_damaged: u64,
-    /// Good at every copy when they were read again after their repair.
+    /// The damaged blocks that were good at every copy when they were read again after their
+    /// repair.
     pub blocks_repaired: u64,
-    /// Still bad at some copy after an attempt to repair them.
+    /// The damaged blocks that were still bad at some copy after an attempt to repair them.
     pub blocks_unrepaired: u64,
-    /// Bad at every copy.
+    /// The blocks that are bad at every copy.
     pub blocks_lost: u64,
     pub blocks_different: u64,
 }
 
+/// One entry in the cluster's history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Event {
     pub at: String,
@@ -294,6 +318,7 @@ pub struct Event {
     pub message: String,
 }
 
+/// The category of an event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum EventKind {

@@ -1,4 +1,4 @@
-//! What is wrong with a group, and the remedy for all those that share the trouble.
+//! Diagnoses the problems of a group, and words the remedy for all groups that share a problem.
 
 use twinsite_protocol::types::ids::Site;
 
@@ -12,9 +12,9 @@ use crate::words::{self, count, some_of};
 /// What may be wrong with a group, the most urgent first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Problem {
-    /// Only the manager has lost its current copies, so it may well be serving.
+    /// The witness hears a copy that the manager does not, so the group may well be serving.
     Unseen,
-    /// Its current copies are silent, and this site has an older image.
+    /// The current copies are silent, and the given site has an older image.
     SurvivorLost(Site),
     /// Some shard has no image at either site, and the others could go on at this site.
     LostVolumes(Site),
@@ -25,11 +25,11 @@ pub(super) enum Problem {
     /// Members are missing, and a promotion of this site would lose nothing.
     NeedsNodesOrPromotion(Site),
     NeedsNodes,
-    /// It needs both sites, and they are cut apart.
+    /// The group needs both sites, and they cannot reach each other.
     NeedsLink,
-    /// Everybody whom it needs is there.
+    /// No process that the group needs is missing, so the witness is presumably deciding.
     Arbitrating,
-    /// It serves, but needs both sites for that.
+    /// The group serves, but each site has only some of its shards.
     Crossed,
     CutLink,
     CutNode,
@@ -42,11 +42,11 @@ pub(super) enum Problem {
     Diverged,
 }
 
-/// What other groups say of a group's trouble.
+/// Facts about the whole cluster that help to diagnose one group.
 #[derive(Clone, Copy)]
 pub struct ClusterContext {
     a_witness_reports: bool,
-    /// Some group is working across it.
+    /// Whether some group is working across the link between the sites.
     link_works: bool,
 }
 
@@ -86,7 +86,7 @@ pub(super) fn problems(
     all.into_iter().flatten().chain(group.held_sites.iter().copied().map(Problem::Held))
 }
 
-/// Whether the group waits for a copy that is silent, or whose disk is.
+/// Whether the group waits for this copy, and the copy is silent or its disk has stalled.
 fn is_missed(group: &GroupView, copy: &CopyView) -> bool {
     group.waiting_for.contains(&copy.node)
         && matches!(copy.condition, Condition::Silent | Condition::Stalled)

@@ -1,4 +1,5 @@
-//! What to do. Thousands of groups have a few causes between them, and each cause is named once.
+//! Turns a status into advice for the operator. Thousands of groups usually share a few causes, so
+//! groups with the same problem share one piece of advice.
 
 mod groups;
 mod processes;
@@ -10,9 +11,9 @@ use self::groups::{Problem, advise, problems};
 use self::processes::{full_nodes, silent_processes};
 use crate::admin::{CatalogState, Status};
 
-const NO_NODE_HEARD: &str = "No node reports to this manager. If hosts still have I/O, it is the manager's \
-    site that is cut off: mend the network to it, and restart nothing meanwhile. If not, start the \
-    nodes of both sites.";
+const NO_NODE_HEARD: &str = "No node reports to this manager. If hosts still have I/O, it is the \
+    manager's site that is cut off: mend the network to it, and restart nothing meanwhile. If not, \
+    start the nodes of both sites.";
 
 const CATALOG_DOWN: &str = "The catalog is down: bring a majority of etcd's members within reach. \
     I/O, failover, resync and `group promote` work, but nothing can be created or changed.";
@@ -20,13 +21,14 @@ const CATALOG_DOWN: &str = "The catalog is down: bring a majority of etcd's memb
 const ALL_PAUSED: &str =
     "Resync is paused, so no group regains its second site: `twinsite resync resume`.";
 
+/// One problem and its remedy.
 #[derive(Clone, Debug)]
 pub struct Advice {
     /// The cause, in a few words.
     pub headline: String,
-    /// Stands without the headline. Commands are between backticks.
+    /// The remedy, which makes sense without the headline. Commands are between backticks.
     pub text: String,
-    /// Whether it cannot wait for the morning.
+    /// Whether the problem needs attention at once.
     pub urgent: bool,
 }
 
@@ -40,7 +42,7 @@ impl Advice {
     }
 }
 
-/// The most urgent first.
+/// Returns the advice for a status, with the most urgent first.
 pub fn of(status: &Status, context: ClusterContext) -> Vec<Advice> {
     if hears_no_node(status) {
         return vec![Advice::urgent("The manager hears from neither site", NO_NODE_HEARD)];
@@ -62,7 +64,7 @@ pub fn of(status: &Status, context: ClusterContext) -> Vec<Advice> {
     advice
 }
 
-/// With no word from any node, every group looks unavailable whether or not it is.
+/// Whether no node is reporting. Every group then looks unavailable, whether or not it is.
 pub fn hears_no_node(status: &Status) -> bool {
     status.roles.nodes.iter().all(|node| !node.reachable)
 }

@@ -1,4 +1,4 @@
-//! Advice about processes and sites, whatever has become of their groups.
+//! Advice about processes and sites, regardless of the state of their groups.
 
 use twinsite_protocol::types::ids::Site;
 
@@ -40,7 +40,7 @@ pub(super) fn full_nodes(status: &Status) -> impl Iterator<Item = Advice> {
     members.into_iter().chain(out)
 }
 
-/// Processes that do not report. If that is all of a site, the site is named instead.
+/// Advice about processes that do not report. If a whole site is silent, the advice names the site.
 pub(super) fn silent_processes(status: &Status) -> Vec<Advice> {
     let roles = &status.roles;
     let is_silent = |site| roles.nodes.iter().all(|it| it.site != Some(site) || !it.reachable);
@@ -69,9 +69,10 @@ pub(super) fn silent_processes(status: &Status) -> Vec<Advice> {
     advice
 }
 
-/// A host that runs at both sites at once ruins its file systems, so silence is not taken for death.
+/// Advice about a silent site. It never assumes that the site is off, because a host that runs at
+/// both sites at once corrupts its file systems.
 fn silent_site(site: Site, groups: &[GroupView]) -> Advice {
-    // The other site serves these, which it could not without leases from this one.
+    // A degraded group has members at both sites, and could not serve without leases from this one.
     let still_counts_on_it = |group: &GroupView| group.state == GroupState::Degraded;
     if groups.iter().any(still_counts_on_it) {
         let text = format!(

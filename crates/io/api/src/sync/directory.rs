@@ -11,30 +11,35 @@ use twinsite_protocol::types::layout::Placement;
 use super::wire::GatewayOrder;
 use crate::Name;
 
-/// A gateway keeps it on disk, so that it can start while the manager is down. A volume leaves it
-/// only by an explicit order, so a manager with an old or empty catalog takes nothing away.
+/// The volumes that a gateway can serve. The gateway saves it, so that it can start while the
+/// manager is down. Only an explicit order removes a volume, so a stale or empty catalog takes none
+/// away.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directory {
     pub volumes: BTreeMap<Name, Listing>,
-    /// Else an old catalog could give a name back to one of these, and hide the volume that has it.
+    /// The deleted volumes. Without them, a stale catalog could list one again and so hide a newer
+    /// volume of the same name.
     pub deleted: BTreeSet<VolumeId>,
 }
 
+/// What a gateway needs to know to serve one volume.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     pub address: VolumeAddress,
     pub size: u64,
-    /// Those of the whole group.
+    /// The placements of all shards of the volume's group.
     pub placements: Vec<Placement>,
-    /// Of the layout that the placements are from. An old catalog's must not replace newer ones.
+    /// The revision of the layout that `placements` is from, which keeps stale placements from
+    /// replacing newer ones.
     pub revision: u64,
-    /// The gateways and NBD clients that it is attached to.
+    /// The gateways and NBD clients to which the volume is attached, each with the epoch of its
+    /// attachment.
     pub hosts: BTreeMap<Name, AttachmentEpoch>,
     pub access: AccessEpoch,
 }
 
 impl Directory {
-    /// Returns whether anything changed.
+    /// Applies an order, and returns whether the directory changed.
     pub(super) fn apply(&mut self, order: GatewayOrder) -> bool {
         match order {
             GatewayOrder::Publish(_, listing) if self.deleted.contains(&listing.address.volume) => {

@@ -1,4 +1,4 @@
-//! Keeps a role pointed at the best of its managers.
+//! Tracks which of several managers a process should call.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -7,6 +7,7 @@ use std::thread::JoinHandle;
 use super::Contact;
 use crate::leader::{query_managers, split_list};
 
+/// The managers' URLs, and the index of the one that was best when they were last asked.
 pub(super) struct LeaderDiscovery {
     agent: ureq::Agent,
     urls: Arc<[String]>,
@@ -25,14 +26,15 @@ impl LeaderDiscovery {
         format!("{}{path}", self.urls[self.best.load(Ordering::Relaxed)])
     }
 
-    /// Blocks until it has asked them.
+    /// Asks the managers which one leads, and blocks until that is known or they time out.
     pub(super) fn refresh(&self) {
         if self.urls.len() > 1 {
             refresh(&self.agent, &self.urls, &self.best);
         }
     }
 
-    /// In the background, so that managers who are out of reach delay no report to a caretaker.
+    /// Asks the managers on another thread, so that unreachable ones do not delay reports to a
+    /// read-only leader.
     pub(super) fn refresh_in_background(&mut self) {
         if self.urls.len() > 1 && self.search.as_ref().is_none_or(JoinHandle::is_finished) {
             let (agent, urls, best) = (self.agent.clone(), self.urls.clone(), self.best.clone());

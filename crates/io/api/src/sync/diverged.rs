@@ -1,4 +1,5 @@
-//! What an ex-survivor set aside after a promotion, and how it gets to the manager.
+//! The reports and uploads of diverged extents: the data that a former survivor saves before a
+//! resync overwrites it after a promotion.
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::config::{Term, Timeline};
@@ -10,18 +11,18 @@ use super::wire::EXPORT_CHUNK_PATH;
 use super::{Contact, exchange};
 use crate::Name;
 
-/// A node's account of what it keeps of one group.
+/// A node's report of the diverged extents that it has saved for one group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DivergedStatus {
     pub group: GroupId,
-    /// Proves that the node has had a placement in the group.
+    /// The group's key, which proves that the node has had a placement in the group.
     pub key: GroupKey,
     pub sets: Vec<DivergedSetStatus>,
-    /// Why more cannot be saved just now. The resync waits meanwhile.
+    /// Why the node cannot save more extents now, if it cannot. The resync waits meanwhile.
     pub trouble: Option<String>,
 }
 
-/// Names the extents that one volume gave up to one promotion.
+/// Identifies the diverged extents of one volume from one promotion.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DivergedSetId {
     pub group: GroupId,
@@ -30,7 +31,7 @@ pub struct DivergedSetId {
 }
 
 impl DivergedSetId {
-    /// What its timeline is called in paths.
+    /// The name of the set's timeline, as used in file paths.
     pub fn timeline_name(&self) -> Name {
         let Timeline { promotions, term: Term { counter, witness, nonce } } = self.timeline;
         format!("timeline-{promotions}-{counter}-{}-{nonce:08x}", witness.0)
@@ -39,30 +40,33 @@ impl DivergedSetId {
     }
 }
 
+/// The size and location of one set of diverged extents.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DivergedSetStatus {
     pub set: DivergedSetId,
     pub bytes: u64,
     pub extents: u64,
-    /// Of its list of extents, on the node.
+    /// The path, on the node, of the file that lists the extents.
     pub path: String,
 }
 
-/// Pairs an order to read with its [`ExportChunk`]. Drawn at random.
+/// A random id that matches an order with the [`ExportChunk`] that answers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct OrderId(pub u64);
 
-/// A few megabytes of a parcel.
+/// A few megabytes of one set of diverged extents.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExportChunk {
     pub pieces: Vec<Piece>,
-    /// The position to go on from, unless this is the end.
+    /// The position from which to read the next chunk, or `None` if this is the last.
     pub next: Option<u64>,
 }
 
+/// A node's answer to an order to read diverged extents: a chunk, or why it could not be read.
 pub type Upload = (OrderId, Result<ExportChunk, String>);
 
-/// Takes excerpts to the manager, apart from the node's reports so that they do not delay those.
+/// Uploads chunks to the manager on its own connection, so that they do not delay the node's
+/// reports.
 pub struct Uploader {
     agent: ureq::Agent,
     discovery: LeaderDiscovery,
@@ -73,7 +77,8 @@ impl Uploader {
         Uploader { agent: manager.agent(), discovery: LeaderDiscovery::new(manager) }
     }
 
-    /// Blocks. If it fails, the command that wanted the excerpt times out.
+    /// Sends one upload, and blocks meanwhile. A failure is only logged, and the command that
+    /// wanted the chunk times out.
     pub fn deliver(&self, upload: &Upload) {
         self.discovery.refresh();
         let url = self.discovery.url(EXPORT_CHUNK_PATH);

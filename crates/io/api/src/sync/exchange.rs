@@ -1,4 +1,4 @@
-//! The loop that every role runs against the manager.
+//! The polling loop that every node, gateway and witness runs against the manager.
 
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -13,12 +13,14 @@ use super::{Contact, KnownRemovals, MetricsCell};
 use crate::LeaderState;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-/// For a whole call, whose bodies may be megabytes.
+/// The timeout of a whole call, including bodies that may be megabytes long.
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// However the manager hurries it, a role rests this many times as long as it takes to report.
+/// However soon the manager answers, calls start at least this many times as far apart as a call
+/// takes to prepare, up to [`LONG_POLL_MAX`].
 const IDLE_FACTOR: u32 = 20;
 
+/// What one kind of process reports, and how it applies its orders.
 pub(super) trait Role: Send + 'static {
     const PATH: &str;
     type Id: Copy + Serialize + Send;
@@ -26,12 +28,13 @@ pub(super) trait Role: Send + 'static {
     type Order: DeserializeOwned;
 
     fn collect(&mut self, full: bool) -> Option<Self::Body>;
-    /// The manager has taken the last news.
+    /// Notes that the manager has accepted the last report, so that its changes need not be sent
+    /// again.
     fn confirm(&mut self);
     fn apply_orders(&mut self, orders: Vec<Self::Order>);
 }
 
-/// Dropping it ends the thread, which starts no new exchange afterwards.
+/// Keeps the sync thread running. After it is dropped, the thread starts no new call.
 #[must_use = "the role stops talking to the manager when this is dropped"]
 #[derive(Debug)]
 pub struct SyncThread {
@@ -57,7 +60,8 @@ struct Exchange<R: Role> {
     credential: Credential,
     agent: ureq::Agent,
     discovery: LeaderDiscovery,
-    /// Each stamp dates one report. Without one, the next call is a greeting.
+    /// The stamp of the last reply, which dates the next report and is used only once. Without a
+    /// stamp, the next call carries no report.
     stamp: Option<Stamp>,
     applied: Option<Cursor>,
     wants_full: bool,
@@ -94,9 +98,9 @@ impl<R: Role> Exchange<R> {
             let result = self.once(&url);
             if in_reach.replace(result.is_ok()) != Some(result.is_ok()) {
                 match &result {
-                    Ok(_) => tracing::info!(url, "the manager is in reach"),
+                    Ok(_) => tracing::info!(url, "connected to the manager"),
                     Err(error) => {
-                        tracing::warn!(url, %error, "no word from the manager")
+                        tracing::warn!(url, %error, "cannot sync with the manager")
                     }
                 }
             }
@@ -107,7 +111,7 @@ impl<R: Role> Exchange<R> {
         }
     }
 
-    /// Returns how long to rest before the next exchange.
+    /// Makes one call, and returns how long to pause before the next.
     fn once(&mut self, url: &str) -> Result<Duration, CallError> {
         let began = Instant::now();
         let greeting = self.stamp.is_none();
@@ -148,7 +152,8 @@ impl<R: Role> Exchange<R> {
     }
 }
 
-/// Also returns whether the answer is a caretaker's.
+/// Posts `body` and decodes the answer. Also returns whether the answer came from a read-only
+/// leader.
 pub(super) fn post<Answer: DeserializeOwned>(
     agent: &ureq::Agent,
     url: &str,

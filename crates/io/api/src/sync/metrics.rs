@@ -1,4 +1,5 @@
-//! What a node, a gateway or a witness has measured. It decides nothing.
+//! The metrics of a node, gateway or witness. They are for display only, and no decision depends on
+//! them.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -8,61 +9,65 @@ use twinsite_metrics::Histogram;
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::time::Instant;
 
-/// Counts run from the start of the process. What a role does not do stays at zero.
+/// One sample of a process's metrics. Counts start when the process does, and those that do not
+/// apply to its role stay at zero.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProcessMetrics {
-    /// On the process's own clock.
+    /// When the sample was taken, on the process's own clock.
     pub taken_at: Instant,
-    /// None for a witness.
+    /// The site of the process. `None` for a witness.
     pub site: Option<Site>,
-    /// Towards the nodes of each site.
+    /// The connections to the nodes of each site.
     pub nodes: [Connectivity; 2],
     pub witnesses: Connectivity,
-    /// A gateway's. Zeroing counts as writing, and block status as reading.
+    /// The reads that a gateway has answered, including block status requests. Zeroing counts under
+    /// `writes`.
     pub reads: Requests,
     pub writes: Requests,
-    /// A node's: from handing a batch of records to the journal until it is durable.
+    /// A node's journal syncs, each timed from handing a batch of records to the journal until it
+    /// is durable.
     pub syncs: Histogram,
     pub disk_stalled: bool,
-    /// A witness's.
+    /// The number of arbitrations that a witness has made.
     pub arbitrations: u64,
 }
 
-/// A process's connections to the peers in one place.
+/// A process's connections to one set of peers: the nodes of a site, or the witnesses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Connectivity {
     pub up: u32,
-    /// Those that it dials in vain.
+    /// The number of peers that the process tries to reach and cannot.
     pub down: u32,
-    /// The median of each peer's latest heartbeat.
+    /// The median, over the peers, of the round-trip time of the latest heartbeat.
     pub round_trip: Option<Duration>,
-    /// Compressed, but not yet encrypted.
+    /// The bytes sent, counted after compression and before encryption.
     pub sent_bytes: u64,
 }
 
+/// The statistics of one kind of request at a gateway.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Requests {
-    /// Of all that have been answered, well or not.
+    /// The latency of every answered request, whether it succeeded or failed.
     pub latency: Histogram,
     pub errors: u64,
-    /// The data of those that succeeded.
+    /// The bytes that the successful requests transferred.
     pub bytes: u64,
 }
 
-/// Where a role's thread leaves its latest [`ProcessMetrics`] for other threads.
+/// The shared cell in which a process's main thread publishes its latest [`ProcessMetrics`].
 #[derive(Clone, Debug, Default)]
 pub struct MetricsCell(Arc<Mutex<Option<ProcessMetrics>>>);
 
 impl MetricsCell {
-    /// Never waits: if somebody is reading, the next call will do.
+    /// Publishes a sample without blocking. If a reader holds the lock, the sample is dropped.
     pub fn post(&self, metrics: &ProcessMetrics) {
         if let Ok(mut latest) = self.0.try_lock() {
             *latest = Some(metrics.clone());
         }
     }
 
-    /// None until the role is running.
+    /// The latest sample, or `None` before the first.
     pub fn latest(&self) -> Option<ProcessMetrics> {
-        self.0.lock().expect("nothing panics while it holds the chart").clone()
+        self.0.lock().expect("nothing panics while it holds the metrics").clone()
     }
 }

@@ -1,9 +1,10 @@
-//! How nodes, gateways and witnesses keep in step with the manager.
+//! The sync protocol, by which nodes, gateways and witnesses report to the manager and get its
+//! orders.
 //!
-//! Each role calls its function once: [`node`], [`gateway`] or [`witness`]. That starts a thread
-//! which dials the manager for as long as the returned handle lives, and calls the role back, one
-//! call at a time. The callbacks may block, for example on a channel to the role's own thread.
-//! A role that blocks for long looks silent, as it should.
+//! Each process calls [`node`], [`gateway`] or [`witness`] once. That starts a thread, which polls
+//! the manager for as long as the returned handle lives, and runs the process's callbacks one at a
+//! time. A callback may block, for example on a channel to the process's own thread. If it blocks
+//! for long, the manager rightly sees the process as silent. [`wire`] describes the exchange.
 
 mod directory;
 mod discovery;
@@ -32,16 +33,17 @@ pub use roles::{NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;
 pub use wire::{DiskUse, NodeOrder, WitnessOrder};
 
-/// A cut link says nothing, so this is also how soon the manager hears of a heal.
+/// A cut link drops packets silently, so this timeout also bounds how soon a process reconnects
+/// after a heal.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Where the manager is, and who is calling it.
+/// The manager's address, and what a process sends with every call to it.
 #[derive(Clone, Debug)]
 pub struct Contact {
     /// `HOST:PORT`, or several with commas between them.
     pub address: String,
     pub credential: Credential,
-    /// Whatever is on it goes with every call.
+    /// The latest metrics in this cell are sent with every call.
     pub metrics_cell: MetricsCell,
     pub removals: KnownRemovals,
 }

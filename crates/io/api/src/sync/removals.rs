@@ -1,4 +1,4 @@
-//! Which nodes have been removed, so that every role can refuse their credentials.
+//! The list of removed nodes, which every process uses to refuse their credentials.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,14 +7,16 @@ use std::{fmt, io};
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::NodeId;
 
-/// The latest word on each node that has ever been removed. Lists are merged and never replaced, so
-/// a manager with an old or empty catalog cannot let a removed node back in.
+/// The latest [`Removal`] of each node that has ever been removed. Lists are merged and never
+/// replaced, so a manager with a stale or empty catalog cannot let a removed node back in.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Removals(BTreeMap<NodeId, Removal>);
 
+/// Whether one node is removed, as of some revision.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Removal {
-    /// It rises whenever the node is removed or added again. The higher revision wins a merge.
+    /// This number rises whenever the node is removed or added again. The higher revision wins a
+    /// merge.
     pub revision: u64,
     /// False if the node has been added again.
     pub removed: bool,
@@ -33,7 +35,7 @@ impl Removals {
         self.iter().filter(|(_, removal)| removal.removed).map(|(node, _)| node)
     }
 
-    /// Does nothing if a later revision is known.
+    /// Records a removal, unless a later revision is already known.
     pub fn insert(&mut self, node: NodeId, removal: Removal) {
         let known = self.0.entry(node).or_insert(removal);
         *known = removal.max(*known);
@@ -51,7 +53,7 @@ impl Removals {
 
 type Enforce = dyn Fn(&Removals) -> io::Result<()> + Send + Sync;
 
-/// A role's copy of the [`Removals`].
+/// A process's own copy of the [`Removals`], with the callback that enforces and saves it.
 #[derive(Clone)]
 pub struct KnownRemovals {
     durable: Removals,
@@ -73,7 +75,8 @@ impl KnownRemovals {
         &self.durable
     }
 
-    /// The manager repeats its list for as long as [`Self::durable`] lacks some of it.
+    /// Merges, enforces and saves the manager's list. A failure needs no retry here, because the
+    /// manager repeats its list for as long as [`Self::durable`] lacks any of it.
     pub(super) fn learn(&mut self, mut removals: Removals) {
         removals.merge(&self.durable);
         let outcome = (self.enforce)(&removals);
@@ -86,7 +89,7 @@ impl KnownRemovals {
     }
 }
 
-/// For a caller that has no connections to nodes.
+/// An empty list that enforces nothing, for a process that has no connections to nodes.
 impl Default for KnownRemovals {
     fn default() -> KnownRemovals {
         KnownRemovals::new(Removals::default(), |_| Ok(()))

@@ -1,4 +1,4 @@
-//! What each role reports and is told.
+//! The sync client of each role: node, gateway and witness.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -13,10 +13,11 @@ use super::tracker::{Tracker, Update};
 use super::wire::{self, GatewayOrder, NodeOrder, NodeReport, Notice, WitnessOrder, WitnessReport};
 use super::{Directory, DiskUse, DivergedStatus};
 
-/// How many notices a witness keeps for a manager that is away: a few stampedes' worth.
+/// The most notices that a witness queues while the manager is unreachable. It is enough for a few
+/// stampedes.
 const NOTICES_MAX: usize = 65_536;
 
-/// All that a node has to say.
+/// Everything that a node reports to the manager.
 #[derive(Clone, Debug)]
 pub struct NodeStatus {
     pub copies: Update<ReplicaStatus>,
@@ -24,11 +25,11 @@ pub struct NodeStatus {
     pub disk: Option<DiskUse>,
 }
 
-/// Keeps a node in step with the manager.
+/// Starts a node's sync thread.
 ///
-/// `status` must look at the node after it is called, never return an earlier snapshot, because
-/// `wait in-sync` relies on that. `None` skips the report. `apply_orders` gets every order once in each run
-/// of the node and of the manager, and must not drop any.
+/// `status` must inspect the node when it is called and never return an earlier snapshot, because
+/// `wait in-sync` relies on a report's age. Returning `None` skips the report. `apply_orders` gets
+/// each order once, and again after the node or the manager restarts. It must not drop any.
 pub fn node(
     manager: &Contact,
     id: NodeId,
@@ -57,7 +58,7 @@ pub fn gateway(
     exchange::spawn(manager, id, Gateway { directory, publish: Box::new(publish) })
 }
 
-/// Keeps a witness in step with the manager. The callbacks are as for a [`node`].
+/// Starts a witness's sync thread. The callbacks are as for a [`node`].
 pub fn witness(
     manager: &Contact,
     id: WitnessId,
@@ -75,7 +76,7 @@ pub fn witness(
     WitnessSync { outbox, _thread: exchange::spawn(manager, id, role) }
 }
 
-/// Takes a witness's outputs to the manager. Its methods never wait for the network.
+/// Queues a witness's notices for the manager. Its methods never wait for the network.
 #[must_use = "the witness stops talking to the manager when this is dropped"]
 #[derive(Debug)]
 pub struct WitnessSync {

@@ -1,15 +1,15 @@
-//! Works out which statuses the manager may not have.
+//! Tracks which statuses the manager has acknowledged, so that a report carries only the changes.
 
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::util::tables::{Map, Set};
 
 use super::wire::Changes;
 
-/// What a role says of its groups.
+/// The statuses of a process's groups, either in full or as changes.
 #[derive(Clone, Debug)]
 pub enum Update<Status> {
     All(Vec<Status>),
-    /// Those that may have changed since it was last asked.
+    /// The statuses that may have changed since the previous update.
     Since(Changes<Status>),
 }
 
@@ -22,8 +22,8 @@ impl<Status> From<Vec<Status>> for Update<Status> {
 pub(super) struct Tracker<Status> {
     group_of: fn(&Status) -> GroupId,
     latest: Map<GroupId, Status>,
-    /// Changed since the last report that was surely taken. One whose reply was lost may have been
-    /// taken too, so a status that has changed back is still sent.
+    /// The groups that have changed since the last acknowledged report. A report whose reply was
+    /// lost may have been accepted, so a status that has since changed back is still sent.
     unconfirmed: Set<GroupId>,
 }
 

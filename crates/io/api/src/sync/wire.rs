@@ -1,5 +1,10 @@
-//! The one exchange that every role repeats: a [`Call`] with its news, and a [`Reply`] with the
-//! manager's. The manager holds the reply until it has orders or wants the next report.
+//! The messages of the sync protocol.
+//!
+//! A process repeats one long poll. Its [`Call`] carries a report, and a [`Cursor`] that says which
+//! orders it has applied. The manager holds the [`Reply`] until it has newer orders or wants the
+//! next report. Reports are incremental, so the manager asks for a full one whenever it lacks their
+//! base, such as after a restart. A lost reply is harmless, because the next call repeats the
+//! cursor and the unacknowledged changes.
 
 use std::time::{Duration, SystemTime};
 
@@ -19,10 +24,10 @@ pub const EXPORT_CHUNK_PATH: &str = "/sync/2/excerpt";
 pub const GATEWAY_PATH: &str = "/sync/7/gateway";
 pub const WITNESS_PATH: &str = "/sync/5/witness";
 
-/// The longest that the manager holds a reply.
+/// The longest time for which the manager holds a reply.
 pub const LONG_POLL_MAX: Duration = Duration::from_millis(400);
 
-/// One run of a process, drawn at random.
+/// A random id of one run of a process, from its start to its exit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunId(pub u64);
 
@@ -33,40 +38,46 @@ pub struct Stamp {
     pub elapsed: Duration,
 }
 
-/// How far a role has got through the orders of one run of the manager.
+/// The version up to which a process has applied the orders of one run of the manager.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     pub manager: RunId,
     pub version: u64,
 }
 
+/// One request from a node, gateway or witness to the manager.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call<Id, Body> {
     pub id: Id,
     pub run: RunId,
     pub applied: Option<Cursor>,
-    /// None in a greeting, which is answered at once.
+    /// `None` if the caller has no stamp or no status yet. The manager answers such a call at once.
     pub report: Option<Report<Body>>,
     pub metrics: Option<ProcessMetrics>,
-    /// Of the certificate that it would use now. The connection may be older than a renewal.
+    /// When the certificate that the caller would use now expires. The connection may predate a
+    /// renewal.
     pub certificate_expires: SystemTime,
-    /// Those that the caller enforces and has made durable.
+    /// The node removals that the caller enforces and has made durable.
     pub removals: Removals,
 }
 
+/// The status of a process, with a bound on its age.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report<Body> {
-    /// From the last reply. It dates the report however long the network keeps it.
+    /// The stamp of the previous reply. It bounds the report's age, however long the network delays
+    /// the call.
     pub gathered_after: Stamp,
-    /// Whether it says everything, rather than what changed since the last one taken.
+    /// Whether the report is complete, rather than the changes since the last accepted one.
     pub full: bool,
     pub body: Body,
 }
 
+/// The manager's answer to a [`Call`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reply<Order> {
     pub stamp: Stamp,
-    /// The report, if there was one, has been dropped, and the next must be whole.
+    /// Whether the next report must be full. If so, the manager has dropped the report in this
+    /// call.
     pub wants_full: bool,
     pub orders: Vec<Order>,
     pub cursor: Cursor,
@@ -74,6 +85,7 @@ pub struct Reply<Order> {
     pub removals: Option<Removals>,
 }
 
+/// The body of a node's report.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
     pub copies: Changes<ReplicaStatus>,
@@ -81,36 +93,41 @@ pub struct NodeReport {
     pub disk: Option<DiskUse>,
 }
 
-/// Of the file system that holds a node's folder.
+/// The space in the file system that holds a node's folder.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskUse {
     pub capacity_bytes: u64,
-    /// What the node may yet take.
+    /// The bytes that the node may still use.
     pub free_bytes: u64,
-    /// Only its reserve is left, so writes through it get `ENOSPC`.
+    /// Whether only the node's reserve is left, so that writes to it fail with `ENOSPC`.
     pub refuses_writes: bool,
 }
 
+/// The body of a witness's report.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WitnessReport {
     pub groups: Changes<GroupStatus>,
-    /// Numbered from 1 within the witness's run, and repeated until a report is taken.
+    /// The notices, numbered from 1 in each run of the witness. Each is repeated until a report
+    /// with it is accepted.
     pub notices: Vec<(u64, Notice)>,
 }
 
+/// A decision that a witness has made.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Notice {
     Arbitration(Arbitration),
     Promotion(GroupId, Result<(), PromotionRefused>),
 }
 
+/// An instruction from the manager to a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeOrder {
     Layout(Layout),
-    /// With the group's deleted volumes. A node that knows of any other volume refuses.
+    /// Deletes a group, and lists its deleted volumes. A node that knows of any other volume
+    /// refuses.
     DeleteGroup(GroupId, Vec<VolumeId>),
     ResyncLimit(ResyncLimit),
-    /// To be answered through a [`super::Uploader`].
+    /// Asks for a chunk of diverged data, which the node sends through a [`super::Uploader`].
     ReadDiverged {
         order_id: OrderId,
         set: DivergedSetId,
@@ -119,12 +136,14 @@ pub enum NodeOrder {
     DiscardDiverged(GroupId),
 }
 
+/// A change to a gateway's directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GatewayOrder {
     Publish(Name, Listing),
     Withdraw(Name, VolumeId),
 }
 
+/// An instruction from the manager to a witness.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WitnessOrder {
     Promote(GroupId, Promotion),

@@ -1,4 +1,5 @@
-//! `twinsite doctor`. It judges what the processes have measured anyway, so it disturbs nothing.
+//! `twinsite doctor`. It evaluates measurements that the processes report anyway, so it adds no
+//! load.
 
 mod network;
 mod resources;
@@ -16,9 +17,10 @@ use twinsite_protocol::types::ids::Site;
 use crate::output::{Format, count};
 use crate::text_block::TermSize;
 
-/// One heartbeat may have waited for a busy machine, so round trips are the best of several.
+/// The number of samples of which the best round trip is used, since one heartbeat may be delayed
+/// on a busy machine.
 const SAMPLES: usize = 3;
-/// Longer than a process takes to report again.
+/// The pause between samples. It is longer than the interval between a process's reports.
 const SAMPLE_GAP: Duration = Duration::from_millis(500);
 
 #[derive(Serialize)]
@@ -51,7 +53,7 @@ impl Verdict {
 }
 
 pub(crate) fn run(client: &Client, format: Format) -> anyhow::Result<()> {
-    let checks = examine(client)?;
+    let checks = run_checks(client)?;
     format.print(&json!({"checks": checks}), |_| {
         let term = TermSize::of_stdout();
         Vec::from_iter(checks.iter().flat_map(|check| lines(check, term))).join("\n")
@@ -65,7 +67,7 @@ pub(crate) fn run(client: &Client, format: Format) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn examine(client: &Client) -> anyhow::Result<Vec<Check>> {
+fn run_checks(client: &Client) -> anyhow::Result<Vec<Check>> {
     let mut samples = Vec::new();
     for sample in 0..SAMPLES {
         if sample > 0 {

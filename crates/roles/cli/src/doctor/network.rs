@@ -1,4 +1,4 @@
-//! Who reaches whom, and how soon.
+//! The checks of connectivity and round-trip times.
 
 use std::collections::BTreeMap;
 
@@ -10,10 +10,12 @@ use super::Verdict::{Failed, Ok, Unknown, Warning};
 use super::{Finding, milliseconds};
 use crate::output::some_of;
 
-/// That of 1,000 km of fibre. Beyond it something is queueing, or the sites are too far apart.
+/// The round-trip time above which the link gets a warning. It is that of 1,000 km of fibre, so
+/// more means queueing or too great a distance.
 const LINK_SECONDS_MAX: f64 = 0.010;
 
-/// A lease must be renewed, with room for a lost packet or two, before it runs out.
+/// The number of round trips to the witness that should fit in one lease, so that a renewal
+/// survives a lost packet or two.
 const ROUND_TRIPS_PER_LEASE: u32 = 5;
 
 const UNMEASURED: &str = "Not measured: no such connection is up.";
@@ -32,18 +34,17 @@ pub(super) fn reporting(roles: &Roles) -> Finding {
 }
 
 pub(super) fn reachability(processes: &[MetricsView]) -> Finding {
-    let mut complaints = Vec::new();
-    let mut complain = |whom: &str, of: fn(&MetricsView) -> ConnectivityView| {
+    let mut problems = Vec::new();
+    let mut check_path = |whom: &str, of: fn(&MetricsView) -> ConnectivityView| {
         let names = some_of(processes.iter().filter(|it| of(it).down > 0).map(|it| &*it.name));
-        complaints.extend((!names.is_empty()).then(|| format!("{names} cannot reach {whom}.")));
+        problems.extend((!names.is_empty()).then(|| format!("{names} cannot reach {whom}.")));
     };
-    complain("a node of site a", |it| it.to_a);
-    complain("a node of site b", |it| it.to_b);
-    complain("a witness", |it| it.to_witnesses);
-    if !complaints.is_empty() {
-        Failed.because(
-            complaints.join(" ") + " Check the network, and the addresses in the settings.",
-        )
+    check_path("a node of site a", |it| it.to_a);
+    check_path("a node of site b", |it| it.to_b);
+    check_path("a witness", |it| it.to_witnesses);
+    if !problems.is_empty() {
+        Failed
+            .because(problems.join(" ") + " Check the network, and the addresses in the settings.")
     } else if processes.iter().any(|it| it.to_a.up + it.to_b.up > 0) {
         Ok.because("Every connection that a process needs is up.")
     } else {
@@ -77,7 +78,8 @@ pub(super) fn witness_path(samples: &[Vec<MetricsView>]) -> Finding {
     }
 }
 
-/// The node whose best round trip is the worst.
+/// Returns the node whose best round trip over the samples is the longest, with that time in
+/// seconds.
 fn slowest(
     samples: &[Vec<MetricsView>],
     towards: impl Fn(&MetricsView) -> ConnectivityView,

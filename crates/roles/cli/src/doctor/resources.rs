@@ -1,4 +1,4 @@
-//! Disks and certificates.
+//! The checks of disks and certificates.
 
 use std::time::{Duration, SystemTime};
 
@@ -10,10 +10,12 @@ use crate::output::some_of;
 use crate::resync::words;
 use crate::size;
 
-/// An SSD that protects its cache takes a hundredth of this, and a spinning disk about as long.
+/// The p99 sync latency above which a disk gets a warning. An SSD with power-loss protection takes
+/// a hundredth of this, and a spinning disk about this long.
 const SYNC_SECONDS_MAX: f64 = 0.020;
 
-/// A node should have one part in this many of its disk free, to stage what a long cut dirties.
+/// A node should have this fraction (one in so many) of its disk free, to stage the resync after a
+/// long split.
 const FREE_PARTS: u64 = 10;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -49,10 +51,10 @@ pub(super) fn staging_space(nodes: &[NodeView], groups: &[GroupView]) -> Finding
         return Unknown.because("Not measured: no node has reported its disk.");
     };
     let found = format!("{} has the least room: {}.", least.name, size::show(free));
-    // No cut can dirty more than the node holds.
-    let cramped =
+    // A resync never stages more than the size of the node's volumes.
+    let short_of_space =
         disks().filter(|(node, free, all)| *free < (all / FREE_PARTS).min(node.provisioned_bytes));
-    match some_of(cramped.map(|(node, ..)| &*node.name)) {
+    match some_of(short_of_space.map(|(node, ..)| &*node.name)) {
         names if names.is_empty() => Ok.because(found),
         names => Warning.because(format!(
             "{found} A long cut may change more than {names} could stage. Free a tenth of the \

@@ -1,4 +1,5 @@
-//! What would go on serving, unaided, if a site were lost now.
+//! The checks of whether every group would keep serving, with no operator, if a site or the witness
+//! were lost now.
 
 use twinsite_api::admin::{GroupState, GroupView, Status};
 use twinsite_protocol::types::ids::Site;
@@ -20,14 +21,14 @@ pub(super) fn losing_site(lost: Site, status: &Status) -> Finding {
     let writes: u64 = holdings.map(|risk| risk.writes).sum();
     let has_gateway = status.roles.gateways.iter().any(|it| it.site == Some(left) && it.reachable);
 
-    let complaints = [
+    let problems = [
         stop(&behind).map(|groups| format!("{groups}, which site {left} does not serve.")),
         (writes > 0).then(|| format!("At least {} would be lost with it.", count(writes, "write"))),
         stop(&without_witness)
             .map(|groups| format!("{groups}, for want of a witness that hears site {left}.")),
         (!has_gateway).then(|| format!("No gateway reports from site {left}.")),
     ];
-    match Vec::from_iter(complaints.into_iter().flatten()).join(" ") {
+    match Vec::from_iter(problems.into_iter().flatten()).join(" ") {
         text if text.is_empty() => {
             Ok.because(format!("Every group would carry on at site {left}."))
         }

@@ -18,11 +18,11 @@ use crate::size;
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
     name: Name,
-    /// Copy them into this new or empty folder: for each volume a sparse raw file and a list of
-    /// its extents.
+    /// Copy the diverged extents into this new or empty folder: for each volume, a sparse raw file
+    /// and a list of its extents.
     #[arg(long, value_name = "DIR")]
     export: Option<PathBuf>,
-    /// Delete them from the nodes, for good.
+    /// Delete the diverged extents from the nodes, permanently.
     #[arg(long, conflicts_with = "export")]
     discard: bool,
     #[command(flatten)]
@@ -57,7 +57,7 @@ pub(crate) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result
     format.print(&diverged, |diverged| describe(name, diverged, args.export.is_some()))
 }
 
-/// Afterwards `volume` describes the exported files.
+/// Exports one volume's extents into `dir`, and updates `volume` to describe the exported files.
 fn export(
     client: &Client,
     volume: &mut DivergedVolume,
@@ -69,7 +69,7 @@ fn export(
     let place = Place { folder: folder.clone(), name: volume.volume.to_string() };
     let create = || {
         fs::create_dir_all(&folder)?;
-        // The operator may discard the originals next.
+        // Make the new folders durable, because the operator may discard the originals next.
         folder.ancestors().skip(1).take(3).try_for_each(sync_folder)?;
         Writer::open(place)
     };

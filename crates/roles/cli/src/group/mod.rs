@@ -55,7 +55,7 @@ enum Command {
         /// The site that carries on when the two cannot reach each other.
         #[arg(long, value_name = "a|b", group = "change")]
         prefer: Option<Site>,
-        /// Groups with a higher one resync first. A new group has 0.
+        /// Groups with a higher priority resync first. A new group has 0.
         #[arg(long, value_name = "N", allow_negative_numbers = true, group = "change")]
         priority: Option<i32>,
         /// How long one pass of the background scrub takes, such as 7d. A new group has 14d.
@@ -70,7 +70,8 @@ enum Command {
     },
     /// Carry on from a site's old copy after the survivor has been lost.
     Promote(promote::Args),
-    /// Show, export or discard what an ex-survivor gave up when it returned after a promotion.
+    /// Show, export or discard the data that a former survivor saved when it returned after a
+    /// promotion.
     #[command(alias = "given-up")]
     Diverged(diverged::Args),
     /// Let the hosts of a site that lost use a `--resume manual` group again.

@@ -3,13 +3,14 @@
 use twinsite_api::admin::{GroupOptions, ResumeMode};
 use twinsite_protocol::types::layout::WhenStale;
 
-/// How a new group is to be kept.
+/// The options of a new group.
 #[derive(Debug, clap::Args)]
 pub(crate) struct Options {
-    /// Each copy is on a node of its own.
+    /// The number of copies in each site. Each copy is on a node of its own.
     #[arg(long, default_value_t = 1, value_name = "1|2")]
     copies_per_site: u8,
-    /// Start with the volumes spread over this many sets of nodes. A big group gets more unasked.
+    /// Start with the volumes spread over this many sets of nodes. A large group gets more
+    /// automatically.
     #[arg(long, default_value_t = 1)]
     shards: u16,
     /// What a gateway does when only the other site has a current copy.
@@ -32,7 +33,7 @@ enum WhenStaleOption {
 enum ResumeOption {
     /// As soon as they can.
     Auto,
-    /// After `group resume`, so that you can first rid them of stale caches.
+    /// After `group resume`, so that you can first clear their stale caches.
     Manual,
 }
 

@@ -13,8 +13,8 @@ pub(super) struct Args {
     name: Name,
     #[arg(long, value_name = "a|b")]
     site: Site,
-    /// Give up the writes that only the survivor has. This is also your word that it is off.
-    /// Without it, the command only shows what would be lost.
+    /// Give up the writes that only the survivor has, and confirm that the survivor is switched
+    /// off. Without this flag, the command only shows what would be lost.
     #[arg(long)]
     accept_data_loss: bool,
     /// Go on even if an image lacks writes from while its site was in sync, or if the shards'

@@ -111,6 +111,6 @@ fn row(copy: &CopyView) -> [String; 4] {
     let mut notes = vec![condition.to_owned()];
     notes.extend(copy.leaving.then(|| "being replaced".to_owned()));
     let repaired = copy.repaired_bytes;
-    notes.extend((repaired > 0).then(|| format!("{} of rot mended", size::show(repaired))));
+    notes.extend((repaired > 0).then(|| format!("{} of bit rot repaired", size::show(repaired))));
     [copy.node.clone(), copy.site.to_string(), copy.shard.to_string(), notes.join("; ")]
 }

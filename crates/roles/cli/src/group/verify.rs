@@ -15,7 +15,7 @@ pub(super) fn run(client: &Client, name: &Name, format: Format) -> anyhow::Resul
     let spinner = progress::bar(format, SPINNER, 0);
     let verification = progress::during(spinner, refresh, || client.verify(name))?;
     format.print(&verification, findings)?;
-    judge(name, &verification)
+    check_result(name, &verification)
 }
 
 fn so_far(found: &Verification) -> String {
@@ -35,7 +35,7 @@ fn findings(found: &Verification) -> String {
     )
 }
 
-fn judge(name: &Name, found: &Verification) -> anyhow::Result<()> {
+fn check_result(name: &Name, found: &Verification) -> anyhow::Result<()> {
     ensure!(
         found.blocks_different == 0,
         "the copies of group {name} differ in {}; this is a bug, so keep the disks and report it",
@@ -75,7 +75,7 @@ mod tests {
             (Verification { blocks_different: 1, ..clean }, false),
             (Verification { copies_compared: 1, ..clean }, false),
         ] {
-            assert_eq!(judge(&"g".parse().unwrap(), &found).is_ok(), passes, "{found:?}");
+            assert_eq!(check_result(&"g".parse().unwrap(), &found).is_ok(), passes, "{found:?}");
         }
     }
 }

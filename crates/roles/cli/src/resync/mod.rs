@@ -89,7 +89,8 @@ fn set_paused(
     format.print(&ordered, |ordered| format!("Resync{subject} {outcome}{}", unheard(ordered)))
 }
 
-/// A sentence to append, if some nodes have yet to hear of an order.
+/// Returns a sentence to append if some nodes have not yet received the change, and otherwise an
+/// empty string.
 pub(crate) fn unheard(ordered: &OrderReceipt) -> String {
     match ordered.unheard_by.as_slice() {
         [] => String::new(),

@@ -1,4 +1,4 @@
-//! Follows resync as it goes: a bar on a terminal, and lines elsewhere.
+//! Shows the progress of resync: as a bar on a terminal, and otherwise as lines.
 
 use indicatif::ProgressBar;
 use twinsite_api::admin::{Client, Resyncs};
@@ -36,7 +36,7 @@ pub(crate) fn during<T>(client: &Client, format: Format, work: impl FnOnce() -> 
 fn show(bar: &ProgressBar, resyncs: &Resyncs) {
     let copied: u64 = totals_by_site(resyncs).map(|it| it.copied_bytes).sum();
     let remaining: u64 = totals_by_site(resyncs).map(|it| it.remaining_bytes).sum();
-    // The most that has been seen. A group that finishes takes its counts with it.
+    // Use the highest total so far, because a group that finishes drops out of the counts.
     let total = bar.length().unwrap_or_default().max(copied + remaining);
     if !resyncs.groups.is_empty() || resyncs.groups_behind == 0 {
         bar.update(|bar| {

@@ -1,4 +1,4 @@
-//! Resync, in words.
+//! Describes resyncs in text.
 
 use twinsite_api::Name;
 use twinsite_api::admin::{Resync, ResyncControl, ResyncPhase};
@@ -33,14 +33,14 @@ pub(crate) fn control(control: ResyncControl) -> Option<String> {
     (!parts.is_empty()).then(|| format!("Resync is {}.", parts.join(" and ")))
 }
 
-/// All the resyncs towards one site.
+/// The sums over all resyncs towards one site.
 pub(crate) struct ResyncTotals {
     pub to: Site,
     pub groups: u64,
     pub copied_bytes: u64,
     pub remaining_bytes: u64,
     bytes_per_second: Option<u64>,
-    /// How fast what remains is shrinking.
+    /// The rate at which the remaining bytes fall, in bytes per second.
     gain_per_second: f64,
 }
 

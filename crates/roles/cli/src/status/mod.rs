@@ -24,7 +24,7 @@ pub struct Args {
     /// Show only this group.
     #[arg(long)]
     group: Option<Name>,
-    /// Show it anew every second, until interrupted.
+    /// Refresh the status every second, until interrupted.
     #[arg(long, short)]
     watch: bool,
     #[command(flatten)]
@@ -39,7 +39,8 @@ pub(crate) struct Report {
 }
 
 impl Report {
-    /// Even one group's trouble is diagnosed from how all are doing.
+    /// Fetches the status. That of all groups is needed even if `only` one is shown, to diagnose
+    /// its problem.
     pub(crate) fn fetch(client: &Client, only: Option<&Name>) -> anyhow::Result<Report> {
         let only = only.map(|name| client.group(name)).transpose()?;
         Ok(Report::new(client.status()?, only))
@@ -57,7 +58,8 @@ pub(crate) fn run(client: &Client, Args { group, watch, format }: Args) -> anyho
     if !watch {
         return format.print(&refresh()?, |report| screen::draw(report, TermSize::of_stdout()));
     }
-    // A mistake in the command ends it. A manager that goes away later does not.
+    // An error in the first fetch ends the command, since it is probably a mistake in the
+    // arguments. Later errors are shown, and watching continues.
     let mut latest = Ok(refresh()?);
     while write_stdout(&frame(&latest, format)?)? {
         std::thread::sleep(WATCH_PERIOD);
@@ -66,7 +68,8 @@ pub(crate) fn run(client: &Client, Args { group, watch, format }: Args) -> anyho
     Ok(())
 }
 
-/// An error takes the place of the last answer, which must not pass for the present.
+/// Renders one frame of `--watch`. An error replaces the previous status, so that an old one is
+/// never taken for current.
 fn frame(latest: &anyhow::Result<Report>, format: Format) -> anyhow::Result<String> {
     let term = TermSize::of_stdout();
     let body = match latest {

@@ -1,4 +1,5 @@
-//! Fits the status on one screen. The sums and the advice come first, and groups fill what is left.
+//! Fits the status on one screen. The summary and the advice come first, and groups fill the
+//! remaining rows.
 
 use std::cmp::Reverse;
 
@@ -26,7 +27,7 @@ pub(super) fn draw(Report { summary, status }: &Report, term: TermSize) -> Strin
     text_block.list("to do", &summary.advice);
     let mut lines = text_block.lines();
 
-    // The last row is the prompt's.
+    // Leave the last row for the shell's prompt.
     let rows = term.rows.saturating_sub(1);
     if lines.len() > rows {
         lines.truncate(rows.saturating_sub(1));
@@ -82,7 +83,7 @@ fn at_risk(summary: &Summary) -> Vec<String> {
     }
 }
 
-/// The count is a lower bound.
+/// Formats the writes at risk, whose count is a lower bound.
 fn writes(risk: &AtRisk) -> String {
     match risk.writes {
         0 => "uncounted writes".to_owned(),
@@ -107,7 +108,8 @@ fn resync(status: &Status) -> impl Iterator<Item = String> {
     totals_by_site.map(|direction| direction.to_string()).chain(words::control(status.resync))
 }
 
-/// The worst groups, in at most `room` lines. Those with nothing to say are shown only if all fit.
+/// Lists the least healthy groups, in at most `room` lines. Groups without notes are shown only if
+/// all groups fit.
 fn groups(status: &Status, room: usize) -> Vec<String> {
     const BLANK_AND_HEADER: usize = 2;
     let (paused, room) = (status.resync.paused, room.saturating_sub(BLANK_AND_HEADER));

@@ -1,4 +1,4 @@
-//! The sums at the top of `status`.
+//! The summary at the top of `twinsite status`.
 
 use std::collections::BTreeMap;
 
@@ -12,9 +12,10 @@ pub(crate) struct Summary {
     pub health: Health,
     pub states: BTreeMap<GroupState, u64>,
     pub serving: Serving,
-    /// For each site that alone holds writes, since the earliest of its splits.
+    /// The writes at risk at each site that alone holds some, dated from the earliest of its
+    /// splits.
     pub at_risk: Vec<AtRisk>,
-    /// The most urgent first.
+    /// The advice, with the most urgent first.
     pub advice: Vec<String>,
 }
 
@@ -32,11 +33,11 @@ pub(crate) enum Health {
     Unknown,
 }
 
-/// Groups, by the sites that are known to serve them.
+/// The numbers of groups, by the sites that are known to serve them.
 #[derive(Default, Serialize)]
 pub(crate) struct Serving {
     pub both: u64,
-    /// Each site has only some of the shards.
+    /// The groups of which each site has only some shards.
     pub part_each: u64,
     pub only_a: u64,
     pub only_b: u64,

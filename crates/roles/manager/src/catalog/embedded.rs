@@ -39,15 +39,15 @@ impl Embedded {
         let database = match self.database.take() {
             Some(database) => database,
             None => Database::create(self.folder.path().join(FILE))
-                .map_err(|error| of_disk(error.into()))?,
+                .map_err(|error| disk_error(error.into()))?,
         };
-        let result = work(&database).map_err(of_disk)?;
+        let result = work(&database).map_err(disk_error)?;
         self.database = Some(database);
         Ok(result)
     }
 }
 
-fn of_disk(failure: Failure) -> CatalogError {
+fn disk_error(failure: Failure) -> CatalogError {
     CatalogError(format!("{failure}; check its disk").into())
 }
 

@@ -221,7 +221,7 @@ impl HeadTracker {
     }
 
     fn lock(&self) -> MutexGuard<'_, HeadState> {
-        self.0.lock().expect("nothing panics while it holds the bookmark")
+        self.0.lock().expect("nothing panics while it holds the head tracker")
     }
 }
 

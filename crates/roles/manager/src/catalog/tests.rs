@@ -1,4 +1,4 @@
-//! What every catalog owes, and what one in etcd owes besides.
+//! Tests that every catalog must pass, and further tests of the one in etcd.
 
 use std::collections::BTreeMap;
 use std::process::{Child, Command, Stdio};
@@ -118,7 +118,7 @@ fn a_former_leader_changes_nothing_even_if_it_is_elected_again() {
     let mut first = etcd.open_as("first");
     first.commit(&[put(1, "kept")]).unwrap();
     etcd.elect("second");
-    first.commit(&[put(2, "out of office")]).unwrap_err();
+    first.commit(&[put(2, "after losing leadership")]).unwrap_err();
     assert!(first.head_tracker().is_current(&etcd.client).unwrap());
 
     etcd.open_as("second").commit(&[put(3, "unknown to the first")]).unwrap();

@@ -64,7 +64,7 @@ pub(super) fn routes(snapshots: Arc<SnapshotCache>) -> Router<Manager> {
 /// Forwards only the overview route, so that the browser cannot use the operator's credential for
 /// anything else.
 pub(super) fn relayed_routes(manager: Client) -> Router {
-    let pass_on = async move |RawQuery(query)| {
+    let forward = async move |RawQuery(query)| {
         let ask = move || manager.overview(&query.unwrap_or_default());
         match joined(tokio::task::spawn_blocking(ask)).await {
             Ok(body) => ([(CONTENT_TYPE, "application/json")], body).into_response(),
@@ -74,7 +74,7 @@ pub(super) fn relayed_routes(manager: Client) -> Router {
             }
         }
     };
-    Router::new().route(OVERVIEW_PATH, get(pass_on))
+    Router::new().route(OVERVIEW_PATH, get(forward))
 }
 
 async fn overview(

@@ -19,7 +19,7 @@ type Pick = fn(&Leader) -> &Router;
 pub(super) fn routes(leadership: Leadership, pick: Pick) -> Router {
     Router::new()
         .nest("/v1", own_routes().into())
-        .fallback(async move |State(leadership), request| pass_on(leadership, pick, request).await)
+        .fallback(async move |State(leadership), request| forward(leadership, pick, request).await)
         .with_state(leadership)
 }
 
@@ -33,7 +33,7 @@ async fn standing(State(leadership): State<Leadership>) -> Json<LeaderState> {
     Json(leadership.leader_state())
 }
 
-async fn pass_on(leadership: Leadership, pick: Pick, request: Request) -> Response {
+async fn forward(leadership: Leadership, pick: Pick, request: Request) -> Response {
     let leader_state = leadership.leader_state();
     let leader = leadership.leader().map(|it| (pick(&it).clone(), it.stepped_down.subscribe()));
     let Some((mut routes, mut stepped_down)) = leader else {

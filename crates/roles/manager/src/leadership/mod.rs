@@ -85,6 +85,6 @@ impl Leadership {
     }
 
     fn inner(&self) -> MutexGuard<'_, Inner> {
-        self.0.lock().expect("nothing panics while it holds the office")
+        self.0.lock().expect("nothing panics while it holds the leadership state")
     }
 }

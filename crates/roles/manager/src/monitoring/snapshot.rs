@@ -84,7 +84,7 @@ impl SnapshotCache {
 
     /// Returns a snapshot that is less than a second old.
     pub(crate) fn snapshot(&self) -> Arc<StatusSnapshot> {
-        let mut kept = self.kept.lock().expect("nothing panics while it holds the census");
+        let mut kept = self.kept.lock().expect("nothing panics while it holds the snapshot");
         kept.take_if(|(taken, _)| taken.elapsed() > SNAPSHOT_TTL);
         kept.get_or_insert_with(|| (Instant::now(), StatusSnapshot::take(&self.manager).into()))
             .1

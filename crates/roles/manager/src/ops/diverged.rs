@@ -16,10 +16,10 @@ use crate::state::State;
 
 pub(crate) fn list(state: &State, name: &Name) -> Result<Diverged, Error> {
     let group = state.wanted.group(name)?;
-    let evidence = GroupHealth::of(state, group);
+    let health = GroupHealth::of(state, group);
     Ok(Diverged {
-        bytes: evidence.diverged_bytes(),
-        complete: evidence.is_fully_in_sync(),
+        bytes: health.diverged_bytes(),
+        complete: health.is_fully_in_sync(),
         volumes: diverged::volumes(state, group),
     })
 }
@@ -54,8 +54,8 @@ pub(crate) async fn discard(manager: Manager, name: Name) -> Result<Diverged, Er
         transient_orders
             .iter()
             .try_for_each(|(node, _)| require_in_reach(&state, *node).map(drop))?;
-        let evidence = GroupHealth::of(&state, group);
-        let is_busy = |node| evidence.is_catching_up() || evidence.may_have_begun_to_catch_up(node);
+        let health = GroupHealth::of(&state, group);
+        let is_busy = |node| health.is_catching_up() || health.may_have_begun_to_catch_up(node);
         if transient_orders.iter().any(|(node, _)| is_busy(*node)) {
             return Err(Error::StillSavingDiverged(name));
         }

@@ -48,9 +48,9 @@ pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
     let plan = move |state: &State| {
         let group = revisions::current(state, state.wanted.founded_group(&planned)?)?;
         require_no_listed_volume(&group)?;
-        let evidence = GroupHealth::of(state, &group);
-        if !evidence.serves() {
-            return Err(Error::Unavailable { group: planned, reason: evidence.reason() });
+        let health = GroupHealth::of(state, &group);
+        if !health.serves() {
+            return Err(Error::Unavailable { group: planned, reason: health.reason() });
         }
         let tombstone = group.tombstone();
         if state.reports.has_live_volume(group.id, &tombstone.volume_ids()) {

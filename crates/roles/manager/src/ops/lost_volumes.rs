@@ -35,11 +35,11 @@ pub(super) async fn give_up(
     let delete = move |state: &State| {
         let old = state.wanted.founded_group(&planned)?;
         // An image may have turned up since the witness answered.
-        let evidence = GroupHealth::of(state, old);
-        let plan = evidence.promotions().into_iter().find(|it| it.site == site);
+        let health = GroupHealth::of(state, old);
+        let plan = health.promotions().into_iter().find(|it| it.site == site);
         let without = plan.iter().flat_map(|plan| plan.shards_without_image());
         if !without.map(|it| ShardIndex(it.shard)).eq(lost.iter().copied())
-            || lost.iter().any(|shard| evidence.hears_an_image_of(*shard))
+            || lost.iter().any(|shard| health.hears_an_image_of(*shard))
         {
             return Err(Error::ImageTurnedUp(planned));
         }
@@ -90,8 +90,8 @@ async fn await_copies(
     revision: u64,
 ) -> Option<Vec<NodeId>> {
     let ready = |state: &State| {
-        let evidence = GroupHealth::of(state, state.wanted.get(id)?);
-        let copies = shards.iter().map(|shard| evidence.copies_to_restart(*shard, revision));
+        let health = GroupHealth::of(state, state.wanted.get(id)?);
+        let copies = shards.iter().map(|shard| health.copies_to_restart(*shard, revision));
         let copies: Vec<_> = copies.collect();
         copies.iter().all(|nodes| !nodes.is_empty()).then(|| copies.concat())
     };

@@ -53,8 +53,8 @@ pub(crate) async fn promote(
 
     let granted = manager.now();
     let serves = |state: &State| {
-        let evidence = GroupHealth::gathered_after(state, state.wanted.get(id)?, granted);
-        evidence.serves_at(site).then(|| evidence.view())
+        let health = GroupHealth::gathered_after(state, state.wanted.get(id)?, granted);
+        health.serves_at(site).then(|| health.view())
     };
     manager.wait_until(manager.command_timeout(), serves).await.ok_or_else(|| {
         Error::PromotionUnfinished { reason: reason(&manager, &name), group: name, site }
@@ -80,10 +80,11 @@ async fn request_promotion(
         let known =
             manager.state().config(group).map(|config| config.id.timeline).unwrap_or_default();
         let promotion = Promotion { site, known, accept_older, emptied: emptied.clone() };
-        let answer = match loss.plan(site).filter(|it| is_futile(&manager.state(), group, it)) {
-            Some(_) => Err(None),
-            None => ask_witnesses(manager, name, group, promotion).await?.map_err(Some),
-        };
+        let answer =
+            match loss.plan(site).filter(|it| would_wait_for_link(&manager.state(), group, it)) {
+                Some(_) => Err(None),
+                None => ask_witnesses(manager, name, group, promotion).await?.map_err(Some),
+            };
         let Err(refusal) = answer else { return Ok(loss) };
         if manager.now() - began < REFUSAL_GRACE {
             tokio::time::sleep(ASK_AGAIN).await;
@@ -144,13 +145,13 @@ async fn await_fences(
         let Some(group) = state.wanted.get(id) else { return Some(Vec::new()) };
         let has_fences = group.volumes.iter().any(|volume| !volume.fence.is_default());
         let plans = GroupHealth::of(state, group).promotions();
-        let is_borrowed = |node| {
+        let supplies_an_image = |node| {
             let mut images = plans.iter().filter(|it| it.site == site).flat_map(|it| it.images());
             images.any(|image| image.node == state.fleet.name(node))
         };
         let placements = group
             .holders()
-            .filter(|placement| placement.site == site || is_borrowed(placement.node));
+            .filter(|placement| placement.site == site || supplies_an_image(placement.node));
         let placements = placements.filter(|_| has_fences);
         let versions =
             placements.map(|placement| (placement.node, state.orders.version_for(placement.node)));
@@ -174,7 +175,7 @@ async fn await_fences(
 }
 
 /// Whether the promoted group would need both sites while they are cut apart, and so still not serve.
-fn is_futile(state: &State, group: GroupId, plan: &PromotionPlan) -> bool {
+fn would_wait_for_link(state: &State, group: GroupId, plan: &PromotionPlan) -> bool {
     let waits_for_link = |group| GroupHealth::of(state, group).waits_for_link();
     plan.needs_link() && state.wanted.get(group).is_some_and(waits_for_link)
 }

@@ -21,10 +21,10 @@ pub(crate) fn overview(state: &State) -> Resyncs {
     let mut overview =
         Resyncs { control: state.resync_control, groups_behind: 0, groups: Vec::new() };
     for group in state.wanted.groups() {
-        let evidence = GroupHealth::of(state, group);
-        overview.groups_behind += usize::from(evidence.state() != GroupState::InSync);
+        let health = GroupHealth::of(state, group);
+        overview.groups_behind += usize::from(health.state() != GroupState::InSync);
         let named = |resync| GroupResync { name: group.name.clone(), resync };
-        overview.groups.extend(evidence.resync().map(named));
+        overview.groups.extend(health.resync().map(named));
     }
     overview
 }
@@ -116,10 +116,10 @@ async fn await_orders_applied(manager: &Manager, nodes: Vec<NodeId>) -> OrderRec
             goals.iter().filter(|(node, goal)| state.reports.version_applied_by(*node) < *goal);
         lagging.map(|(node, _)| *node).collect()
     };
-    let only_the_silent = |state: &State| {
+    let only_silent_nodes_lag = |state: &State| {
         lagging(state).iter().all(|node| !state.reports.hears(*node, state.now)).then_some(())
     };
-    manager.wait_until(manager.command_timeout(), only_the_silent).await;
+    manager.wait_until(manager.command_timeout(), only_silent_nodes_lag).await;
 
     let state = manager.state();
     let paused = state.wanted.groups().filter(|group| group.resync_paused);

@@ -122,7 +122,7 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
         let (group, steps) =
             moved.entry(original.id).or_insert((revisions::raised(original), Vec::new()));
         group.replace_placement(step.from, step.to);
-        let config = state.config(group.id).expect("only a group with members has wishes");
+        let config = state.config(group.id).expect("only a group with members has moves");
         group.vacating = vacating(&group.placements, &group.vacating, config);
         steps.push(step);
     }
@@ -160,7 +160,9 @@ fn predecessor(state: &State, group: &Group, placement: Placement) -> Option<Nod
         .iter()
         .filter(|old| same_shard_and_site(old, &placement))
         .map(|old| old.node);
-    nodes.filter(may_return).find(|node| GroupHealth::of(state, group).is_merely_behind(*node))
+    nodes
+        .filter(may_return)
+        .find(|node| GroupHealth::of(state, group).is_up_with_working_disk(*node))
 }
 
 /// Whether the placement's site has no current copy of the placement's shard. It may have one of other shards.
@@ -209,13 +211,13 @@ fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
         let Some(config) = state.config(group.id) else { continue };
         // A new copy is built from one that serves. If none does, the lost node may hold the only
         // data.
-        let evidence = GroupHealth::of(state, group);
-        if evidence.serves() && revisions::is_current(state, group) {
+        let health = GroupHealth::of(state, group);
+        if health.serves() && revisions::is_current(state, group) {
             let balance =
-                (state.rebalancing && evidence.is_fully_in_sync()).then_some(MoveReason::Balance);
+                (state.rebalancing && health.is_fully_in_sync()).then_some(MoveReason::Balance);
             move_candidates.extend(group.placements.iter().filter_map(|placement| {
-                let must_go = forced_move_reason(state, config, &evidence, *placement);
-                let is_stuck = blocks_its_site(config, &evidence, *placement)
+                let must_go = forced_move_reason(state, config, &health, *placement);
+                let is_stuck = blocks_its_site(config, &health, *placement)
                     && predecessor(state, group, *placement).is_some();
                 Some((
                     must_go.or(is_stuck.then_some(MoveReason::NoRoom)).or(balance)?,
@@ -232,7 +234,7 @@ fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
 fn forced_move_reason(
     state: &State,
     config: &Config,
-    evidence: &GroupHealth,
+    health: &GroupHealth,
     placement: Placement,
 ) -> Option<MoveReason> {
     let node = placement.node;
@@ -243,18 +245,18 @@ fn forced_move_reason(
     // If the site is out of sync, let the draining node catch up first. It needs only the missed
     // writes, and the move can then copy within the site.
     let awaits_its_site = is_site_out(config, placement)
-        && evidence.is_merely_behind(node)
-        && !blocks_its_site(config, evidence, placement);
+        && health.is_up_with_working_disk(node)
+        && !blocks_its_site(config, health, placement);
     (state.fleet.duty(node) != AdminState::InService && !awaits_its_site)
         .then_some(MoveReason::Drain)
 }
 
 /// Whether `placement` is a new copy with no room for its data, in a site that is out of sync. A copy
 /// from before the site dropped out never counts, or two full nodes would swap the placement for ever.
-fn blocks_its_site(config: &Config, evidence: &GroupHealth, placement: Placement) -> bool {
+fn blocks_its_site(config: &Config, health: &GroupHealth, placement: Placement) -> bool {
     is_site_out(config, placement)
         && !is_needed(config, &placement)
-        && evidence.has_no_room(placement.node)
+        && health.has_no_room(placement.node)
 }
 
 #[cfg(test)]

@@ -151,7 +151,7 @@ impl Role for Witnesses {
         let changed = report_cache.merge(groups, |status| status.group);
         for group in &changed {
             state.update_last_known(*group);
-            state.watch_service(*group);
+            state.track_serving_sites(*group);
             if state.is_deleted(*group) {
                 state.orders.repeat_deletion(*group);
             }
@@ -203,7 +203,7 @@ impl State {
         if was_away {
             self.reconfig_debounce.forget(group);
         }
-        self.watch_service(group);
+        self.track_serving_sites(group);
         self.record_findings(node, group);
         self.meter(group);
     }

@@ -57,7 +57,7 @@ mod tests {
 
     use super::*;
 
-    /// Five nodes in site a. Each step is a second and the nodes heard then; patience is 10 s.
+    /// Five nodes in site a. Each step is a second and the nodes heard then; `repair_after` is 10 s.
     fn lost_after(steps: &[(u64, &[u32])]) -> Vec<u32> {
         let node = |id| NodeEntry {
             id: NodeId(id),

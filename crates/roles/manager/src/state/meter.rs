@@ -67,7 +67,7 @@ impl RateMeter {
 mod tests {
     use super::*;
 
-    /// The pace at `now`, after a reading of copied and remaining bytes in each second from 0 on.
+    /// The rate at `now`, after a reading of copied and remaining bytes in each second from 0 on.
     fn rate(
         readings: impl IntoIterator<Item = (u64, u64)>,
         now: u64,

@@ -196,13 +196,13 @@ impl State {
 
     /// Tells the [`reconfig_debounce`] at which sites the group serves now, unless it is fully in
     /// sync.
-    fn watch_service(&mut self, id: GroupId) {
+    fn track_serving_sites(&mut self, id: GroupId) {
         let Some(group) = self.wanted.get(id) else { return };
-        let evidence = GroupHealth::of(self, group);
-        if evidence.is_fully_in_sync() {
+        let health = GroupHealth::of(self, group);
+        if health.is_fully_in_sync() {
             return self.reconfig_debounce.forget(id);
         }
-        let sites = Site::BOTH.into_iter().filter(|site| evidence.serves_at(*site)).collect();
+        let sites = Site::BOTH.into_iter().filter(|site| health.serves_at(*site)).collect();
         self.reconfig_debounce.see(id, sites, self.now);
     }
 
@@ -241,10 +241,10 @@ impl State {
 /// Whether a loaded record is valid. An invalid one is treated as lost: the group keeps serving,
 /// and a backup can replace the record.
 fn is_usable(group: &Group) -> bool {
-    let complain = |invalid: &_| {
+    let log_error = |invalid: &_| {
         tracing::error!("the catalog's record of group {} is ignored: {invalid}", group.name);
     };
-    group.check().inspect_err(complain).is_ok()
+    group.check().inspect_err(log_error).is_ok()
 }
 
 /// Counts the writes at risk at `site`. Copies of one shard count the same writes, so this takes

@@ -105,10 +105,10 @@ impl ReportCache<ReplicaStatus> {
     /// cluster.
     pub(super) fn differs_only_in_scrub(&self, new: &ReplicaStatus) -> bool {
         let old = self.groups.get(&new.group);
-        let is_rescrubbed =
+        let is_same_but_for_scrub =
             |old: &ReplicaStatus| ReplicaStatus { scrub: new.scrub, ..old.clone() } == *new;
         // Compare the state first, which avoids the clone for most changes.
-        old.is_some_and(|old| old.state == new.state && is_rescrubbed(old))
+        old.is_some_and(|old| old.state == new.state && is_same_but_for_scrub(old))
     }
 }
 

@@ -1,4 +1,4 @@
-//! The catalog is lost, restored from a backup, or wanted by somebody else.
+//! The catalog is lost, restored from a backup, or opened by a second manager.
 
 use std::time::Instant;
 
@@ -37,7 +37,7 @@ fn group_in(backup: &mut Value) -> &mut Value {
     records.iter_mut().find_map(|record| record.get_mut("group")).unwrap()
 }
 
-/// Stops the manager while it waits for a node to found group `g`, and returns its catalog.
+/// Stops the manager while it waits for a node to create group `g`, and returns its catalog.
 fn crash_while_founding(lab: &mut Deployment) -> Vec<u8> {
     lab.world().blank.insert(B0);
     let manager = lab.manager.take();
@@ -112,7 +112,7 @@ fn a_group_creation_cut_short_by_a_crash_is_cleared_up() {
 fn a_catalog_older_than_a_group_creation_leaves_the_group_alone() {
     let mut lab = Deployment::new(1);
     let backup = crash_while_founding(&mut lab);
-    // In the history that the backup has missed, the founding went through.
+    // In the history that the backup has missed, the group's creation finished.
     let layout = lab.world().layouts.get_mut(&A0).unwrap().values_mut().next().map(|layout| {
         (layout.founded, layout.revision) = (true, layout.revision + 1);
         layout.clone()

@@ -28,7 +28,7 @@ pub(crate) const B0: NodeId = NodeId(1);
 pub(crate) const MIB: u64 = 1 << 20;
 /// Only a failing test waits this long.
 pub(crate) const LONG: Duration = Duration::from_secs(60);
-/// A manager's patience in tests that expect it to run out.
+/// The manager's command timeout in tests that expect it to expire.
 pub(crate) const SHORT: Duration = Duration::from_secs(4);
 
 pub(crate) struct Deployment {
@@ -89,7 +89,7 @@ impl Deployment {
         deployment
     }
 
-    /// With group `g`, which has volume `v`.
+    /// Starts a deployment with group `g`, which has volume `v`.
     pub(crate) fn with_volume(options: GroupOptions) -> Deployment {
         let deployment =
             Deployment::new(u32::from(options.copies_per_site) * u32::from(options.shards));

@@ -1,4 +1,4 @@
-//! A real manager, with make-believe roles that speak through the real sync clients.
+//! A real manager, with fake nodes, gateways and witnesses that use the real sync clients.
 
 mod access;
 mod catalog;

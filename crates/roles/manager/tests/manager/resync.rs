@@ -1,4 +1,4 @@
-//! Steering resync, and bad news that must reach the operator.
+//! Controlling resync, and the warnings that must reach the operator.
 
 use twinsite_api::admin::*;
 use twinsite_manager::COMMAND_TIMEOUT;

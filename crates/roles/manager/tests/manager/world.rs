@@ -16,7 +16,7 @@ pub(crate) struct World {
     pub layouts: HashMap<NodeId, HashMap<GroupId, Layout>>,
     pub groups: HashMap<GroupId, Group>,
     pub directory: Directory,
-    /// Nodes that report, but have yet to adopt any configuration.
+    /// Nodes that report, but have yet to accept any configuration.
     pub blank: HashSet<NodeId>,
     /// Whether changes to volume tables are kept from committing.
     pub commits_stall: bool,

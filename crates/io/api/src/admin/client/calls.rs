@@ -15,12 +15,13 @@ impl Client {
         self.get("status")
     }
 
-    /// Who is in reach. Groups can be created once the nodes and a witness are.
+    /// Lists the processes and whether each is reporting. Groups can be created once the nodes and
+    /// a witness are.
     pub fn roles(&self) -> Result<Roles, Error> {
         self.get("roles")
     }
 
-    /// Those of this manager, and of the processes that have reported to it.
+    /// Lists the certificates of this manager and of the processes that have reported to it.
     pub fn certificates(&self) -> Result<Vec<CertificateView>, Error> {
         self.get("certificates")
     }
@@ -41,12 +42,12 @@ impl Client {
         self.delete(&format!("groups/{group}"))
     }
 
-    /// What [`Client::promote`] would give up.
+    /// Previews the data that [`Client::promote`] would lose.
     pub fn loss(&self, group: &Name) -> Result<Loss, Error> {
         self.get(&format!("groups/{group}/loss"))
     }
 
-    /// Returns once the group serves again.
+    /// Promotes a site's copies, and returns once the group serves again.
     pub fn promote(&self, group: &Name, request: Promote) -> Result<GroupView, Error> {
         self.post(&format!("groups/{group}/promote"), &request, Some(CHANGE_TIMEOUT))
     }
@@ -55,7 +56,8 @@ impl Client {
         self.post(&format!("groups/{group}/resume"), &ResumeSite { site }, Some(CHANGE_TIMEOUT))
     }
 
-    /// Takes as long as reading the group does.
+    /// Compares the group's copies. It takes as long as reading the whole group, and has no
+    /// timeout.
     pub fn verify(&self, group: &Name) -> Result<Verification, Error> {
         self.post(&format!("groups/{group}/verify"), &(), None)
     }
@@ -76,7 +78,7 @@ impl Client {
         self.post("nodes", request, Some(CHANGE_TIMEOUT))
     }
 
-    /// Returns at once. The copies move afterwards.
+    /// Starts to drain a node. It returns before the copies have moved.
     pub fn drain_node(&self, node: &Name) -> Result<Nodes, Error> {
         self.post(&format!("nodes/{node}/drain"), &(), Some(CHANGE_TIMEOUT))
     }
@@ -89,7 +91,7 @@ impl Client {
         self.delete(&format!("nodes/{node}"))
     }
 
-    /// Returns at once. The copies move afterwards.
+    /// Starts to rebalance the nodes. It returns before the copies have moved.
     pub fn rebalance(&self) -> Result<Nodes, Error> {
         self.post("rebalance", &(), Some(CHANGE_TIMEOUT))
     }
@@ -106,14 +108,15 @@ impl Client {
         self.get(&format!("groups/{group}/diverged"))
     }
 
-    /// The one reply that is not JSON, because it is mostly data.
+    /// Reads one chunk of diverged data. The reply is mostly bytes, so it is in postcard and not
+    /// JSON.
     pub fn read_diverged(&self, request: ReadDiverged) -> Result<ExportChunk, Error> {
         let body = serde_json::to_vec(&request).expect("requests are plain data");
         let reply = self.exchange(Method::POST, "diverged/read", body, Some(CHANGE_TIMEOUT))?;
         postcard::from_bytes(&reply).map_err(|reason| self.invalid_response(reason))
     }
 
-    /// Returns what there was.
+    /// Deletes the group's diverged extents, and returns the list of them.
     pub fn discard_diverged(&self, group: &Name) -> Result<Diverged, Error> {
         self.delete(&format!("groups/{group}/diverged"))
     }
@@ -165,17 +168,17 @@ impl Client {
         self.retry_on_failover(|| {
             let left = timeout.saturating_sub(began.elapsed());
             let timeout_ms = u64::try_from(left.as_millis()).unwrap_or(u64::MAX);
-            let timeout = Duration::from_millis(timeout_ms) + READ_TIMEOUT;
-            self.post("wait/in-sync", &WaitInSync { timeout_ms }, Some(timeout))
+            let http_timeout = Duration::from_millis(timeout_ms) + READ_TIMEOUT;
+            self.post("wait/in-sync", &WaitInSync { timeout_ms }, Some(http_timeout))
         })
     }
 
-    /// Oldest first.
+    /// Lists the events of one group or of all, oldest first.
     pub fn events(&self, group: Option<&Name>) -> Result<Vec<Event>, Error> {
         self.get(&filtered("events", group))
     }
 
-    /// The contents of a file for [`Client::restore_catalog`].
+    /// Returns a backup of the catalog, for [`Client::restore_catalog`].
     pub fn back_up_catalog(&self) -> Result<Vec<u8>, Error> {
         self.exchange(Method::GET, "catalog", (), Some(CHANGE_TIMEOUT))
     }
@@ -184,7 +187,7 @@ impl Client {
         self.call(Method::POST, "catalog", backup, Some(CHANGE_TIMEOUT))
     }
 
-    /// What the console shows, as the manager sent it.
+    /// Returns the console's overview as the JSON that the manager sent.
     pub fn overview(&self, query: &str) -> Result<Vec<u8>, Error> {
         self.exchange_at(Method::GET, &format!("{OVERVIEW_PATH}?{query}"), (), Some(READ_TIMEOUT))
     }

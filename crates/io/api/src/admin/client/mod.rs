@@ -1,4 +1,4 @@
-//! A blocking client for operators and their tools: how it finds the manager and asks it.
+//! A blocking client of the admin API. Given several managers, it sends each request to the leader.
 
 mod calls;
 
@@ -14,19 +14,23 @@ use super::{Access, AccessError, ErrorBody};
 use crate::leader::{LeaderState, query_managers, split_list};
 use crate::transport;
 
-/// What the console polls. It is no part of the stable API.
+/// The route that the web console polls. It is not part of the stable API.
 pub const OVERVIEW_PATH: &str = "/console/overview";
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
-/// Longer than the manager works on any change that makes no progress.
+/// The timeout of a request that changes something. The manager gives up on a stalled change
+/// sooner.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
-/// Long enough for etcd to elect a leader, and for a lost manager's lease to run out after that.
+/// How long to wait for a new leader. It covers an election in etcd, and then the expiry of the old
+/// leader's lease.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(20);
 const FAILOVER_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// A call may see the preferred manager die, and then take its office back.
+/// The most leader changes that one call retries. The preferred manager may die and then take the
+/// lead back.
 const FAILOVERS_MAX: usize = 2;
 
+/// Why a call to the admin API failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(
@@ -49,16 +53,17 @@ impl Error {
     }
 }
 
+/// A client of one manager, or of the leader among several.
 #[derive(Clone)]
 pub struct Client {
-    /// Of each manager.
+    /// The base URL of each manager.
     urls: Vec<String>,
     agent: ureq::Agent,
     token: Option<String>,
 }
 
 impl Client {
-    /// For the manager at `HOST:PORT`, or for the active one of several with commas between them.
+    /// `address` is a manager's `HOST:PORT`, or several separated by commas.
     pub fn new(address: &str, access: Access) -> Client {
         let (scheme, agent, token) = match access {
             Access::Credential(it) => {
@@ -77,7 +82,8 @@ impl Client {
         Ok(Client::new(&addresses.join(","), accesses.swap_remove(0)))
     }
 
-    /// The manager to ask. It waits out a succession, and failing that picks one to explain.
+    /// Returns the leader's URL, and waits for one if an election is under way. If there is no
+    /// leader, it returns the best manager that answered, whose error will explain why.
     fn locate(&self) -> &str {
         let began = Instant::now();
         while self.urls.len() > 1 {
@@ -93,7 +99,7 @@ impl Client {
         &self.urls[0]
     }
 
-    /// Repeats a call that changes nothing, if its manager leaves office or dies before it answers.
+    /// Retries a read-only call if its manager steps down or dies before it answers.
     fn retry_on_failover<T>(&self, call: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
         let mut outcome = call();
         for _ in 0..FAILOVERS_MAX {

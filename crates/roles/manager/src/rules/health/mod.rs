@@ -204,7 +204,7 @@ impl<'a> GroupHealth<'a> {
     }
 
     /// Whether the node is up, and nothing is known to be wrong with its disk.
-    pub(crate) fn is_merely_behind(&self, node: NodeId) -> bool {
+    pub(crate) fn is_up_with_working_disk(&self, node: NodeId) -> bool {
         self.copy(node).is_some_and(|copy| copy.state != ReplicaState::Waiting(Wait::Disk))
     }
 

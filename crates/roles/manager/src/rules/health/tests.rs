@@ -17,7 +17,7 @@ fn site(node: NodeId) -> Site {
 }
 
 /// A group, its newest configuration, and the fresh reports about it.
-struct Scene {
+struct Fixture {
     group: Group,
     last_known: LastKnown,
     copies: Vec<ReplicaStatus>,
@@ -26,7 +26,7 @@ struct Scene {
 }
 
 /// Nodes a0 and b0 have shard 0. Nodes a1 and b1 have second copies of it, or shard 1.
-fn scene(copies_per_site: u8, shards: u16, members: &str) -> Scene {
+fn fixture(copies_per_site: u8, shards: u16, members: &str) -> Fixture {
     let placement = |id: u16| {
         let node = NodeId(id.into());
         Placement { shard: ShardIndex(id / 2 % shards), site: site(node), node }
@@ -38,7 +38,7 @@ fn scene(copies_per_site: u8, shards: u16, members: &str) -> Scene {
     let mut config = Config::first(&group.layout());
     config.members.retain(|placement| members.split(' ').any(|name| node(name) == placement.node));
     config.note_exposure(Default::default());
-    Scene {
+    Fixture {
         group,
         last_known: LastKnown::new(&config),
         copies: Vec::new(),
@@ -47,12 +47,12 @@ fn scene(copies_per_site: u8, shards: u16, members: &str) -> Scene {
     }
 }
 
-fn pair(members: &str) -> Scene {
-    scene(1, 1, members)
+fn pair(members: &str) -> Fixture {
+    fixture(1, 1, members)
 }
 
-impl Scene {
-    fn says(mut self, names: &str, state: ReplicaState) -> Scene {
+impl Fixture {
+    fn says(mut self, names: &str, state: ReplicaState) -> Fixture {
         for name in names.split(' ') {
             self.copies.push(ReplicaStatus {
                 fences: Vec::new(),
@@ -76,8 +76,8 @@ impl Scene {
         self
     }
 
-    /// The copy that spoke last is the source.
-    fn feeding(mut self, joiner: &str, state: ResyncState) -> Scene {
+    /// The copy that reported last is the source.
+    fn feeding(mut self, joiner: &str, state: ResyncState) -> Fixture {
         self.copies.last_mut().unwrap().resyncs.push(ResyncStatus {
             joiner: node(joiner),
             state,
@@ -87,7 +87,7 @@ impl Scene {
         self
     }
 
-    fn witness_awaits(mut self, name: &str) -> Scene {
+    fn witness_awaits(mut self, name: &str) -> Fixture {
         self.witness_status = Some(GroupStatus {
             group: self.group.id,
             config: self.last_known.config.clone(),
@@ -99,7 +99,7 @@ impl Scene {
         self
     }
 
-    fn judge<T>(&self, question: impl FnOnce(&GroupHealth) -> T) -> T {
+    fn with_health<T>(&self, question: impl FnOnce(&GroupHealth) -> T) -> T {
         let entry = |name: &str| {
             let id = node(name);
             NodeEntry {
@@ -125,7 +125,7 @@ impl Scene {
     }
 
     fn view(&self) -> GroupView {
-        self.judge(|evidence| evidence.view())
+        self.with_health(|health| health.view())
     }
 }
 
@@ -133,12 +133,12 @@ impl Scene {
 fn the_state_follows_from_members_and_fresh_reports() {
     let all = "a0 b0 a1 b1";
     let alone = || pair("a0").says("a0", Serving);
-    let crossed = || scene(1, 2, "a0 b1");
+    let crossed = || fixture(1, 2, "a0 b1");
     let for_b0 = Waiting(Wait::Members(vec![node("b0")]));
-    let paused = |members| Scene { just_served: &[Site::A], ..pair(members) };
+    let paused = |members| Fixture { just_served: &[Site::A], ..pair(members) };
     let admitting = || paused("a0 b0").says("a0", Waiting(Wait::Witness));
     let for_witness = || pair("a0 b0").says("a0", Waiting(Wait::Witness));
-    // The scene, its state, the serving sites, the copies in sync, and who is waited for.
+    // The fixture, its state, the serving sites, the copies in sync, and who is waited for.
     #[rustfmt::skip]
     let table = [
         (pair("a0 b0").says("a0 b0", Serving),                InSync,      "a b", "a0 b0",    ""),
@@ -160,19 +160,19 @@ fn the_state_follows_from_members_and_fresh_reports() {
         (admitting(),                                         Unavailable, "",    "",         "b0 witness"),
         (paused("a0").says("a0", Waiting(Wait::Disk)),        Unavailable, "",    "",         "a0"),
         (paused("b0").says("b0", Waiting(Wait::Witness)),     Unavailable, "",    "",         "witness"),
-        (scene(2, 1, all).says(all, Serving),                 InSync,      "a b", all,        ""),
-        (scene(2, 1, "a0 a1 b1").says(all, Serving),          Degraded,    "a b", "a1 a0 b1", ""),
-        (scene(2, 1, "b0 b1").says("b0 b1", Serving),         SingleSite,  "b",   "b0 b1",    ""),
-        (scene(1, 2, "a0 a1").says("a0 a1", Serving),         SingleSite,  "a",   "a0 a1",    ""),
+        (fixture(2, 1, all).says(all, Serving),                 InSync,      "a b", all,        ""),
+        (fixture(2, 1, "a0 a1 b1").says(all, Serving),          Degraded,    "a b", "a1 a0 b1", ""),
+        (fixture(2, 1, "b0 b1").says("b0 b1", Serving),         SingleSite,  "b",   "b0 b1",    ""),
+        (fixture(1, 2, "a0 a1").says("a0 a1", Serving),         SingleSite,  "a",   "a0 a1",    ""),
         (crossed().says("a0 b1", Serving),                    SingleSite,  "a b", "a0 b1",    ""),
         (crossed().says("a0 b1", Serving).feeding("a1", Copying), Resyncing, "a b", "a0 b1",  ""),
         (crossed().says("a0 b1", Waiting(Wait::OtherSite)),   Unavailable, "",    "",         "link"),
-        (scene(1, 2, "a0 a1 b1").says("a0 a1 b1", Serving),   SingleSite,  "a",   "a0 a1 b1", ""),
-        (scene(1, 2, all).says("a0 b0", Serving).says("a1 b1", Out), Unavailable, "a b", "a0 b0", "operator"),
-        (scene(1, 2, "a0 a1").says("a0", Serving),            Unavailable, "a",   "a0",       "a1"),
+        (fixture(1, 2, "a0 a1 b1").says("a0 a1 b1", Serving),   SingleSite,  "a",   "a0 a1 b1", ""),
+        (fixture(1, 2, all).says("a0 b0", Serving).says("a1 b1", Out), Unavailable, "a b", "a0 b0", "operator"),
+        (fixture(1, 2, "a0 a1").says("a0", Serving),            Unavailable, "a",   "a0",       "a1"),
     ];
-    for (row, (scene, state, sites, in_sync, waiting_for)) in table.into_iter().enumerate() {
-        let view = scene.view();
+    for (row, (fixture, state, sites, in_sync, waiting_for)) in table.into_iter().enumerate() {
+        let view = fixture.view();
         let serving: Vec<_> = view.serving_sites.iter().map(Site::to_string).collect();
         assert_eq!((view.state, serving.join(" ").as_str()), (state, sites), "row {row}");
         for copy in &view.copies {
@@ -182,7 +182,7 @@ fn the_state_follows_from_members_and_fresh_reports() {
         assert_eq!(view.resync.is_some(), state == Resyncing, "row {row}");
         assert_eq!(view.reason.is_none(), state == InSync, "row {row}");
         assert_eq!(
-            scene.judge(|evidence| evidence.is_fully_in_sync()),
+            fixture.with_health(|health| health.is_fully_in_sync()),
             state == InSync,
             "row {row}"
         );
@@ -191,26 +191,26 @@ fn the_state_follows_from_members_and_fresh_reports() {
 
 #[test]
 fn an_unavailable_group_names_the_volumes_that_are_still_served() {
-    let mut scene = scene(1, 2, "a0 a1");
+    let mut fixture = fixture(1, 2, "a0 a1");
     for (name, shard) in [("served", 0), ("stopped", 1)] {
-        scene.group.add_volume(name.parse().unwrap(), ShardIndex(shard), 512);
+        fixture.group.add_volume(name.parse().unwrap(), ShardIndex(shard), 512);
     }
-    assert_eq!(scene.view().served_volumes, Some(Vec::new()));
+    assert_eq!(fixture.view().served_volumes, Some(Vec::new()));
 
-    let scene = scene.says("a0", Serving);
-    let view = scene.view();
+    let fixture = fixture.says("a0", Serving);
+    let view = fixture.view();
     assert_eq!((view.state, &view.serving_sites[..]), (Unavailable, &[Site::A][..]));
     assert_eq!(view.served_volumes, Some(vec!["served".parse().unwrap()]));
     assert!(view.reason.unwrap().starts_with("1 of 2 volumes still served: served;"));
 
-    assert_eq!(scene.says("a1", Serving).view().served_volumes, None);
+    assert_eq!(fixture.says("a1", Serving).view().served_volumes, None);
 }
 
 #[test]
 fn a_group_is_not_whole_until_each_copy_has_the_full_configuration() {
-    let mut scene = pair("a0 b0").says("a0 b0", Serving);
-    scene.copies[0].config = Some(pair("a0").last_known.config);
-    assert!(!scene.judge(|evidence| evidence.is_fully_in_sync()));
+    let mut fixture = pair("a0 b0").says("a0 b0", Serving);
+    fixture.copies[0].config = Some(pair("a0").last_known.config);
+    assert!(!fixture.with_health(|health| health.is_fully_in_sync()));
 }
 
 #[test]
@@ -223,8 +223,8 @@ fn resync_is_summed_over_the_shards() {
         (Paused, Away, ResyncPhase::Paused, vec![]),
         (Copying, NoRoom { needed: 30, free: 7 }, ResyncPhase::NoRoom, vec![short]),
     ] {
-        let scene = scene(1, 2, "a0 a1").says("a0", Serving).feeding("b0", first);
-        let resync = scene.says("a1", Serving).feeding("b1", second).view().resync.unwrap();
+        let fixture = fixture(1, 2, "a0 a1").says("a0", Serving).feeding("b0", first);
+        let resync = fixture.says("a1", Serving).feeding("b1", second).view().resync.unwrap();
         assert_eq!((resync.remaining_bytes, resync.copied_bytes, resync.to_site), (60, 8, Site::B));
         assert_eq!((resync.state, resync.short_of_space), (state, short_of_space));
     }
@@ -233,9 +233,9 @@ fn resync_is_summed_over_the_shards() {
 #[test]
 fn only_writes_that_one_site_holds_are_at_risk() {
     for (members, writes, shown) in [("a0", 0, false), ("a0", 1, true), ("a0 b0", 1, false)] {
-        let mut scene = pair(members).says(members, Serving);
-        scene.last_known.see_counts(Exposure { writes, bytes: 512 });
-        assert_eq!(scene.view().at_risk.is_some(), shown, "{members}, {writes}");
+        let mut fixture = pair(members).says(members, Serving);
+        fixture.last_known.see_counts(Exposure { writes, bytes: 512 });
+        assert_eq!(fixture.view().at_risk.is_some(), shown, "{members}, {writes}");
     }
 }
 
@@ -285,10 +285,10 @@ fn a_site_is_held_until_its_loss_is_acknowledged() {
         (ResumeMode::Manual, 1, true),
         (ResumeMode::Manual, 2, false),
     ] {
-        let mut scene = pair("a0 b0").says("a0 b0", Serving);
-        scene.last_known.config.last_unclean_exit = [0, 2];
-        (scene.group.options.resume, scene.group.acknowledged) = (resume, [0, acknowledged]);
-        let view = scene.view();
+        let mut fixture = pair("a0 b0").says("a0 b0", Serving);
+        fixture.last_known.config.last_unclean_exit = [0, 2];
+        (fixture.group.options.resume, fixture.group.acknowledged) = (resume, [0, acknowledged]);
+        let view = fixture.view();
         assert_eq!(view.state, InSync);
         assert_eq!(view.held_sites.contains(&Site::B), held);
         assert_eq!(view.serving_sites.contains(&Site::B), !held);

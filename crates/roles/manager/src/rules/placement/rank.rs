@@ -24,7 +24,7 @@ pub(super) struct Rank {
     overload: f64,
     /// True during rebalancing for a node that is not idle, so that idle nodes win whatever
     /// partners they gain.
-    has_its_share: bool,
+    is_not_idle: bool,
     /// The new partners beyond the scatter width, plus the missed chances to gain one while below
     /// it.
     off_scatter: usize,
@@ -62,7 +62,7 @@ impl Placer {
             partners_over_max: self.partners_over(PARTNERS_MAX, node, request.peers),
             busy: request.reason.is_some() && usage.is_busy(),
             overload: if self.is_overloaded(node) { load } else { 0.0 },
-            has_its_share: request.reason == Some(MoveReason::Balance) && !self.is_idle(node),
+            is_not_idle: request.reason == Some(MoveReason::Balance) && !self.is_idle(node),
             off_scatter: self.partners_over(scatter, node, request.peers)
                 + self.repeats_under(scatter, node, request.peers),
             load,
