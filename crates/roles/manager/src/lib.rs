@@ -14,6 +14,9 @@
 //! - `leadership` elects one leader among the managers that share an etcd.
 //! - `http` serves the operator's API and the sync protocol of the other processes.
 //! - [`relay`] serves the web console on an operator's own machine.
+//!
+//! The manager *hears* a process while that process's latest report is fresh, and otherwise the
+//! process is *silent*. A *copy* is one node's replica of one shard.
 
 mod catalog;
 mod clock;

@@ -22,8 +22,8 @@ pub(crate) fn describe(group: &Name, resync: &Resync, all_paused: bool) -> Strin
             resync.short_of_space.iter().map(shortage).collect::<Vec<_>>().join("; ")
         }
     };
-    let describe_rate = describe_rate(resync.bytes_per_second, resync.seconds_left);
-    format!("{state}: {copied} copied, {bound}{left} left{describe_rate}")
+    let rate = describe_rate(resync.bytes_per_second, resync.seconds_left);
+    format!("{state}: {copied} copied, {bound}{left} left{rate}")
 }
 
 pub(crate) fn control(control: ResyncControl) -> Option<String> {

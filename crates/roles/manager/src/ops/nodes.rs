@@ -79,8 +79,8 @@ fn presence(state: &State, node: NodeId) -> Liveness {
     }
 }
 
-/// Adding a known node again changes its labels, and brings it back if it was removed. Its site can
-/// change only while it has no placement.
+/// Adds a node. Adding a known node again changes its rack and host, and brings it back if it was
+/// removed. Its site can change only while it has no placement.
 pub(crate) async fn add(manager: Manager, request: AddNode) -> Result<Nodes, Error> {
     let AddNode { name, id, site, rack, host } = request;
     let (duty, removal_revision) = (AdminState::InService, 0);

@@ -145,8 +145,8 @@ pub(crate) fn cancel_move(state: &State, group: &Group, node: NodeId) -> Option<
     Some(group)
 }
 
-/// The node that `placement` is meant to replace, if it could take the placement back. It still has a copy,
-/// so it is a better choice than any other node, and it may be the only choice.
+/// The node that `placement` is meant to replace, if it could take the placement back. That node
+/// still has a copy, so it is a better choice than any other, and may be the only one.
 fn predecessor(state: &State, group: &Group, placement: Placement) -> Option<NodeId> {
     let config = state.config(group.id).filter(|config| !config.has(placement.node))?;
     let may_return = |node: &NodeId| match state.fleet.duty(*node) {
@@ -165,13 +165,15 @@ fn predecessor(state: &State, group: &Group, placement: Placement) -> Option<Nod
         .find(|node| GroupHealth::of(state, group).is_up_with_working_disk(*node))
 }
 
-/// Whether the placement's site has no current copy of the placement's shard. It may have one of other shards.
+/// Whether the placement's site has no current copy of its shard. The site may still have current
+/// copies of other shards.
 fn is_site_out(config: &Config, placement: Placement) -> bool {
     config.site_leader(placement.shard, placement.site).is_none()
 }
 
-/// The group with a placement of `shard` moved to a node that is heard, at `site` if possible. Repair
-/// never does this for a shard that does not serve, since a lost node may have its last image.
+/// Returns the group with one placement of `shard` moved to a reporting node, at `site` if
+/// possible. Automatic repair never does this for a shard that does not serve, since a lost node
+/// may have its last image.
 pub(crate) fn relocate_lost_shard(
     state: &State,
     mut group: Group,

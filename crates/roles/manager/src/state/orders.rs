@@ -109,7 +109,8 @@ impl Orders {
         self.gateways.version()
     }
 
-    /// Refused while the witnesses have another order about the group.
+    /// Orders one witness to promote the group. Returns false if the witnesses already have an
+    /// order about the group.
     pub(crate) fn begin_promotion(
         &mut self,
         witness: WitnessId,

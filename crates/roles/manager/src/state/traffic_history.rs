@@ -27,7 +27,7 @@ struct Traffic {
     failed: f32,
     written_bytes: f32,
     read_bytes: f32,
-    /// Sent to the other site.
+    /// The bytes sent to the other site.
     link_bytes: f32,
     write_p50_seconds: Option<f32>,
     write_p99_seconds: Option<f32>,
