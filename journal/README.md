@@ -4,6 +4,8 @@ One file for each key decision: the problem, the options with their numbers, and
 written when the decision was made, so its figures are of that day. The present ones are in
 [docs/performance.md](../docs/performance.md).
 
+The entries also keep the words of their day. [words](words.md) maps those to the names that the code and the documents use now.
+
 ## A write's path
 - [far-write-without-early-acknowledgement](far-write-without-early-acknowledgement.md): the far site gets a write's number first, and journals once.
 - [writes-expire](writes-expire.md): why a write that failed can never land on top of a later one.
