@@ -137,7 +137,7 @@ fn requests_beyond_the_read_ahead_budget_are_shed_with_an_overdue_one() {
 #[test]
 fn a_client_that_pauses_between_queued_requests_has_them_all_answered_in_time() {
     run(async {
-        let (_, mut client) = connect(3600 * SECOND, BLIND).await;
+        let (_, mut client) = connect(3600 * SECOND, EXHAUSTED).await;
         let (write, start) = (header(WRITE, 0, LEN), Instant::now());
         for _ in 0..5 {
             client.send(write, 0).await;
