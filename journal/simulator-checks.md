@@ -128,3 +128,20 @@ A later review found that this still excused `NoSpace` for a trim, which is how 
   It now leaves out a group that was not promoted and whose witness says that it waits for that site. No checker changed. We did not have the
   operator promote such a group, because that would hide a witness that waits for no reason. The table of what costs availability had left
   this case out, and now has it.
+
+## Long runs for 0.3
+Each run was 1,080,000 mixed seeds, and 48,000 of each of seven families, on 192 cores in about four minutes. Runs of 10,000 to 30,000 seeds had been clean before the first.
+
+| Commit | First seed | Failed | Wrong answers | Did not converge | Other |
+|---|---|---|---|---|---|
+| `a9065b6` | 8,100,000,000 | 79 | 3 | 60 | 16 |
+| `eb3f690` | 8,200,000,000 | 13 | 0 | 12 | 1 |
+
+Two of the wrong answers were fenced writes after a promotion (`2f27371`), and one was the promotion of an omitted copy that was said to lose nothing (`34398d1`). Most of the groups that did not
+converge had several harmed disks, and rightly waited for a promotion that the simulated operator did not order.
+
+These seeds of `eb3f690` still fail. Any change reshuffles a seed, so replay them on that commit.
+- **8206013530 and 8206006582.** In the first, the only member of a shard waits for a promotion after one of its checkpoint files was rolled back. We have not shown that it must. The second was not traced.
+- **8200021024, 8207036907, 8209025419, 8211035641, 8212016401, 8214044205, 8217017827, 8218005543, 8218008147 and 8221032656.** In the two that we traced, three of a shard's four disks were
+  harmed while one member could be omitted, so the sound member could not prove that it was current. The simulated operator orders no promotion, so the run does not show that one would recover the group.
+- **8205036495.** A site left the group without being held for `group resume`, and the checker found no clean stop or full disk to excuse that. We have not found whether the system or the checker is wrong.

@@ -103,5 +103,7 @@ Dropping the exception would leave groups with no old disk waiting for a promoti
 - **We expected a whole site always to be a possible winner.** If its only member of a shard may have been omitted, it needs a member from the other site. With that site's
   other shard gone, the witness found no configuration, in 7 of 4,000 seeds of `--scenario counterexamples`. The partial site now stays, since it has no ordered image to lose.
   At first only a member that was out counted as a lost image. One that was omitted and rolled back to before it had consented could neither join a view nor be chosen, and kept the group down in 1 of 42,000 seeds.
+- **We judged the witness's choice before it had its second member.** After three seconds of a split every member also suspects its sibling, so the first choice is one member, which is refused if it may have been
+  omitted. A witness that returned to such a split left the group down until the link healed. A million seeds missed this, because their storms heal in the end and no script demanded a winner. An audit from outside found it.
 - **We let a standby do without one member, as a restarted witness does.** On a lab we paused W, and paused a0 0.65 s later. The standby went on with the other three. Then a1 was
   rolled back, W gave the group to a0 and a1, and they served old data.
