@@ -362,6 +362,9 @@ impl DurableReplica {
             before.clone_from(&self.acceptor.active_config);
             self.admit_staged(changes);
         }
+        if self.acceptor.accepted.as_ref() == Some(config) && self.acceptor.is_founded_by(config) {
+            self.damage.start_afresh();
+        }
         self.acceptor.apply(&AcceptorStep::Active(config.clone()));
         let current = self.acceptor.image == Image::Current;
         self.deposed = !current
@@ -438,6 +441,32 @@ mod tests {
             let last = [acceptor_record(AcceptorStep::Active(proposal.clone()))];
             let mut durable_state = DurableState::default();
             for record in [&first[..], steps, &order, &last].concat() {
+                durable_state.apply(&record, &mut Vec::new());
+            }
+            let durable = durable_state.replica(GROUP).unwrap();
+            assert_eq!(durable.acceptor.image, Image::Current);
+            assert_eq!(durable.damage.exists(), stays_damaged);
+        }
+    }
+
+    #[test]
+    fn founding_a_shard_makes_up_only_for_damage_from_before_it_was_accepted() {
+        let other = Placement { shard: ShardIndex(1), site: Site::A, node: NodeId(2) };
+        let before = Config::first(&Layout { placements: vec![other], ..layout() });
+        let mut proposal = before.clone();
+        proposal.id.epoch += 1;
+        proposal.members.insert(0, PLACEMENT);
+        let accept = acceptor_record(AcceptorStep::Accept(proposal.clone()));
+        for (order, stays_damaged) in
+            [([Record::Damaged, accept.clone()], false), ([accept, Record::Damaged], true)]
+        {
+            let first = [
+                Record::Layout(ME, Box::new(Layout { founded: true, ..layout() })),
+                acceptor_record(AcceptorStep::Active(before.clone())),
+            ];
+            let last = [acceptor_record(AcceptorStep::Active(proposal.clone()))];
+            let mut durable_state = DurableState::default();
+            for record in [&first[..], &order, &last].concat() {
                 durable_state.apply(&record, &mut Vec::new());
             }
             let durable = durable_state.replica(GROUP).unwrap();
