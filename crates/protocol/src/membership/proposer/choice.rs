@@ -65,7 +65,10 @@ fn with_quorum(
     // No later term relies on a member that knows itself to be out, so it counts towards the quorum.
     let counts = |node| chosen.iter().any(|placement| placement.node == node) || is_out(node);
     let is_short = |placement: &&Placement| {
-        !config.keeps_enough_of(placement.shard, counts)
+        let is_alone = chosen.iter().filter(|it| it.shard == placement.shard).count() == 1;
+        let may_be_omitted =
+            able.iter().any(|(it, report)| it == *placement && report.omissions.may_be_omitted);
+        (!config.keeps_enough_of(placement.shard, counts) || is_alone && may_be_omitted)
             && !mutants::active(Mutant::LoneSurvivorOfFour)
     };
     for first in chosen.iter().filter(is_short) {

@@ -84,7 +84,8 @@ fn meets(evidence: &Evidence, group: GroupId, demand: &Demand) -> Verdict {
         Demand::OneSiteServes(during) => {
             let mut answers =
                 answers(evidence, group).filter(|(it, ..)| during.contains(&it.issued));
-            let is_served = answers.any(|(_, waited, succeeded)| succeeded && waited < ms(2000));
+            let is_served = answers
+                .any(|(it, waited, succeeded)| it.is_write() && succeeded && waited < ms(2000));
             require!(is_served, "P6 neither site served", "during {during:.3?}");
         }
         Demand::AllMembers(at) => {

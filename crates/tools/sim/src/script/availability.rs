@@ -165,6 +165,12 @@ fn witness_returns_to_a_long_split(rng: &mut Rng) -> Scenario {
     let witness = script.lose(WITNESS);
     script.wait(0..=3000);
     script.begin(Outage::LinkCut);
+    if script.rng.chance(0.3) {
+        let node = script.any_node();
+        let outage = script.stop(Peer::Node(node));
+        script.act(Action::ReplaceSpareDisk(node, Disk::Empty));
+        script.end(outage);
+    }
     script.wait(2000..=6000);
     script.end(witness);
     script.wait(3000..=3000);

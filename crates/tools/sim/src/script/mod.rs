@@ -78,7 +78,7 @@ pub(crate) enum Disk {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Demand {
-    /// A request that is issued in this time succeeds, at either site.
+    /// A write that is issued in this time succeeds, at either site.
     OneSiteServes(Range<Time>),
     /// Every request that a running gateway takes in this time succeeds within `stall`.
     Serves { during: Range<Time>, stall: Duration },
