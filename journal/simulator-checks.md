@@ -140,8 +140,13 @@ Each run was 1,080,000 mixed seeds, and 48,000 of each of seven families, on 192
 Two of the wrong answers were fenced writes after a promotion (`2f27371`), and one was the promotion of an omitted copy that was said to lose nothing (`34398d1`). Most of the groups that did not
 converge had several harmed disks, and rightly waited for a promotion that the simulated operator did not order.
 
-These seeds of `eb3f690` still fail. Any change reshuffles a seed, so replay them on that commit.
-- **8206013530 and 8206006582.** In the first, the only member of a shard waits for a promotion after one of its checkpoint files was rolled back. We have not shown that it must. The second was not traced.
+Seeds 8206013530 and 8206006582 showed that a copy kept an old mark of damage when it founded a shard, which is fixed. The following seeds of `eb3f690` are not fixed. Any change reshuffles a seed, so replay them on that commit.
 - **8200021024, 8207036907, 8209025419, 8211035641, 8212016401, 8214044205, 8217017827, 8218005543, 8218008147 and 8221032656.** In the two that we traced, three of a shard's four disks were
   harmed while one member could be omitted, so the sound member could not prove that it was current. The simulated operator orders no promotion, so the run does not show that one would recover the group.
 - **8205036495.** A site left the group without being held for `group resume`, and the checker found no clean stop or full disk to excuse that. We have not found whether the system or the checker is wrong.
+
+An independent reading of the checkers left these gaps open.
+- The simulated operator promotes a random site when a shard's one sound member may have been omitted, so the history that the member holds is not always checked.
+- Consent to an older image covers the whole group, and not only the copies that the refusal named.
+- Any log that allows omission excuses the warning that a copy may lack writes, even where its peers rule that out.
+- P5 accepts any crossed configuration without asking whether a whole site could have been kept.
