@@ -11,7 +11,7 @@ pub enum Mutant {
     CommitAlone,
     /// A member accepts a configuration without waiting out the leases that it gave.
     SkipLeaseWait,
-    /// A lead serves without checking its leases.
+    /// A leader serves without checking its leases.
     IgnoreLeases,
     /// A survivor serves without a lease from the witness or the other site.
     ServeIsolated,
@@ -39,7 +39,7 @@ pub enum Mutant {
     SessionlessBypass,
     /// A promoted log does not repeat a takeover that only the lost survivor made.
     ForgetLostTakeover,
-    /// A lead acknowledges a write that the log has refused.
+    /// A leader acknowledges a write that the log has refused.
     AcknowledgeRefused,
     /// Resync writes into the image instead of the staged layer.
     ResyncInPlace,
@@ -67,7 +67,7 @@ pub enum Mutant {
     DropRepairs,
     /// A copy that is out frees a deleted volume, and goes on listing it.
     DropUnmarked,
-    /// A lead goes on sending data to a member whose disk is full.
+    /// A leader goes on sending data to a member whose disk is full.
     FillReserve,
     /// Each run of the journal takes the last one's salt plus one, and replay accepts batches that overlap.
     PredictableSalt,
@@ -103,7 +103,7 @@ pub enum Mutant {
     OmitUnheard,
     /// A member accepts a proposal that the only other member may have accepted and forgotten.
     AcceptForgottenProposal,
-    /// A poll or a proposal goes on although a member has restarted.
+    /// A health check or a proposal goes on although a member has restarted.
     PollAcrossRestart,
     /// A group that needs both sites serves at each with only the witness's lease.
     ServeCrossedInSplit,

@@ -1,4 +1,4 @@
-//! A copy's side of membership.
+//! A copy's side of membership: the Paxos acceptor.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,29 +6,30 @@ use super::Announcement;
 use crate::types::config::{Config, Seal, Term};
 use crate::types::ids::NodeId;
 
-/// What a copy durably knows and has promised.
+/// The durable membership state of one copy: what it has promised, accepted and learnt.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Acceptor {
     pub node: NodeId,
     pub promised: Option<Term>,
     /// The newest configuration known to have become active.
     pub active_config: Option<Config>,
-    /// A newer one, which may or may not have.
+    /// A newer configuration that this copy has accepted, which may or may not have become active.
     pub accepted: Option<Config>,
     pub image: Image,
-    /// Set while the staged layer is complete and waits to hear whether it was admitted.
+    /// Set while the staged layer is complete and the copy waits to hear whether it was admitted.
     pub seal: Option<Seal>,
 }
 
+/// What a copy's own records say about its image: it has none, an old one, or a member's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Image {
     Blank,
     Stale,
-    /// A member's. Whether the disk has been rolled back is a separate question.
+    /// The image of a member. Whether the disk has been rolled back is a separate question.
     Current,
 }
 
-/// One durable step.
+/// One durable change to an [`Acceptor`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AcceptorStep {
     Promise(Term),
@@ -55,7 +56,10 @@ impl Acceptor {
         self.active_config.as_ref().filter(|_| self.image == Image::Current)
     }
 
-    /// Promising to a witness that cannot hear every member would only disarm the one we have.
+    /// The promise that this copy should make in answer to `announcement`, if any. It changes to
+    /// another witness only if that one hears every member or proposes a promotion. Otherwise the
+    /// promise would stop the present witness from deciding, and the new one could not decide
+    /// either.
     pub fn promise(&self, announcement: &Announcement) -> Option<AcceptorStep> {
         let worthwhile = announcement.hears_all
             || self.promised.is_none_or(|promised| promised.witness == announcement.term.witness)
@@ -69,8 +73,8 @@ impl Acceptor {
         (Some(config.id) > known).then(|| AcceptorStep::Active(config.clone()))
     }
 
-    /// The proposal that this copy should accept. The caller first waits out its leases and, if it is
-    /// a joiner's source, checks that it has stood still since the seal.
+    /// The proposal that this copy should accept. The caller first waits out the leases that the
+    /// copy gave and, if it is a joiner's source, checks that the log has not grown since the seal.
     pub fn proposal_to_accept<'a>(&self, announcement: &'a Announcement) -> Option<&'a Config> {
         let proposal = announcement.proposal.as_ref().filter(|proposal| proposal.has(self.node))?;
         let same_base = self.active_config.as_ref().map(|config| config.id)
@@ -94,7 +98,7 @@ impl Acceptor {
         self.active_config.as_ref().is_some_and(|known| config.id.timeline > known.id.timeline)
     }
 
-    /// Whether `config`, once in force, makes the staged layer part of the image.
+    /// Whether `config`, once active, makes the staged layer part of the image.
     pub fn is_admitted_by(&self, config: &Config) -> bool {
         self.seal.is_some() && self.seal == config.admission_of(self.node)
     }
@@ -116,7 +120,8 @@ impl Acceptor {
         }
     }
 
-    /// The image stays or becomes current only if we accepted `config`, and the image was complete.
+    /// Records that `config` is active. The image stays or becomes current only if this copy
+    /// accepted `config`, and the image was complete.
     fn come_under(&mut self, config: &Config) {
         let admitted = self.is_admitted_by(config);
         // A configuration that names us cannot be active unless we accepted it. If we do not

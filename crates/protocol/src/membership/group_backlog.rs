@@ -1,7 +1,8 @@
 //! What the shards of a group learn of one another while a site catches up.
 //!
-//! A site is admitted whole, so its resync is only as far on as its last shard. The shards do not
-//! talk to one another, so the witness sums up what they report. This affects only speed.
+//! A site is admitted as a whole, so its resync ends only when that of its slowest shard does. The
+//! shards do not talk to one another, so the witness sums up what they report. This affects only
+//! speed.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,33 +11,34 @@ use serde::{Deserialize, Serialize};
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Backlog {
-    /// Whether it cannot get on: it is queued, paused, short of room or out of reach.
+    /// Whether the resync cannot make progress: it is queued, paused, short of space or
+    /// disconnected.
     pub waiting: bool,
-    /// Whether more may turn out to be left.
+    /// Whether the images are still being compared, so that more data may turn out to be left.
     pub comparing: bool,
-    /// Bytes of data.
+    /// The bytes of data that are left to copy.
     pub left: u64,
-    /// The size of the shard's volumes.
+    /// The total size of the shard's volumes, in bytes.
     pub protects: u64,
-    /// Whether its hosts' writes wait for it, so that it takes more of the link than is spare.
+    /// Whether hosts' writes wait for the resync, so that it takes more of the link than is spare.
     pub pressing: bool,
 }
 
 /// The backlogs of all a group's shards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GroupBacklog {
-    /// Whether any of them is waiting.
+    /// Whether any shard is [`Backlog::waiting`].
     pub waiting: bool,
-    /// Whether any of them is pressing.
+    /// Whether any shard is [`Backlog::pressing`].
     pub pressing: bool,
-    /// The most that one of them has left.
+    /// The most bytes that any one shard has left to copy.
     pub most_left: u64,
-    /// What they have left to copy for each million bytes protected.
+    /// The bytes that the shards have left to copy, for each million bytes of their volumes.
     pub share: u64,
 }
 
 impl GroupBacklog {
-    /// A shard with no backlog to tell of has not begun.
+    /// Sums the shards' backlogs. A shard that reports none has not begun, and counts as waiting.
     pub(crate) fn of(shards: impl IntoIterator<Item = Option<Backlog>>) -> GroupBacklog {
         let (mut group_backlog, mut work, mut protects) = (GroupBacklog::default(), 0, 0);
         for shard in shards {

@@ -1,16 +1,21 @@
-//! Who is in a group: Vertical Paxos, with a witness that may forget everything.
+//! Decides which copies are a group's members, by Vertical Paxos with a witness that may lose its
+//! state.
 //!
-//! A witness **proposals** a configuration. Each copy named in it **accepts** it, which stops the copy
-//! from serving under the old one. When all have, the witness records that it is **in force**, and
-//! only then is it used. Until that moment the witness may drop a proposal for another.
+//! The witness is the proposer, and the copies are the acceptors. The witness **proposes** a
+//! configuration. Each copy named in it **accepts** it, which stops that copy from serving under
+//! the old one. When all have accepted, the witness records that the configuration is **active**,
+//! and only then is it used. Until that moment the witness may drop a proposal for another.
 //!
-//! A witness works in a **term**, and decides nothing until a [quorum] of members has **promised** to it
-//! and so stopped accepting the proposals of older terms. Each new configuration keeps one of any such
-//! quorum, so those promises reveal anything that an older term could have put in force. The witness's
-//! own disk is only a lower bound: a restart, an old disk, an empty disk and a standby are one case.
+//! A witness works in a **term**, and decides nothing until a quorum of members has **promised**
+//! that term, and so stopped accepting the proposals of older terms. Each new configuration keeps a
+//! member of every such quorum (see `quorum.rs`), so the promises reveal any configuration that an
+//! older term could have made active. The witness's own disk is only a lower bound on what has
+//! happened. A witness therefore recovers by starting a new term, whether it has restarted, has an
+//! old or empty disk, or is a standby.
 //!
-//! [`Acceptor`] is a copy's side and [`Proposer`] is the witness's. Neither knows of time, logs or
-//! connections, so that `tests/membership_model` can explore them exhaustively.
+//! [`Acceptor`] is a copy's side and [`Proposer`] is the witness's. A copy sends its whole state in
+//! a [`Report`], and the witness sends its own in an [`Announcement`]. Neither side knows of
+//! clocks, logs or connections, so that `tests/membership_model` can explore them exhaustively.
 
 mod acceptor;
 mod group_backlog;
@@ -32,54 +37,59 @@ use crate::types::log::Index;
 use crate::util::tables::SmallVec;
 
 newtype! {
-    /// Counts a term's roll calls. A copy answers one after a write to its disk.
+    /// Numbers the health checks of one term. A copy answers a health check only after a write to
+    /// its disk.
     HealthCheck(u32)
 }
 
-/// A copy's durable position, as told to a witness.
+/// A copy's membership state, as sent to a witness. It is sent only once that state is durable.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
     pub placement: Placement,
     pub incarnation: Incarnation,
     pub promised: Option<Term>,
-    /// Whether its node knows of only one witness, or else this run has heard a witness decide and has
-    /// promised no other since.
+    /// Whether the copy's node knows of only one witness, or else has heard a witness decide since
+    /// it started and has promised no other witness since.
     pub has_sole_witness: bool,
     pub active_config: Option<Config>,
     pub accepted: Option<Config>,
     pub fitness: Fitness,
     pub omissions: Omissions,
-    /// Whether it is known to have lost journal records that had been durable.
+    /// Whether the copy is known to have lost journal records that had been durable.
     pub damaged: bool,
-    /// The end of its log. A trusted member's never rests, so it gives what was committed when it
-    /// last answered a health check.
+    /// The end of the copy's log. A trusted member's log grows constantly, so it reports its commit
+    /// index at the last health check instead.
     pub log_point: LogPoint,
-    /// The end of the log that it will have if the admission that it has accepted becomes active.
+    /// Where the copy's log will end if the admission that it has accepted becomes active.
     pub sealed: Option<(Seal, LogPoint)>,
     pub answered: HealthCheck,
-    /// Members of its shard that it cannot work with.
+    /// The members of the copy's shard that it cannot work with.
     pub suspects: SmallVec<NodeId>,
-    /// Whether it is connected to any of the group's copies at the other site. It finds that out only
-    /// while it has suspects, or some site has only part of the group.
+    /// Whether the copy is connected to any of the group's copies at the other site. It finds that
+    /// out only while it has suspects, or some site has only part of the group.
     pub reaches_other_site: bool,
-    /// The run of each member that it last worked with.
+    /// The incarnation of each other member that the copy last worked with.
     pub met: SmallVec<(NodeId, Incarnation)>,
-    /// Copies that it has all but caught up, or has sealed.
+    /// The joiners whose resync from this copy is nearly complete, each with its seal if it has
+    /// one.
     pub joiners: Vec<(NodeId, Option<Seal>)>,
-    /// Of a copy that it feeds at the absent site, if the group has several shards.
+    /// The backlog of the resync that this copy feeds at the absent site, if the group has several
+    /// shards.
     pub backlog: Option<Backlog>,
-    /// Whether its node is shutting down, and would like the others to go on without it.
+    /// Whether the copy asks to be removed, because its node is shutting down or its disk is full.
     pub shutting_down: bool,
-    /// Whether it is departing, and would leave no stale caches even if it took its site out.
+    /// Whether the copy asks to be removed, and its site's hosts would have no stale caches even if
+    /// the whole site left with it.
     pub clean_exit: bool,
     pub target: Option<TargetLayout>,
 }
 
+/// How far a copy's disk can be relied on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Fitness {
-    /// Its disk is empty.
+    /// The copy's disk is empty.
     Blank,
-    /// It has an image that is known to be old.
+    /// The copy has an image that is known to be old.
     Stale,
     /// A member that has restarted, and that nobody has vouched for yet.
     Unvouched,
@@ -89,7 +99,7 @@ pub enum Fitness {
     Trusted,
 }
 
-/// A witness's position, as told to one copy.
+/// A witness's state for one group, as sent to one copy.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Announcement {
     pub term: Term,
@@ -99,11 +109,12 @@ pub struct Announcement {
     /// Whether the term has all the promises that it needs, this copy's included.
     pub decides: bool,
     pub health_check: HealthCheck,
-    /// Joiners whose sources should stand still and seal them.
+    /// The joiners whose sources should pause writes and seal them.
     pub sealing: Vec<NodeId>,
-    /// For a member, while any shard reports a backlog.
+    /// The progress of the whole group's resync. It is sent to members while any shard reports a
+    /// backlog.
     pub group_backlog: Option<GroupBacklog>,
-    /// How far the shard's log is known to have reached, if the witness has been told.
+    /// The highest commit index of the shard that the witness has been told of, if any.
     pub watermark: Option<Index>,
 }
 
@@ -116,7 +127,8 @@ impl Report {
         self.accepted.as_ref().map(|config| config.id)
     }
 
-    /// Whether it is staying, and reaches every member. Any other would only start a dispute.
+    /// Whether the copy is staying and suspects no member. Admitting any other copy would only lead
+    /// to another removal.
     fn is_fully_connected(&self) -> bool {
         self.suspects.is_empty() && !self.shutting_down
     }

@@ -16,8 +16,8 @@ use crate::util::tables::SmallVec;
 /// What a member knows about writes that were committed without every member of its shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Omissions {
-    /// Whether its log lets the other members commit without it, so that it may lack acknowledged
-    /// writes. At most one member does at a time.
+    /// Whether the member's log lets the others commit without it, so that it may lack acknowledged
+    /// writes. At most one member lacks any at a time.
     pub may_be_omitted: bool,
     /// The members that it knows to have been omitted, and not to have caught up.
     pub omitted: SmallVec<NodeId>,

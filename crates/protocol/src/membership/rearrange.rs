@@ -1,5 +1,6 @@
-//! The changes that the manager wishes for while all is well: moving copies, adding shards and
-//! changing the preferred site. Copies that replace others come in by resync like any joiner.
+//! The changes that the manager asks for while all members are healthy: moving copies, adding
+//! shards and changing the preferred site. A copy that replaces another is resynced like any
+//! joiner.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,7 +9,7 @@ use crate::types::ids::Site;
 use crate::types::layout::{Layout, Placement};
 use crate::types::status::Rule;
 
-/// A layout, as far as membership is concerned.
+/// The parts of a layout that affect membership.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TargetLayout {
     prefer: Site,
@@ -25,8 +26,8 @@ impl TargetLayout {
             .then(|| TargetLayout { prefer: layout.prefer, placements: layout.placements.clone() })
     }
 
-    /// The next step from `base`, if one can be taken. `founder` says whether the copy in a placement
-    /// is at hand and empty.
+    /// The next step from `base`, if one can be taken. `founder` says whether the copy in a
+    /// placement is connected and empty.
     pub(super) fn next_step(
         &self,
         base: &Config,
@@ -43,7 +44,8 @@ impl TargetLayout {
             return Some((next, Rule::Rearranged));
         }
 
-        // A site that is out could not be promoted if it lacked a shard, so both must be in.
+        // An absent site could not be promoted if it lacked a shard, so shards are added only while
+        // both sites are in sync.
         let new: Vec<_> =
             self.placements.iter().copied().filter(|it| !base.has_shard(it.shard)).collect();
         let twinned = |placement: &Placement| {
@@ -56,7 +58,8 @@ impl TargetLayout {
             .then(|| (base.keeping([&base.members[..], &new].concat()), Rule::NewShard))
     }
 
-    /// Whether `member` is unwanted, and every copy that is wanted in its place is in.
+    /// Whether `member` can be removed: the layout no longer wants it, and all its replacements are
+    /// members.
     fn spares(&self, base: &Config, member: Placement) -> bool {
         let beside = |placement: &&Placement| {
             (placement.shard, placement.site) == (member.shard, member.site)

@@ -1,15 +1,16 @@
 //! Whether a copy has lost durable records, so that only another member can vouch for its log.
 //!
 //! An admission or a promotion gives a copy a fresh start, which makes up for what it had lost by
-//! the time that it accepted the proposal. What it lost after that may have been the fresh start itself,
-//! and writes that it then acknowledged.
+//! the time that it accepted the proposal. It does not make up for later losses, which may include
+//! the fresh start itself and writes that the copy then acknowledged.
 
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum LogDamage {
     None,
-    /// The next fresh start makes up for it.
+    /// The records were lost before the copy accepted a proposal, so the next fresh start makes up
+    /// for them.
     BeforeAcceptance,
     SinceAcceptance,
 }

@@ -1,6 +1,8 @@
-//! A node's durable state, apart from the volumes' contents: a fold over its journal.
+//! A node's durable state, apart from the volumes' contents. It is the result of applying the
+//! journal's records in order.
 //!
-//! The running node and recovery both get here by [`DurableState::apply`], so they cannot disagree.
+//! The running node and recovery both build it with [`DurableState::apply`], so they cannot
+//! disagree.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -29,11 +31,11 @@ use crate::wire::message::QuorumState;
 pub enum Record {
     /// Recovery found that records which had been durable are gone.
     Damaged,
-    /// Nothing, so that the lazy records before it are written.
+    /// Changes nothing, but forces the lazy records before it to be written.
     Flush,
     Layout(NodeId, Box<Layout>),
     DeleteGroup(GroupId),
-    /// The group goes on elsewhere.
+    /// Drops this node's copy of a group that goes on at other nodes.
     DropReplica(GroupId),
     Step(GroupId, Step),
     ResyncLimit(ResyncLimit),
@@ -46,16 +48,16 @@ pub enum Step {
     Commit(Index),
     Enter(View, Box<Tail>),
     Acceptor(Box<AcceptorStep>),
-    /// Nothing: it shows a witness that the disk works.
+    /// Changes nothing. Writing it shows a witness that the disk works.
     Probe,
     /// Another member has vouched for a log that was damaged.
     Vouched,
     /// Good sectors from another member, in place of ones that failed their checksum.
     Repair(VolumeId, Vec<Piece>),
     DirtyLog(NodeId, DirtyLogStep),
-    /// These members, and no others, have been omitted from a view and may not have caught up.
+    /// Replaces the list of members that have been omitted from a view and may not have caught up.
     Omit(SmallVec<NodeId>),
-    /// It will offer no view nonce for a view with this number again, nor for a lower one.
+    /// The copy will offer no further view nonce for a view with this number, nor for a lower one.
     PromiseView(u32),
     Staging(StagingStep),
     /// The log has turned out to be short of the witness's watermark, so it has lost entries.
@@ -63,7 +65,8 @@ pub enum Step {
 }
 
 impl Record {
-    /// Whether nothing waits for it, so that it may stay queued until another record needs a sync.
+    /// Whether nothing waits for this record, so that it may stay queued until another needs a
+    /// sync.
     pub fn is_lazy(&self) -> bool {
         match self {
             Record::Step(_, Step::Commit(_)) => true,
@@ -72,7 +75,7 @@ impl Record {
         }
     }
 
-    /// What it holds of a host's write.
+    /// The part of a host's write that this record holds, if any.
     pub fn write(&self) -> Option<&Piece> {
         match self {
             Record::Step(_, Step::Append(Entry::Write(write))) => Some(&write.piece),
@@ -81,17 +84,18 @@ impl Record {
     }
 }
 
+/// Everything that a node's journal records, for all of its copies.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DurableState {
-    /// Each is shared with a checkpoint's snapshot until it next changes.
+    /// Each replica is shared with a checkpoint's snapshot until it next changes.
     replicas: Map<GroupId, Arc<DurableReplica>>,
-    /// Kept so that an old catalog cannot bring a group back.
+    /// The deleted groups, kept so that an old catalog cannot bring one back.
     deleted: BTreeSet<GroupId>,
     pub(super) resync_limit: ResyncLimit,
 }
 
 impl DurableState {
-    /// Takes one step, and appends what it means for the store to `changes`.
+    /// Applies one record, and appends what it means for the store to `changes`.
     pub fn apply(&mut self, record: &Record, changes: &mut Vec<Change>) {
         match record {
             Record::Damaged => {
@@ -144,7 +148,7 @@ impl DurableState {
         changes
     }
 
-    /// The volumes that a copy would offer to hosts once its log has applied.
+    /// The volumes that a copy would offer to hosts once its whole log has been applied.
     pub fn volumes(&self, group: GroupId) -> Vec<VolumeId> {
         let Some(mut durable) = self.replica(group).cloned() else { return Vec::new() };
         durable.commit(durable.log.end().index, &mut Vec::new());
@@ -195,7 +199,7 @@ impl DurableState {
     }
 }
 
-/// One copy of one shard.
+/// The durable state of one copy of one shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct DurableReplica {
     pub(super) placement: Placement,
@@ -208,16 +212,16 @@ pub(super) struct DurableReplica {
     pub(super) damage: LogDamage,
     pub(super) rescrub: Rescrub,
     pub(super) at_risk: AtRisk,
-    /// Whether it was a member until a promotion left it out.
+    /// Whether this copy was a member until a promotion left it out.
     pub(super) deposed: bool,
     /// What each absent copy has missed. Boxed, since a tree makes room for eleven at once.
     pub(super) dirty_logs: BTreeMap<NodeId, Box<DirtyLog>>,
     /// The members that are known to have been omitted from a view. Each has a dirty map too.
     pub(super) omitted: SmallVec<NodeId>,
-    /// The last [`Step::PromiseView`].
+    /// The view number in the last [`Step::PromiseView`].
     pub(super) promised_view: u32,
     pub(super) staging: Option<Staging>,
-    /// The entries that the latest commit refused, for the lead that has to answer them.
+    /// The entries that the latest commit refused, for the leader that has to answer them.
     #[serde(skip)]
     pub(super) refused: Vec<(Index, Failure)>,
 }
@@ -242,7 +246,7 @@ impl AtRisk {
         }
     }
 
-    /// What the total will be once the tail of `log` has applied.
+    /// What the total will be once the tail of `log` has been applied.
     pub(super) fn with_tail_of(mut self, log: &Log) -> Exposure {
         if self.is_exposed() && log.unapplied().next().is_some() {
             let mut log = log.clone();
@@ -354,8 +358,9 @@ impl DurableReplica {
         }
     }
 
-    /// Folds the staged layer in if `config` admits it. A copy that is then a member starts counting
-    /// what is at risk, and starts a dirty map for each copy that has just been removed.
+    /// Records that `config` is active, and merges the staged layer into the image if `config`
+    /// admits it. A copy that is then a member starts counting what is at risk, and starts a dirty
+    /// map for each copy that has just been removed.
     fn come_under(&mut self, config: &Config, changes: &mut Vec<Change>) {
         let mut before = self.acceptor.membership().cloned();
         if self.acceptor.is_admitted_by(config) {
@@ -370,7 +375,7 @@ impl DurableReplica {
         self.deposed = !current
             && (self.deposed
                 || before.as_ref().is_some_and(|it| it.id.timeline != config.id.timeline));
-        // It accepts no configuration that keeps a member which it knows to have been omitted.
+        // A copy accepts no configuration that keeps a member which it knows to have been omitted.
         self.omitted.clear();
         if !current {
             return self.dirty_logs.clear();

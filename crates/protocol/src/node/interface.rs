@@ -5,11 +5,12 @@ use crate::types::ids::{GroupId, Lsn, NodeId, VolumeId, WitnessId, newtype};
 use crate::types::layout::{InvalidLayout, Layout, ResyncLimit};
 use crate::types::store::{Answer, QueryId, StoreOp};
 
+/// What a node is told when it starts.
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
     pub id: NodeId,
     pub witnesses: Vec<WitnessId>,
-    /// Fresh at every start. All of the node's randomness comes from it.
+    /// A random number that is fresh at every start. All of the node's randomness comes from it.
     pub seed: u64,
 }
 
@@ -18,11 +19,14 @@ newtype! {
     GiveUpId(u64)
 }
 
+/// What the driver tells a node, apart from ticks and network events.
 #[derive(Debug)]
 pub enum NodeInput {
-    /// From the manager. Repeats are harmless. The node journals it, so it outlives a restart.
+    /// A group's layout, from the manager. Repeats are harmless. The node journals it, so it
+    /// outlives a restart.
     Layout(Layout),
-    /// From the manager, with every volume of the group that the operator has deleted.
+    /// The manager's order to delete a group, with every volume of it that the operator has
+    /// deleted.
     DeleteGroup(GroupId, Vec<VolumeId>),
     /// The records up to this one are durable.
     Synced(Lsn),
@@ -34,26 +38,28 @@ pub enum NodeInput {
     /// The process is about to stop. The other copies take over without waiting out any lease:
     /// see [`Node::has_handed_over`](super::Node::has_handed_over).
     Shutdown,
-    /// From the manager. It too is journaled.
+    /// The node's resync limit, from the manager. The node journals it.
     ResyncLimit(ResyncLimit),
     /// How many more bytes staging may take. Until it is told, the node assumes plenty.
     FreeSpace(u64),
-    /// While this is so, hosts may read and trim but not write. Mirrors fill together, and once
-    /// both had stalled, nobody could delete anything.
+    /// Whether the disk is nearly full. While it is, hosts may read and trim but not write. Mirrors
+    /// fill together, and once both had stalled, nobody could delete anything.
     NearlyFull(bool),
-    /// While this is so, the node takes no data from other sites either, so that it keeps the space
-    /// that a deletion or a restart needs. It leaves the groups that can go on without it.
+    /// Whether the disk is full. While it is, the node takes no data from other sites either, so
+    /// that it keeps the space that a deletion or a restart needs. It leaves the groups that can go
+    /// on without it.
     Full(bool),
-    /// What was given up, up to this one, is durable.
+    /// The diverged blocks of every [`NodeOutput::GiveUp`] up to this one are durable.
     DivergedSaved(GiveUpId),
 }
 
+/// What a node asks of its driver, apart from network operations.
 #[derive(Debug)]
 pub enum NodeOutput {
     /// Append to the journal. The numbers have no gaps, and a crash keeps a prefix.
     Journal(Lsn, Record),
     Store(StoreOp),
-    /// Keep these blocks for the operator. The same block may come twice.
+    /// Keep these diverged blocks for the operator. The same block may come twice.
     GiveUp(GiveUpId, Diverged),
     /// The order to delete this group was accepted, so the blocks kept from it can go too.
     GroupDeleted(GroupId),

@@ -1,9 +1,12 @@
 //! A storage node.
 //!
-//! Its durable state is the [`DurableState`], which changes only by [`Record`]s. Beside each copy in the
-//! durable state stands a volatile `Replica`, and all replicas share the `Shared`: connections, journal and
-//! windows. Events only take message; [`Machine::poll`] then advances each replica that they touched,
-//! so that a batch of events costs one round of acknowledgements.
+//! The node's durable state is the [`DurableState`], which changes only by journal [`Record`]s.
+//! Each copy in it also has a volatile `Replica`. All replicas use one `Shared`, which holds the
+//! connections, the journal and the write windows.
+//!
+//! Handling an event mostly just records it and marks the replicas that it affects.
+//! [`Machine::poll`] then advances each marked replica, so that a batch of events costs one round
+//! of acknowledgements.
 
 mod damage;
 mod durable_state;
@@ -36,17 +39,19 @@ use crate::util::tables::{Map, Set};
 use crate::wire::message::{GroupMessage, Reply, ResyncMessage, Route};
 use crate::{Effect, Event, Machine};
 
-/// After a cut every group's timer rings at once. Woken a wave at a time, the first groups are
-/// serving while the witness decides the last, and what is under way stays in the caches.
+/// The most groups whose timers are handled in one tick. When the link is cut, every group's timer
+/// expires at once. Handling them in batches lets the first groups serve while the witness decides
+/// the last, and keeps the work in progress in the CPU's caches.
 const TIMERS_PER_TICK: usize = 2048;
 
+/// The state machine of a storage node, which holds copies of shards for many groups.
 pub struct Node {
     durable_state: DurableState,
     replicas: Map<GroupId, Box<Replica>>,
     shared: Shared,
     /// The groups whose status may have changed.
     changed: Set<GroupId>,
-    /// Once the node is shutting down.
+    /// Set once the node is shutting down.
     shutdown: Option<Shutdown>,
 }
 
@@ -74,7 +79,7 @@ impl Node {
         let mut changes = Changes::default();
         for group in std::mem::take(&mut self.changed) {
             let status = self.status_of(now, group);
-            // These can change with nothing but time.
+            // These statuses can change with nothing but the passing of time.
             let restless = |it: &ReplicaStatus| {
                 matches!(it.state, ReplicaState::Waiting(_))
                     || it.resyncs.iter().any(|resync| resync.state != ResyncState::Away)
@@ -94,7 +99,7 @@ impl Node {
     }
 
     /// After [`NodeInput::Shutdown`]: whether every group that can go on without this node does.
-    /// The driver waits for that only briefly, since the others may be departing too.
+    /// The driver waits for that only briefly, since the other nodes may be shutting down too.
     pub fn has_handed_over(&self) -> bool {
         self.shutdown.as_ref().is_some_and(Shutdown::has_begun_all)
             && !self.durable_state.groups().any(|group| self.awaits_handover(group))
@@ -105,7 +110,7 @@ impl Node {
         both.is_some_and(|(replica, durable)| replica.awaits_handover(durable))
     }
 
-    /// Gives a copy its replica if it has none, and has the replica look at everything afresh.
+    /// Creates the replica for `group` if the node has a copy without one, and makes it reconcile.
     fn wake(&mut self, now: Instant, group: GroupId) {
         if self.durable_state.replica(group).is_some() && !self.replicas.contains_key(&group) {
             self.replicas
@@ -241,7 +246,7 @@ impl Node {
             NodeInput::CheckpointDue => {
                 self.shared.journal.checkpoint(self.durable_state.snapshot())
             }
-            // Silence is the one failure that the others already know how to deal with.
+            // A node with a stalled disk goes silent, since its peers already handle that failure.
             NodeInput::DiskStalled(stalled) => self.shared.connections.withdraw(now, stalled),
             NodeInput::ResyncLimit(limit) => self.limit_resync(limit),
             NodeInput::Shutdown => self.shutdown = Some(Shutdown::of(self.durable_state.groups())),
@@ -307,7 +312,7 @@ impl Node {
             self.with(now, group, Replica::dissolve);
             self.replicas.swap_remove(&group);
             self.record(Record::DropReplica(group));
-            // It may have been given another placement in the same group.
+            // The node may have been given another placement in the same group.
             self.follow(now, layout);
         }
         let handed_over = self.shutdown.is_some() && !self.awaits_handover(group);

@@ -1,4 +1,5 @@
-//! What a replica knows of the other copies of its shard, and what follows from it.
+//! What a replica knows of the other copies of its shard: their status, the leases that they may
+//! hold, and which of them it suspects of having failed.
 
 use std::time::Duration;
 
@@ -11,34 +12,38 @@ use crate::types::time::{Instant, LEASE, with_drift};
 use crate::util::tables::SmallVec;
 use crate::wire::message::{MemberState, PeerStatus, Reached, Readiness, ViewNonce};
 
-/// How long a member may be silent, or unsure of itself, before it is complained of.
+/// How long a member may be silent or unconfirmed before it is suspected.
 const SUSPICION: Duration = Duration::from_secs(1);
 
-/// The same for a member that cannot reach a third. It is longer, so that those two speak first.
+/// How long a member may be unable to reach a third member before it is suspected. This is longer
+/// than [`SUSPICION`], so that those two report each other first.
 const SUSPICION_OF_BLOCKED: Duration = Duration::from_secs(3);
 
-/// How much longer a member is given if only the path to it seems to be at fault. Networks hold a
-/// flow up for a second now and then, and this covers the heartbeats before that and the dialling after.
-/// A lost link, which may bring a stampede, is given no longer.
+/// How much longer a member is given if only the path to it seems to be at fault. Networks delay a
+/// flow for a second now and then, and this covers the heartbeats before that and the redialling
+/// after. No extra time is given when the whole link is lost, since a stampede may follow.
 const BLIP: Duration = Duration::from_millis(400);
 
+/// What a replica knows of one other copy of its shard.
 pub(super) struct PeerReplica {
     pub(super) placement: Placement,
-    /// What it has said on the present connection.
+    /// The peer's latest status on the present connection.
     pub(super) peer_status: Option<PeerStatus>,
     pub(super) reached: Option<(View, Reached)>,
-    /// Its view nonce to the last view that we heard of.
+    /// The view nonce that the peer used for the last view that we entered with it.
     pub(super) spent: Option<ViewNonce>,
-    /// The run of it that we last heard from as a member.
+    /// The peer's incarnation when we last heard from it as a member.
     met: Option<Incarnation>,
-    /// Whether this run has heard from it at a time when it had no proposal accepted.
+    /// Whether, since this node started, it has heard from the peer while that had no proposal
+    /// accepted.
     pub(super) was_heard_unbound: bool,
-    /// When the leases that it held in our last view run out.
+    /// When the leases that the peer held in our last view run out.
     leased_until: Instant,
-    /// When we last came to be members together. It is not blamed for anything before that.
+    /// When the peer and this copy last became members together. Trouble before that does not
+    /// count.
     fellow_since: Instant,
     troubled_since: Option<Instant>,
-    /// Since when it has been saying that its disk is full.
+    /// Since when the peer has been reporting that its disk is full.
     pub(super) full_since: Option<Instant>,
 }
 
@@ -63,7 +68,7 @@ impl PeerReplica {
         Peer::Node(self.placement.node)
     }
 
-    /// Its stance, if it knows the same configuration as we do.
+    /// The peer's member state, if its active configuration is `config`.
     pub(super) fn member_state(&self, config: &Config) -> Option<MemberState> {
         let peer_status = self.peer_status.as_ref()?;
         peer_status
@@ -73,14 +78,14 @@ impl PeerReplica {
             .map(|_| peer_status.member_state)
     }
 
-    /// Its view nonce, unless a view has used it.
+    /// The peer's view nonce, unless a view has used it.
     pub(super) fn fresh_view_nonce(&self) -> Option<ViewNonce> {
         let view_nonce = self.peer_status.as_ref()?.view_nonce;
         self.spent.is_none_or(|spent| view_nonce.supersedes(spent)).then_some(view_nonce)
     }
 
-    /// When it can no longer be serving in our last view. One that has sent a new view nonce has left
-    /// that view, and so has handed its leases back.
+    /// When the peer can no longer be serving in our last view. A peer that has sent a new view
+    /// nonce has left that view, and so has handed its leases back.
     pub(super) fn fenced_at(&self) -> Instant {
         if self.fresh_view_nonce().is_some() { Instant::default() } else { self.leased_until }
     }
@@ -204,7 +209,8 @@ impl PeerReplicas {
         self.members(config).filter_map(|peer| Some((peer.placement.node, peer.met?))).collect()
     }
 
-    /// The configuration is about to change. Whoever becomes a fellow member starts with a clean slate.
+    /// Called just before the configuration changes. A peer that is not yet a fellow member has its
+    /// earlier trouble forgotten.
     pub(super) fn turn_over(&mut self, cx: &Cx) {
         let fellow = |peer: &PeerReplica| {
             cx.membership().is_some_and(|config| config.has(peer.placement.node))
@@ -224,7 +230,8 @@ impl PeerReplicas {
         let mut suspects: SmallVec<_> = members
             .filter_map(|peer| peer.is_suspect(cx, config).then_some(peer.placement.node))
             .collect();
-        // Those lost in the same cut are a moment behind. One change is enough for them all.
+        // Other unreachable members were probably lost in the same cut, and would be suspected a
+        // moment later. Reporting them now lets one change remove them all.
         if !suspects.is_empty() {
             suspects.extend(self.unreachable(cx, config));
             suspects.sort();

@@ -1,4 +1,9 @@
-//! A replica's dealings with the witnesses.
+//! A replica's client of the witnesses.
+//!
+//! The replica sends its report to the witness whose term it has promised, and takes announcements
+//! from it. If that witness is silent or cannot decide, the replica reports to the standbys as
+//! well. A member also sends its shard's progress to every witness, which keeps it as the
+//! watermark.
 
 use std::time::Duration;
 
@@ -16,33 +21,35 @@ use crate::wire::message::{GroupMessage, Progress};
 /// How long our witness may be silent before we also turn to the others.
 const SILENCE: Duration = Duration::from_secs(1);
 
-/// The same for one that is connected but cannot decide.
+/// How long our witness may be connected but unable to decide before we also turn to the others.
 const INDECISION: Duration = Duration::from_secs(3);
 
-/// A rollback of a lone site that is shorter than this may go unnoticed.
+/// How often progress is reported while the shard's members lie in one site. A rollback of that
+/// site by less than this may go unnoticed.
 const PROGRESS_PERIOD_EXPOSED: Duration = Duration::from_millis(100);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
 
 pub(super) struct ProposerClient {
-    /// The latest announcement of the term that we are promised to, on the present connection.
+    /// The latest announcement of the term that we have promised, on the present connection.
     announcement: Option<Announcement>,
-    /// Whether this run knows that its configuration is the newest, from a witness that can decide or
-    /// from all the other members.
+    /// Whether the copy has learnt since it started that its configuration is the newest, from a
+    /// witness that can decide or from all the other members.
     confirmed: bool,
     /// Whether this run has heard a witness decide, and has promised no other since.
     witness_has_decided: bool,
-    /// The furthest that a witness that can decide has said the log reached. It outlasts the connection.
+    /// The highest watermark from a witness that can decide. It outlasts the connection.
     watermark: Option<(Timeline, Option<Index>)>,
     /// Since when our own witness has been unable to decide.
     undecided_since: Option<Instant>,
     /// The highest term that any witness has told this run of.
     highest_term: Option<Term>,
     answered: HealthCheck,
-    /// What was committed at that health check.
+    /// The commit position at the last health check that this copy answered.
     committed: LogPoint,
     /// The other copies of the shard that have connected since that health check.
     reconnected: SmallVec<NodeId>,
-    /// A report speaks only of what is durable, so none goes out before this is.
+    /// The journal record that must be durable before a report goes out, so that a report tells
+    /// only of durable state.
     acceptor_lsn: Lsn,
     reported: SmallMap<WitnessId, Report, 1>,
     progress: Option<Progress>,
@@ -72,7 +79,8 @@ impl ProposerClient {
         self.announcement.as_ref()
     }
 
-    /// The announcement, if it comes from a witness that can decide and has `config` in force.
+    /// The announcement, if it comes from a witness that can decide and whose active configuration
+    /// is `config`.
     pub(super) fn announcement_on(&self, config: &Config) -> Option<&Announcement> {
         let agrees = |announcement: &Announcement| {
             announcement.active_config.as_ref().is_some_and(|c| c.id == config.id)
@@ -98,7 +106,8 @@ impl ProposerClient {
         self.witness_has_decided || cx.shared.witnesses.len() == 1
     }
 
-    /// What the witnesses know of how far the log got in `timeline`, once one of them has spoken.
+    /// The watermark in `timeline`. The outer `None` means that no witness has answered yet, and
+    /// the inner one that the witness knows of no watermark.
     pub(super) fn watermark(&self, timeline: Timeline) -> Option<Option<Index>> {
         self.watermark.filter(|(theirs, _)| *theirs == timeline).map(|(_, reached)| reached)
     }
@@ -140,7 +149,8 @@ impl ProposerClient {
         &self.reconnected
     }
 
-    /// Takes in an announcement, and returns what it says is active if we are bound to listen.
+    /// Takes in an announcement. Returns its active configuration if this copy has promised its
+    /// term.
     pub(super) fn hear(
         &mut self,
         cx: &mut Cx,
@@ -178,7 +188,7 @@ impl ProposerClient {
         self.announcement.take_if(|announcement| announcement.term.witness == witness);
     }
 
-    /// Sends `report` wherever it is news.
+    /// Sends `report` to each witness that should have it and has not had it yet.
     pub(super) fn report(&mut self, cx: &mut Cx, report: &Report) {
         let own = report.promised.map(|promised| promised.witness).or(cx
             .shared
@@ -220,15 +230,16 @@ impl ProposerClient {
             || cx.has_passed(since + INDECISION)
     }
 
-    /// A witness has connected.
+    /// Makes the next progress report go out at once, for a witness that has just connected.
     pub(super) fn repeat_progress(&mut self) {
         self.progress = None;
     }
 
-    /// Tells every witness, so that a standby's figures stay true as well.
+    /// Sends the shard's progress to every witness, so that a standby's figures stay true as well.
     ///
-    /// A member that is not `trusted` tells only what is at risk. Even an old disk's count is a
-    /// lower bound, and trust may be long in coming to a survivor whose witness has lost the count.
+    /// A member that is not `trusted` reports only what is at risk. Even an old disk's count is a
+    /// lower bound, and a survivor whose witness has lost the count may not be trusted for a long
+    /// time.
     pub(super) fn report_progress(&mut self, cx: &mut Cx, trusted: bool, at_risk: Exposure) {
         let has_something_to_tell = trusted || at_risk != Exposure::default();
         let Some(config) = cx.membership().filter(|_| has_something_to_tell) else { return };
@@ -246,7 +257,7 @@ impl ProposerClient {
             promised: cx.durable.acceptor.promised,
         });
         if self.progress != Some(progress) && (urgent || cx.has_passed(self.next_progress)) {
-            // The first write after a change is worth telling of at once.
+            // The first write after a change of configuration or trust is reported at once.
             self.next_progress = if urgent { cx.now } else { cx.now + period };
             self.progress = Some(progress);
             for witness in &cx.shared.witnesses {

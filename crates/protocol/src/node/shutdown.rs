@@ -1,7 +1,7 @@
-//! Hands a node's groups over a few at a time.
+//! Graceful shutdown, which hands a node's groups over a limited number at a time.
 //!
-//! A group stalls from its proposal until that is active. If thousands went together, each would
-//! wait for all the others' work.
+//! A group stalls from the proposal that removes this node until that proposal is active. If
+//! thousands went together, each would wait for all the others' work.
 
 use std::time::Duration;
 
@@ -11,7 +11,8 @@ use crate::util::tables::Map;
 
 const UNDER_WAY_MAX: usize = 256;
 
-/// A handover that takes longer may never end, and makes way for the next.
+/// How long a handover counts as under way. One that takes longer may never end, so the next
+/// begins.
 const PATIENCE: Duration = Duration::from_millis(500);
 
 pub(super) struct Shutdown {
@@ -21,7 +22,8 @@ pub(super) struct Shutdown {
 
 impl Shutdown {
     pub(super) fn of(groups: impl Iterator<Item = GroupId>) -> Shutdown {
-        // Nodes that stop together then offer a group at the same time, and neither takes it.
+        // In a fixed order, nodes that stop together ask to leave a group at the same time, so that
+        // it is handed to neither of them.
         let mut waiting: Vec<_> = groups.collect();
         waiting.sort();
         Shutdown { waiting, under_way: Map::default() }

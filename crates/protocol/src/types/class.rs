@@ -1,8 +1,10 @@
-//! Small requests and bulk, which wait in separate queues so that the small ones need not.
+//! The two classes of request, small and bulk. They have separate queues, so that small requests do
+//! not wait behind bulk ones.
 
 use std::ops::{Index, IndexMut};
 
-/// A long write travels in parts of this size. One is a quarter of a millisecond on a 1 Gb/s link.
+/// A long write travels in parts of this many bytes. One takes a quarter of a millisecond on a 1
+/// Gb/s link.
 pub const BULK_PART: u64 = 32 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -14,7 +16,8 @@ pub enum Class {
 impl Class {
     pub(crate) const BOTH: [Class; 2] = [Class::Small, Class::Bulk];
 
-    /// Of a request that carries so many bytes. A database's largest page is still small.
+    /// The class of a request that carries `payload` bytes. A database's largest page is still
+    /// small.
     pub fn of(payload: u64) -> Class {
         if payload <= 16 << 10 { Class::Small } else { Class::Bulk }
     }

@@ -12,8 +12,8 @@ use crate::types::time::WallTime;
 use crate::util::rng::Rng;
 use crate::util::tables::SmallVec;
 
-/// One witness's spell as a group's arbiter. The nonce tells apart two runs of a witness that
-/// remember nothing of each other.
+/// A period in which one witness decides for a group, like a Paxos ballot. The nonce tells apart
+/// two runs of a witness that remember nothing of each other.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -39,17 +39,18 @@ pub struct ConfigId {
 )]
 pub struct Timeline {
     pub promotions: u32,
-    /// The term that granted the last. Two witnesses that are each told to promote may both put
-    /// their proposal in force, and the later must win: it is the one that the copies went on with.
+    /// The term that proposed the latest promotion. Two witnesses that are each told to promote may
+    /// both make their proposal active, and the later must win: it is the one that the copies went
+    /// on with.
     pub term: Term,
 }
 
 newtype! {
-    /// Names a staged layer that is complete up to a point where the log stood still.
+    /// Names a staged layer that is complete up to a point at which the source had paused its log.
     Seal(u64)
 }
 
-/// How far a log has got. Each timeline numbers its own.
+/// How far a log has got. Indexes are comparable only within one timeline.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -63,12 +64,12 @@ pub struct LogPoint {
 pub struct RemovedReplica {
     pub node: NodeId,
     pub at: WallTime,
-    /// A lower bound. A log that is shorter has been rolled back, or omitted.
+    /// A lower bound on the end of the copy's log. A shorter log has been rolled back, or omitted.
     pub log_point: LogPoint,
     /// Whether the other members had already committed without it. It may then lack writes from
     /// before `at`, however long its log is.
     pub omitted: bool,
-    /// Whether an older image has since been promoted, so that this one has writes to give up.
+    /// Whether an older image has since been promoted, so that this copy has diverged writes.
     pub passed_over: bool,
 }
 
@@ -78,12 +79,13 @@ pub struct ExposedShard {
     pub shard: ShardIndex,
     pub site: Site,
     pub since: WallTime,
-    /// The configuration that began it, which tells it from the shard's other such times.
+    /// The configuration that began this period, which tells it from the shard's other such
+    /// periods.
     pub began: ConfigId,
 }
 
-/// Nearly every message and record about a group names one, so clones share their [`ConfigInner`] until
-/// one of them is changed.
+/// A group's configuration. Nearly every message and record about a group holds one, so clones
+/// share their [`ConfigInner`] until one of them is changed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Config(Arc<ConfigInner>);
 
@@ -99,7 +101,7 @@ pub struct ConfigInner {
     pub members: SmallVec<Placement, 4>,
     /// Copies that have been members, sorted.
     pub absent: SmallVec<Placement, 4>,
-    /// One for each absent copy.
+    /// What each absent copy had when it left.
     pub removed_replicas: SmallVec<RemovedReplica, 1>,
     /// While a site is out, the copies that it had when it dropped out. Only together do their
     /// images keep the order of writes.
@@ -196,8 +198,9 @@ impl Config {
         !Site::BOTH.into_iter().any(|site| self.is_whole_at(site))
     }
 
-    /// Whether `placement` may have its site's last image of its shard, in a group that needs both sites.
-    /// Such a copy is no [fallback](Roster::fallback), but a promotion of its site would need it.
+    /// Whether `placement` may have its site's last image of its shard, in a group that needs both
+    /// sites. Such a copy is not a [fallback](ConfigInner::fallback), but a promotion of its site
+    /// would need it.
     pub fn may_need_for_promotion(&self, placement: Placement) -> bool {
         self.is_crossed()
             && self.absent.contains(&placement)
@@ -238,8 +241,9 @@ impl Config {
         self.members.iter().copied().filter(move |placement| placement.shard == shard)
     }
 
-    /// The copy that a site's gateways use for a shard, if they can. It has most of the work, so it is drawn
-    /// by lot, and every node leads about half of the groups in which it has a sibling.
+    /// The copy that a site's gateways use for a shard, if they can. It has most of the work, so it
+    /// is chosen pseudo-randomly, and every node leads about half of the groups in which it has a
+    /// sibling.
     pub fn site_leader(&self, shard: ShardIndex, site: Site) -> Option<NodeId> {
         let draw = |node: &NodeId| {
             Rng::new(u64::from(self.leader_seed) << 32 | u64::from(node.0)).next_u64()
@@ -248,7 +252,7 @@ impl Config {
         at_site.map(|placement| placement.node).min_by_key(draw)
     }
 
-    /// The lead of `site`, or else of the other site.
+    /// The leader of `site`, or else of the other site.
     pub fn nearest_leader(&self, shard: ShardIndex, site: Site) -> Option<NodeId> {
         self.site_leader(shard, site).or_else(|| self.site_leader(shard, site.other()))
     }
@@ -330,7 +334,7 @@ impl Config {
         self.last_unclean_exit[site.index()] = self.losses[site.index()];
     }
 
-    /// Whether the hosts at `site` wait for the operator's word.
+    /// Whether the hosts at `site` must wait for the operator before they may use the group again.
     pub fn holds(&self, site: Site, resume: Resume) -> bool {
         matches!(resume, Resume::Manual { acknowledged }
             if self.last_unclean_exit[site.index()] > acknowledged[site.index()])

@@ -1,4 +1,4 @@
-//! The names of things.
+//! The identifiers of nodes, groups, volumes and the like.
 
 use serde::{Deserialize, Serialize};
 

@@ -18,6 +18,7 @@ pub struct Placement {
     pub node: NodeId,
 }
 
+/// The manager's description of one group: where its copies belong, its volumes and its settings.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     pub group: GroupId,
@@ -27,36 +28,38 @@ pub struct Layout {
     pub prefer: Site,
     pub when_stale: WhenStale,
     pub resume: Resume,
-    /// Every shard has at least one placement in each site. Placements may be replaced and shards added at
-    /// any time. A member gives up its placement only when all who replace it have been admitted.
+    /// Every shard has at least one placement in each site. Placements may be replaced and shards
+    /// added at any time. A member gives up its placement only when all its replacements have been
+    /// admitted.
     pub placements: Vec<Placement>,
     /// Placements that are no longer wanted but may still be members. A node drops its copy once it is
     /// in neither list and the group no longer needs it.
     pub vacating: Vec<Placement>,
-    /// False only until every placement has reported the first configuration. Until then the group has
-    /// no volumes. Afterwards, a node that does not know the group has lost its disk.
+    /// False only until the node of every placement has reported the first configuration. Until
+    /// then the group has no volumes. Afterwards, a node that does not know the group has lost its
+    /// disk.
     pub founded: bool,
     /// Volumes to create or grow. Absence from this list deletes nothing.
     pub volumes: Vec<VolumeSpec>,
     pub deleted_volumes: Vec<VolumeId>,
     /// For the volumes whose policy is not the default. Absence from this list lifts nothing.
     pub fences: Vec<(VolumeId, FencePolicy)>,
-    /// Raised to have the copies compared.
+    /// A counter that the manager raises to have the copies compared.
     pub verify: u64,
     /// How long the background scrub takes for one pass over the group.
     pub scrub_period: Duration,
     pub resync: ResyncPolicy,
 }
 
-/// The operator's wishes for one group's resync.
+/// The operator's settings for one group's resync.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResyncPolicy {
-    /// Higher goes first.
+    /// A group with a higher priority is resynced first.
     pub priority: i32,
     pub paused: bool,
 }
 
-/// The operator's wishes for all the resyncs that one node feeds. Under a cap, live writes never
+/// The operator's settings for all the resyncs that one node feeds. Under a cap, live writes never
 /// wait for a resync, so one that they outrun does not end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResyncLimit {
@@ -68,7 +71,7 @@ pub struct ResyncLimit {
 pub struct VolumeSpec {
     pub id: VolumeId,
     pub shard: ShardIndex,
-    /// A multiple of the sector size.
+    /// The size in bytes, which is a multiple of the sector size.
     pub size: u64,
 }
 
@@ -86,8 +89,8 @@ pub enum WhenStale {
 #[serde(rename_all = "lowercase")]
 pub enum Resume {
     Auto,
-    /// A site is held while [`crate::types::config::Config::last_unclean_exit`] exceeds what the operator has
-    /// acknowledged for it.
+    /// A site is held while [`crate::types::config::ConfigInner::last_unclean_exit`] exceeds what
+    /// the operator has acknowledged for it.
     Manual {
         acknowledged: [u32; 2],
     },

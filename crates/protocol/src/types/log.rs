@@ -1,4 +1,5 @@
-//! A shard's numbered log: an unapplied tail, on top of the state that the rest has built.
+//! A shard's replicated log: a tail of uncommitted entries, on top of the state that the committed
+//! entries have built.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -28,16 +29,16 @@ impl Index {
     }
 }
 
-/// A spell in which a shard's members all work together. The nonce keeps a disk that was rolled
-/// back from giving two views one name.
+/// A period in which a shard's members work together without interruption, as in Viewstamped
+/// Replication. The nonce keeps a disk that was rolled back from giving two views one name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct View {
     pub number: u32,
     pub nonce: u32,
 }
 
-/// An index with a view. Two logs with an entry numbered alike are equal up to there, and of two
-/// logs the one that ends at the greater position is the newer.
+/// An index with a view. Two logs that have an entry at the same position are equal up to there,
+/// and of two logs the one that ends at the greater position is the newer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
     pub view: View,
@@ -93,7 +94,7 @@ pub struct Write {
     pub first: bool,
 }
 
-/// A gateway's word that a connection to an exclusive volume has begun or ended.
+/// A gateway's notice that a connection to an exclusive volume has begun or ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SessionUpdate {
     pub origin: Origin,
@@ -102,13 +103,13 @@ pub struct SessionUpdate {
     pub change: SessionChange,
 }
 
-/// Tells a write that was sent again from a new one.
+/// Identifies a gateway's request, so that a write that was sent again is applied only once.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Origin {
     pub gateway: GatewayId,
     pub incarnation: Incarnation,
     pub id: RequestId,
-    /// The gateway has answered everything below this.
+    /// The gateway has answered every request with a lower id than this.
     pub low_water: RequestId,
 }
 
@@ -133,7 +134,7 @@ impl Entry {
     }
 }
 
-/// What applying an entry comes to.
+/// The result of applying an entry.
 pub(crate) enum Applied {
     Write(View, Write),
     Created(VolumeId),
@@ -155,7 +156,8 @@ struct RequestHistory {
 impl RequestHistory {
     /// Notes a write, and says whether it is new.
     fn admit(&mut self, origin: Origin) -> bool {
-        // A gateway outwaits its last run's writes, so runs never interleave in a log.
+        // A gateway waits until its last incarnation's writes have expired, so incarnations never
+        // interleave in a log.
         if self.incarnation != origin.incarnation {
             *self = RequestHistory { incarnation: origin.incarnation, ..RequestHistory::default() };
         }
@@ -167,7 +169,7 @@ impl RequestHistory {
     }
 }
 
-/// The end of a log, which is all that a new view hands round.
+/// The uncommitted end of a log, which is all that the opener of a view sends to the other members.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tail {
     /// The last committed entry.
@@ -310,7 +312,7 @@ impl Log {
         self.volumes.get(&volume).is_some_and(|size| extent.fits(*size))
     }
 
-    /// Whether the volume will hold `extent` once the tail has applied, unless it is deleted.
+    /// Whether the volume will hold `extent` once the tail has been applied, unless it is deleted.
     pub(crate) fn will_hold(&self, target: VolumeId, extent: Extent) -> bool {
         self.holds(target, extent)
             || self.unapplied().any(|(_, entry)| {
@@ -337,8 +339,9 @@ impl Log {
         self.tail.entries.push_back((self.view, entry));
     }
 
-    /// Enters `view` with the log that ends in `tail`. Either log may have committed further: we keep
-    /// our own entries up to its base, and skip those of its entries that have applied here.
+    /// Enters `view` with the log that ends in `tail`. Either log may have committed further: we
+    /// keep our own entries up to its base, and skip those of its entries that have been applied
+    /// here.
     pub(crate) fn enter(&mut self, view: View, tail: &Tail) {
         assert!(self.contains(tail.base) && self.is_kept_by(tail), "the logs do not meet");
         let (ours, theirs) = (self.tail.base.index.0, tail.base.index.0);
@@ -392,7 +395,8 @@ impl Log {
         }
     }
 
-    /// The token is checked first, or the repeat of a refused write would be taken for applied.
+    /// The token is checked before repeats are dropped, or the repeat of a refused write would be
+    /// reported as a success.
     fn apply_write(&mut self, view: View, write: Write) -> Option<Applied> {
         let Write { origin, volume, token, .. } = write;
         let fits = self.holds(volume, write.piece.extent());

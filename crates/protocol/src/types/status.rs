@@ -40,7 +40,7 @@ pub struct ReplicaStatus {
     pub layout_revision: u64,
     /// From the layout of that revision.
     pub settings: LayoutSettings,
-    /// The newest configuration that it durably knows to be active. A blank copy has none.
+    /// The newest configuration that the copy durably knows to be active. A blank copy has none.
     pub config: Option<Config>,
     pub state: ReplicaState,
     /// The committed volume table, with sizes.
@@ -49,16 +49,16 @@ pub struct ReplicaStatus {
     pub fences: Vec<(VolumeId, FenceStatus)>,
     /// The members that this copy has gone on without, while no witness could remove them.
     pub omitted: Vec<NodeId>,
-    /// This shard's share, while its members lie in one site.
+    /// This shard's share of the group's writes at risk, while its members lie in one site.
     pub at_risk: Exposure,
     /// The absent copies for which this one is the source.
     pub resyncs: Vec<ResyncStatus>,
     /// The shard's latest requested comparison. Only the sequencer reports it.
     pub verify: Option<VerifyStatus>,
-    /// Only the sequencer reports it.
+    /// The progress of the shard's scrub. Only the sequencer reports it.
     pub scrub: Option<ScrubStatus>,
-    /// It went on alone after a restart, with no position at the witness to check its disk
-    /// against. If that disk was old, writes have been lost.
+    /// Whether the copy went on alone after a restart, with no watermark at the witness to check
+    /// its disk against. If that disk was old, writes have been lost.
     pub unvouched: bool,
     /// Bytes that failed their checksum and were fetched from another copy, since the node started.
     pub repaired_bytes: u64,
@@ -158,11 +158,12 @@ pub struct ScrubStatus {
 pub struct GroupStatus {
     pub group: GroupId,
     pub config: Config,
-    /// Members whose promise it needs before it can decide anything.
+    /// The members whose promise the witness needs before it can decide anything.
     pub waiting_for: Vec<NodeId>,
-    /// Members that it hears from now.
+    /// The members that are connected to the witness now.
     pub heard: Vec<NodeId>,
-    /// Summed over the shards. It outlives the survivor.
+    /// The writes that only one site holds, summed over the shards. The witness still knows this
+    /// after that site has failed.
     pub at_risk: Exposure,
     /// For each site, the images that its promotion would take now, while there may be cause for one.
     pub promoted_images: [Vec<PromotedImage>; 2],
@@ -196,7 +197,7 @@ pub struct OlderImage {
     pub left: Option<WallTime>,
 }
 
-/// A configuration became active.
+/// The record that a configuration became active, with when and why.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Arbitration {
     pub group: GroupId,
@@ -234,6 +235,6 @@ pub enum Rule {
     Inherited,
     /// Some member could reach no witness, so the others went on without one that had failed.
     NoWitness,
-    /// The operator's word.
+    /// The operator ordered a promotion.
     Promotion,
 }

@@ -40,7 +40,8 @@ pub enum Asker {
     Node,
 }
 
-/// Bytes that take long enough to make that the node's own thread must not.
+/// Bytes that are encoded on demand, because encoding them takes too long for the node's own
+/// thread.
 #[derive(Clone)]
 pub struct Unencoded(Arc<dyn Fn() -> Bytes + Send + Sync>);
 

@@ -1,7 +1,7 @@
-//! What peers say to each other.
+//! The messages that nodes, gateways and witnesses exchange.
 //!
-//! Most messages state the sender's whole position on a group rather than a step from the last one.
-//! They are sent whenever it changes and on every new connection, so nothing needs a retry timer.
+//! Most messages carry the sender's whole state for a group rather than a change to it. They are
+//! sent whenever that state changes and on every new connection, so nothing needs a retry timer.
 
 use std::collections::BTreeSet;
 
@@ -67,7 +67,8 @@ pub enum GroupMessage {
 
     // Between a node and a witness. The key proves that the node has been given a placement.
     Report(GroupKey, Box<Report>),
-    /// For every witness, so that a standby is never far behind.
+    /// A member sends its active configuration to every witness, so that a standby is never far
+    /// behind.
     Active {
         key: GroupKey,
         config: Config,
@@ -77,7 +78,7 @@ pub enum GroupMessage {
     Announcement(Box<Announcement>),
 
     // Between the copies of a shard.
-    /// `asks` for the receiver's in return.
+    /// The sender's status. If `asks` is set, the receiver sends its own in return.
     PeerStatus {
         peer_status: Box<PeerStatus>,
         asks: bool,
@@ -116,7 +117,7 @@ pub enum Route {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Preference {
     Leader,
-    /// Its writes pass through the lead, which costs one more hop within the site.
+    /// Its writes pass through the leader, which costs one more hop within the site.
     Sibling,
     /// Its disk is nearly full, so it takes reads and trims but refuses data.
     NearlyFull,
@@ -146,7 +147,8 @@ pub enum Reply {
     Retry,
 }
 
-/// How far a shard has got. It lets a witness vouch for a disk, and outlives a survivor.
+/// How far a shard has got. With it a witness can detect an old disk, and say what was at risk
+/// after the last site has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     pub config: ConfigId,
@@ -155,7 +157,7 @@ pub struct Progress {
     pub at_risk: Exposure,
 }
 
-/// Where a copy stands, as told to the other copies of its shard.
+/// A copy's status, as sent to the other copies of its shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerStatus {
     pub placement: Placement,
@@ -171,7 +173,8 @@ pub struct PeerStatus {
     pub has_witness: bool,
 }
 
-/// Good for entering one view. A newer view nonce says that its holder has left that view.
+/// A token that is good for entering one view. A newer nonce says that its holder has left that
+/// view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ViewNonce {
     pub incarnation: Incarnation,
@@ -186,9 +189,9 @@ impl ViewNonce {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MemberState {
-    /// It is not current, and knows of no reason why the members should not serve.
+    /// The copy is not current, and knows of no reason why the members should not serve.
     Out,
-    /// It has not heard from a witness since it started, or is being promoted.
+    /// The copy's configuration has not been confirmed since it started, or it is being promoted.
     Unconfirmed,
     Member {
         readiness: Readiness,
@@ -234,7 +237,7 @@ pub enum Readiness {
     Busy,
 }
 
-/// The member with the newest log opens a view on it.
+/// The message with which the member that has the newest log opens a view.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Opening {
     pub view: View,
@@ -280,7 +283,8 @@ pub enum ViewMessage {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Reached {
     pub durable: Index,
-    /// It keeps the tail short at a member that does not hear from some third one.
+    /// The sender's commit index. It keeps the tail short at a member that does not hear from some
+    /// third one.
     pub committed: Index,
 }
 

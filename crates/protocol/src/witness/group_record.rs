@@ -1,4 +1,5 @@
-//! What a witness keeps on disk about one group. All of it is a lower bound.
+//! What a witness keeps on disk about one group. The disk may be old, so all of it is a lower
+//! bound.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +11,7 @@ use crate::types::status::Exposure;
 use crate::util::tables::SmallMap;
 use crate::wire::message::Progress;
 
+/// A witness's durable record of one group: the active configuration and each shard's progress.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GroupRecord {
     active_config: Config,
@@ -33,7 +35,8 @@ impl ShardProgress {
 }
 
 impl GroupRecord {
-    /// What the disk should hold before any announcement on `proposer` goes out, if that is not `old`.
+    /// The record that must be durable before any announcement from `proposer` goes out, or `None`
+    /// if `old` will do.
     pub(super) fn updated(old: Option<&GroupRecord>, proposer: &Proposer) -> Option<GroupRecord> {
         let (active_config, has_decided) =
             (proposer.active_config()?, proposer.to_remember().is_some());
@@ -73,7 +76,8 @@ impl GroupRecord {
         }
     }
 
-    /// Takes a member's word on its shard's progress, and says whether it counted.
+    /// Records a member's report of its shard's progress. Returns false, and ignores it, unless it
+    /// comes from a member under the active configuration.
     pub(super) fn note(&mut self, node: NodeId, progress: Progress) -> bool {
         let current = progress.config == self.active_config.id && self.active_config.has(node);
         let Some(shard) = self.shard_of(node).filter(|_| current) else { return false };

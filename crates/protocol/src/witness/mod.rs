@@ -1,6 +1,9 @@
 //! The witness, which decides each group's membership.
 //!
-//! The rules are in [`crate::membership`]. This adds connections, timers and the disk.
+//! The rules are in [`crate::membership`]. This module runs one proposer for each group, and adds
+//! connections, timers and the disk. When a group's active configuration changes, the witness saves
+//! its [`GroupRecord`], and sends no announcement about the group until that save is durable. The
+//! shards' progress is saved periodically, and nothing waits for that.
 
 mod group_record;
 mod saves;
@@ -27,8 +30,8 @@ use crate::util::timers::Timers;
 use crate::wire::message::GroupMessage;
 use crate::{Effect, Event, Machine};
 
-/// While a save takes this long, no admission is begun, and groups whose announcements wait
-/// for it are told to look elsewhere.
+/// A save that takes this long marks the disk as slow. No admission then begins, and the copies
+/// whose announcements wait for the disk are told that this witness cannot decide.
 const SLOW_SAVE: Duration = Duration::from_secs(1);
 
 /// How often the shards' progress is saved.
@@ -39,26 +42,30 @@ newtype! {
     SaveId(u64)
 }
 
+/// What the driver tells a witness, apart from ticks and network events.
 #[derive(Debug)]
 pub enum WitnessInput {
     /// The saves up to this one are durable.
     Saved(SaveId),
     /// The time of day, for reports. A driver sends it with every tick.
     WallTime(WallTime),
-    /// Answered by one [`WitnessOutput::Promotion`].
+    /// The operator's order to promote a site. It is answered by one [`WitnessOutput::Promotion`].
     Promote(GroupId, Promotion),
     DeleteGroup(GroupId),
 }
 
+/// What a witness asks of its driver, apart from network operations.
 #[derive(Debug)]
 pub enum WitnessOutput {
     /// Store or remove a group record. Saves become durable in order, in batches of any size.
     Save(SaveId, GroupId, Option<GroupRecord>),
     Arbitration(Arbitration),
-    /// `Ok` means that it has been granted; the group's status shows when it is active.
+    /// The answer to a promotion. `Ok` means that it has been proposed, and the group's status
+    /// shows when it is active.
     Promotion(GroupId, Result<(), PromotionRefused>),
 }
 
+/// The state machine of a witness, which serves many groups.
 pub struct Witness {
     id: WitnessId,
     rng: Rng,
@@ -69,7 +76,7 @@ pub struct Witness {
     changed: Set<GroupId>,
     pending: ReadyQueue<GroupId>,
     timers: Timers,
-    /// Groups whose progress has not been saved, and when it next will be.
+    /// The groups whose progress has not been saved yet.
     progressed: Set<GroupId>,
     next_progress_save: Instant,
     disk: Saves,
@@ -141,7 +148,8 @@ impl Witness {
         }
     }
 
-    /// The driver has checked the message's [key](Note::group_key), so the group concerns `node`.
+    /// The driver has checked the message's [key](GroupMessage::group_key), so the group concerns
+    /// `node`.
     fn handle_message(
         &mut self,
         now: Instant,
@@ -152,8 +160,9 @@ impl Witness {
         match message {
             GroupMessage::Report(_, report) => {
                 let state = self.groups.entry(group).or_default();
-                // It may not have known the group yet when it was last told, or have dropped its
-                // copy since. A new copy can have its promise from a peer before it first reports.
+                // Send the announcement again. The node may not have known the group when it was
+                // last sent, or have dropped its copy since. A new copy can take its promise from a
+                // peer before it first reports.
                 if report.promised.is_none() || report.fitness == Fitness::Blank {
                     state.told.remove(node);
                 }
@@ -280,7 +289,8 @@ impl Witness {
         Some(())
     }
 
-    /// Saves whatever the case has learnt or decided, and holds its announcements until that is durable.
+    /// Saves whatever the proposer has learnt or decided, and holds the group's announcements until
+    /// that is durable.
     fn save_group_record(
         &mut self,
         now: Instant,

@@ -30,7 +30,7 @@ impl Saves {
         self.outputs.push(WitnessOutput::Save(self.last, group, group_record));
     }
 
-    /// Saves a group record, and tells the `news` only once it is durable.
+    /// Saves a group record, and outputs the `news` only once the record is durable.
     pub(super) fn save_announcement(
         &mut self,
         now: Instant,
@@ -43,7 +43,8 @@ impl Saves {
         self.last
     }
 
-    /// Returns the groups whose announcements were waiting.
+    /// Notes that the saves up to `saved` are durable, and returns the groups whose announcements
+    /// were waiting for them.
     pub(super) fn handle_saved(&mut self, now: Instant, saved: SaveId) -> Vec<GroupId> {
         self.busy_since = (saved < self.last).then_some(now);
         let mut groups = Vec::new();

@@ -1,4 +1,5 @@
-//! What a witness holds for one group: the case, its group record, its timer, and what each copy was told.
+//! What a witness holds in memory for one group: the proposer, the group record, the timer, and
+//! what each copy was last sent.
 
 use std::time::Duration;
 
@@ -11,20 +12,21 @@ use crate::types::time::Instant;
 use crate::util::tables::SmallMap;
 use crate::wire::message::{GroupMessage, Progress};
 
-/// How long the preferred site has to answer a health check once the other has complained of it.
+/// How long the preferred site has to answer a health check once the other site suspects it.
 const HEAD_START: Duration = Duration::from_millis(700);
 
-/// How long a health check or a proposal may wait for a member that is connected. A hung disk falls silent
-/// sooner, so a slow one is never taken for it.
+/// How long a health check or a proposal may wait for a member that is connected. A node with a
+/// hung disk falls silent sooner than this, so a disk that is only slow is never taken for hung.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct GroupState {
     pub(super) proposer: Proposer,
     pub(super) group_record: Option<GroupRecord>,
-    /// The last save of something that an announcement would tell.
+    /// The last save of something that an announcement would reveal.
     pub(super) save: SaveId,
-    /// Until that is durable no announcement goes out, and status shows this older group record.
+    /// Set until `save` is durable. Meanwhile no announcement goes out, and status shows this older
+    /// group record.
     pub(super) shown: Option<Option<GroupRecord>>,
     /// The health check or proposal that is being timed, and when it began.
     timed: Option<((Term, HealthCheck, u32), Instant)>,
@@ -66,7 +68,8 @@ impl GroupState {
         }
     }
 
-    /// Times whatever the case waits for, and returns when its patience next changes.
+    /// Times the health check or proposal that the proposer waits for, and returns when its
+    /// [`Timeout`] next changes.
     pub(super) fn time(&mut self, now: Instant, awake_since: Instant) -> Option<Instant> {
         let since = self.waiting_since(awake_since).unwrap_or(now);
         self.timed = self.proposer.awaited().map(|awaited| (awaited, since));
@@ -74,7 +77,8 @@ impl GroupState {
         [since + HEAD_START, since + PATIENCE].into_iter().find(|timer| *timer > now)
     }
 
-    /// The announcement that is due cannot be saved, so the members had better try a standby.
+    /// Tells the copies that this witness cannot decide, so that they try a standby. It is called
+    /// when the next announcement waits for a slow disk.
     pub(super) fn step_aside(&mut self, group: GroupId, connections: &mut Connections) {
         for (node, told) in self.told.iter_mut().filter(|(_, told)| told.decides) {
             told.decides = false;

@@ -1,9 +1,10 @@
 //! Which images a promotion would go on from, and which of them are older than they should be.
 //!
-//! The group's own figures say what is lost if the candidates have all that was written while their site
-//! was in. Three kinds of image have less: that of a copy which left before the rest of its site, one
-//! whose disk has been rolled back, and one that the other members omitted. The configuration's
-//! [`RemovedReplica`]s tell these from a sound one.
+//! The group's count of writes at risk says what a promotion loses, provided that the candidates
+//! have all that was written while their site was in sync. Three kinds of image have less: that of
+//! a copy which left before the rest of its site, one whose disk has been rolled back, and one that
+//! the other members omitted. The configuration's [`RemovedReplica`]s tell these from a sound
+//! image.
 //!
 //! Where the site has no image of a shard, the other site's is taken. The shards then stand at different
 //! moments, so every image that is not current counts as an older one.
@@ -19,7 +20,7 @@ use crate::types::layout::Placement;
 use crate::types::status::{ImageAge, OlderImage, PromotedImage};
 use crate::types::time::WallTime;
 
-/// An image within the witness's reach.
+/// The image of a copy that is connected to the witness, and that a promotion could use.
 pub(super) struct Candidate {
     pub(super) placement: Placement,
     pub(super) log_point: LogPoint,
@@ -31,7 +32,7 @@ pub(super) struct Candidate {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Age {
-    /// As new as any at its site should be.
+    /// The image is as new as any at its site should be.
     Latest,
     LeftEarlier(WallTime),
     RolledBack,
@@ -66,7 +67,7 @@ pub(super) fn shards_without(base: &Config, candidates: &[Candidate]) -> Vec<Sha
 
 impl Proposer {
     /// The best images at `site`, and the other site's for the shards that it lacks. A shard may
-    /// still be left without.
+    /// still be left with no candidate.
     pub(super) fn candidates(
         &self,
         base: &Config,
@@ -126,9 +127,9 @@ impl Proposer {
         peers.filter_map(|it| self.live(it.node))
     }
 
-    /// Whether a member may lack writes that its shard committed. Each of the other three would have
-    /// recorded that. One of them may have been rolled back since, so it takes one trusted log to rule
-    /// it out, or two whole ones.
+    /// Whether a member may lack writes that its shard committed. Each of the other three members
+    /// would have recorded the omission. One of them may have been rolled back since, so it takes
+    /// one trusted log or two undamaged ones to rule it out.
     fn may_have_been_omitted(&self, base: &Config, report: &Report) -> bool {
         let peers = || self.peer_reports(base, report.placement);
         let is_ruled_out = peers().any(|it| it.fitness == Fitness::Trusted)
@@ -163,7 +164,8 @@ impl Proposer {
             }
             None if self.may_have_been_omitted(base, report) => Age::Omitted,
             _ if log_point < owed && !mutants::active(Mutant::TrustOldCandidate) => Age::RolledBack,
-            // Nothing says how much a member should have beyond its watermark.
+            // A damaged member may have lost entries beyond its watermark, and nothing would show
+            // it.
             None if report.damaged => Age::RolledBack,
             Some(removed_replica) if !among_last => Age::LeftEarlier(removed_replica.at),
             _ => Age::Latest,
@@ -176,7 +178,8 @@ impl Proposer {
     }
 
     /// The images that a promotion of each site would take now. There are none while every member
-    /// is well, unless the group needs both sites and so may be stopped by a cut link.
+    /// is connected and trusted, unless the group needs both sites and so may be stopped by a cut
+    /// link.
     pub fn promoted_images(&self, watermarks: Watermarks) -> [Vec<PromotedImage>; 2] {
         let is_well = |node| self.live(node).is_some_and(|it| it.fitness == Fitness::Trusted);
         let is_troubled = |config: &&Config| {
@@ -198,9 +201,9 @@ impl Proposer {
             .map(|site| self.candidates(base, site, watermarks).into_iter().map(describe).collect())
     }
 
-    /// Brings the removed replicas of `next` into line with its absent copies. Whatever any member has
-    /// committed is durable at those who now leave, unless they were omitted. A member that learns of an
-    /// omission after its report refuses the proposal.
+    /// Gives `next` one [`RemovedReplica`] for each absent copy. Whatever any member has committed
+    /// is durable at the copies that now leave, unless they were omitted. A member that learns of
+    /// an omission after its report refuses the proposal.
     pub(super) fn note_removed_replicas(&self, next: &mut Config, context: &StepContext) {
         let removed_replica = |placement: &Placement| {
             next.removed_replica(placement.node).copied().unwrap_or_else(|| {
@@ -225,7 +228,7 @@ impl Proposer {
         next.removed_replicas = next.absent.iter().map(removed_replica).collect();
     }
 
-    /// The report of a copy that is connected now, whomever it is promised to.
+    /// The report of a copy that is connected now, whichever term it has promised.
     pub(super) fn live(&self, node: NodeId) -> Option<&Report> {
         self.replicas.get(node).filter(|it| it.live).map(|record| &record.report)
     }

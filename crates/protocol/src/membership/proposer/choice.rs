@@ -1,5 +1,11 @@
-//! Which copies a new configuration should name. Any choice made here is safe, provided that each
-//! shard keeps a trusted member, and that the members kept are a quorum.
+//! Chooses the members of a new configuration from those that answered a health check.
+//!
+//! Members that are out of date or omitted are dropped first. Of any two that cannot work together,
+//! one is dropped, in favour of the preferred site if that site can go on. A site that then lacks a
+//! shard normally leaves as a whole. If no site is whole, the last resort is to keep part of each.
+//!
+//! Any choice made here is safe, provided that each shard keeps a trusted member, and that the
+//! members kept are a quorum.
 
 use crate::membership::{Fitness, Report};
 use crate::mutants::{self, Mutant};
@@ -45,16 +51,17 @@ pub(super) fn choose<'a>(
     let choice = handover
         .flatten()
         .or_else(|| possible_winners(config, &able, lesser_rule).find_map(quorum));
-    // A member is omitted only with its log's consent, so one whose log lacks that was rolled back.
+    // A member is omitted only if its own log allows that, so one whose log does not was rolled
+    // back.
     let is_rolled_back =
         |node| is_omitted(node) && answer(node).is_some_and(|it| !it.omissions.may_be_omitted);
     let is_behind = |node| is_out(node) || is_rolled_back(node);
     choice.or_else(|| quorum(cross_sites(config, &able, is_behind, lesser_rule)?))
 }
 
-/// If one member of a shard is too few, a second stays for now. The next change can then remove it. In a
-/// group of several shards it must not cost a site its ordered image, so it comes from the same site if the
-/// other is whole.
+/// Adds a second member to each shard for which one is too few. The next change can remove it. In a
+/// group of several shards it must not cost a site its ordered image, so it comes from the same
+/// site if the other site is whole.
 fn with_quorum(
     config: &Config,
     mut choice: Choice,
@@ -85,7 +92,8 @@ fn with_quorum(
     Some(choice)
 }
 
-/// What each site could go on with if it won every dispute, the preferred site first.
+/// For each site, the members that would remain if it won every dispute. The preferred site comes
+/// first, and a site that could not go on is left out.
 fn possible_winners(
     config: &Config,
     able: &[(Placement, &Report)],
@@ -159,7 +167,8 @@ fn is_trusted(able: &[(Placement, &Report)], node: NodeId) -> bool {
         .any(|(placement, report)| placement.node == node && report.fitness == Fitness::Trusted)
 }
 
-/// Drops one party to each complaint, sparing `winner`.
+/// Drops one member of each pair in which one suspects the other, sparing the site `winner`.
+/// Returns the members kept, and the kind of dispute if there was one.
 fn resolve_disputes(able: &[(Placement, &Report)], winner: Site) -> (Vec<Placement>, Option<Rule>) {
     let merit = |placement: &Placement| {
         (
@@ -185,8 +194,8 @@ fn resolve_disputes(able: &[(Placement, &Report)], winner: Site) -> (Vec<Placeme
     (kept, dispute)
 }
 
-/// The joiners on offer that may be added. While a site that is out has an ordered image of the group,
-/// it returns whole or not at all.
+/// The offered joiners that may be admitted. While an absent site has an ordered image of the
+/// group, it returns whole or not at all.
 pub(super) fn admissible(
     config: &Config,
     mut offers: Vec<(Placement, Option<Seal>)>,

@@ -1,8 +1,9 @@
-//! Removing members, after a roll call.
+//! The health check that comes before any removal of members.
 //!
-//! A copy answers a health check only after a write to its disk, so no group is left to one whose disk has
-//! hung. The health check waits for every member that is connected, but only briefly for one that is
-//! complained of. That wait is the preferred site's head start.
+//! A copy answers a health check only after a write to its disk, so no group is left to a copy
+//! whose disk has hung. The witness waits for every member that is connected, but only briefly for
+//! one that another member suspects. After a split, that short wait is the time that the preferred
+//! site has to answer before the other site wins.
 
 use super::choice::{self, Choice};
 use super::{Phase, Proposer, StepContext, Timeout};
@@ -19,8 +20,9 @@ impl Proposer {
         self.phase = Phase::Checking;
     }
 
-    /// Whether `report` is the first from a member's run, and the other members answered before it. One
-    /// of them may have been omitted since, and this member may have been rolled back and forgotten that.
+    /// Whether `report` is the first from a member's new incarnation, so that the health check must
+    /// start again. A member that answered earlier may have been omitted since, and the restarted
+    /// member may have been rolled back and forgotten that.
     pub(super) fn is_outdated_by(&self, report: &Report) -> bool {
         let Placement { node, shard, .. } = report.placement;
         let is_awaited = match &self.phase {
@@ -76,13 +78,15 @@ impl Proposer {
                 }
                 self.propose(kept, choice.rule, context);
             }
-            // Waiting out the health check keeps a hopeless case from being polled without pause.
+            // If no change can help, wait for the timeout, or health checks would follow one
+            // another without pause.
             _ if self.is_troubled() && context.timeout == Timeout::None => {}
             _ => self.phase = Phase::Stable,
         }
     }
 
-    /// Whether nothing is wrong but that `site` is leaving, at no risk to its hosts.
+    /// Whether nothing is wrong except that `site` is leaving, and its hosts will have no stale
+    /// caches.
     fn exits_cleanly(&self, base: &Config, site: Site) -> bool {
         let reports = || base.members.iter().map(|placement| self.present(placement.node));
         reports().all(|it| {
@@ -98,7 +102,8 @@ impl Proposer {
         })
     }
 
-    /// A member that accepted a dead proposal is stuck until a newer one is active.
+    /// Whether `choice` needs a proposal. The same members are proposed again only if one of them
+    /// has accepted a dropped proposal, since it commits nothing until a newer one is active.
     pub(super) fn is_worth_proposing(&self, choice: &Choice) -> bool {
         choice.rule != Rule::Reissue || self.members_present().any(|(_, r)| r.accepted.is_some())
     }

@@ -1,20 +1,24 @@
-//! A witness's side of membership, for one group.
+//! A witness's side of membership, for one group: the Paxos proposer.
 //!
-//! A [`Proposer`] keeps each copy's latest [`Report`], and moves between four phases as they change:
+//! A [`Proposer`] keeps each copy's latest [`Report`], and moves between four phases as they
+//! change:
 //!
 //! ```text
-//!            a quorum has promised              a member complains
-//! Promising ────────────────────────> Calm ──────────────────────> Polling
-//!                                    │  ^                          │  ^
-//!                a joiner is sealed, │  │ all have accepted it,     │  │ it does not
-//!            or the layout has moved v  │ so it is active        │  │ go through
-//!                                   Granted <──────────────────────┘  │
-//!                                      └──────────────────────────────┘
+//!            a quorum has promised             a member complains
+//! Preparing ───────────────────────> Stable ──────────────────────> Checking
+//!                                     │  ^                           │  ^
+//!                 a joiner is sealed, │  │ all have accepted it,     │  │ the proposal
+//!           or the layout has changed v  │ so it is active           │  │ fails
+//!                                   Proposed <───────────────────────┘  │
+//!                                       └───────────────────────────────┘
 //! ```
 //!
-//! A new term, or news of a newer configuration, leads back to `Preparing` from anywhere. Each phase
-//! has its module: [`term`], [`stable`], [`health_check`] and [`proposal`]. A [`promotion`] skips to `Proposed`,
-//! with the site's [`candidates`].
+//! A health check that finds nothing to propose returns to `Stable`. A new term, or news of a newer
+//! configuration, leads back to `Preparing` from any phase.
+//!
+//! `Preparing` is implemented in [`term`], `Stable` in [`stable`], `Checking` in [`health_check`]
+//! and `Proposed` in [`proposal`]. [`choice`] picks the members to keep after a health check. A
+//! [`promotion`] goes straight to `Proposed`, with the site's [`candidates`].
 
 mod candidates;
 mod choice;
@@ -32,16 +36,16 @@ use crate::types::status::Rule;
 use crate::types::time::WallTime;
 use crate::util::tables::{SmallMap, SmallVec};
 
-/// How many of a node's runs a term remembers the promises of.
+/// For how many of a node's incarnations the proposer remembers a promise of the present term.
 const PROMISES_KEPT: usize = 8;
 
-/// How far the log of a copy's shard is known to have got.
+/// Looks up a node's watermark: how far the log of its shard is known to have been committed.
 pub type Watermarks<'a> = &'a dyn Fn(NodeId) -> Option<LogPoint>;
 
-/// What the witness knows beyond the reports.
+/// The inputs to one step of a [`Proposer`], other than the reports.
 pub struct StepContext<'a> {
     pub witness: WitnessId,
-    /// Fresh, in case a term has to be started.
+    /// A fresh random number, used if the step has to start a term.
     pub nonce: u32,
     pub wall: WallTime,
     pub connected: &'a dyn Fn(NodeId) -> bool,
@@ -53,7 +57,7 @@ pub struct StepContext<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Timeout {
     None,
-    /// A member that others complain of has had its head start.
+    /// The short wait for a member that others suspect has passed.
     Grace,
     Expired,
 }
@@ -71,12 +75,13 @@ enum Phase {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct ReplicaRecord {
     report: Report,
-    /// Whether the connection that it came on is still open.
+    /// Whether the connection that the report came on is still open.
     live: bool,
-    /// The runs of this node that have promised the present term.
+    /// The incarnations of this node that have promised the present term.
     promises: SmallVec<Incarnation>,
 }
 
+/// A witness's state machine for the membership of one group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Proposer {
     active_config: Option<Config>,
@@ -85,26 +90,28 @@ pub struct Proposer {
     term: Option<Term>,
     phase: Phase,
     admissions_held: bool,
-    /// Whether a member has gone to another witness, and none has turned to this one since.
+    /// Whether a member has promised another witness a higher term, and no member has reported to
+    /// this witness since.
     deposed: bool,
     health_check: HealthCheck,
-    /// The last epoch granted in this term.
+    /// The epoch of the last configuration proposed in this term.
     epoch: u32,
     replicas: SmallMap<NodeId, ReplicaRecord>,
 }
 
 impl Proposer {
-    /// Reopens a case from the witness's disk.
+    /// A proposer for a group that this witness has decided for before, according to its disk.
     pub fn restored(active_config: Config) -> Proposer {
         Proposer { active_config: Some(active_config), has_decided: true, ..Proposer::default() }
     }
 
-    /// Reopens a case that this witness has only been told about.
+    /// A proposer for a group that this witness has only been told about.
     pub fn learned(active_config: Config) -> Proposer {
         Proposer { active_config: Some(active_config), ..Proposer::default() }
     }
 
-    /// Holds admissions back, or lets them go on. One that cannot be saved would stop the group.
+    /// Holds admissions back, or lets them go on. An admission that the witness cannot save would
+    /// stop the group.
     pub fn hold_admissions(&mut self, held: bool) {
         self.admissions_held = held;
     }
@@ -126,16 +133,17 @@ impl Proposer {
             .map(|term| (term, self.health_check, self.epoch))
     }
 
-    /// Takes the word of a copy that is not asking for anything. If `config` is news, the group
-    /// has gone to another witness, and what its copies once said here is no reason to call it back.
+    /// Takes in a configuration that a member sends to every witness. If `config` is news, another
+    /// witness now decides for the group, so the reports held here must not start a term that takes
+    /// it back.
     pub fn learn_config(&mut self, config: &Config) {
         if self.learn(config) {
             self.replicas.values_mut().for_each(|record| record.live = false);
         }
     }
 
-    /// A member says whom it is promised to. If that is another witness, the copies that are still
-    /// with us had better follow it.
+    /// Notes the term that a member has promised. If that is a higher term of another witness, this
+    /// one stops deciding, so that the remaining copies turn to the other too.
     pub fn learn_promise(&mut self, node: NodeId, promised: Option<Term>) {
         let (Some(ours), Some(theirs)) = (self.term, promised) else { return };
         if theirs > ours && theirs.witness != ours.witness {
@@ -178,14 +186,15 @@ impl Proposer {
         self.replicas.insert(node, ReplicaRecord { report, live: true, promises });
     }
 
-    /// The connection to `node` has closed. Its promise stands.
+    /// Notes that the connection to `node` has closed. The node's promise still counts.
     pub fn lose(&mut self, node: NodeId) {
         if let Some(record) = self.replicas.get_mut(node) {
             record.live = false;
         }
     }
 
-    /// Goes as far as the reports allow. Returns why, if a configuration became active.
+    /// Advances as far as the reports allow. If a configuration became active, returns why it was
+    /// chosen.
     pub fn step(&mut self, context: &StepContext) -> Option<Rule> {
         if self.deposed {
             return None;
@@ -231,7 +240,7 @@ impl Proposer {
         })
     }
 
-    /// The copies that should be told of announcements.
+    /// The copies that should be sent announcements.
     pub fn audience(&self) -> SmallVec<NodeId, 8> {
         let placements =
             self.active_config.iter().flat_map(Config::placements).map(|placement| placement.node);
@@ -255,7 +264,7 @@ impl Proposer {
             && !matches!(self.phase, Phase::Preparing | Phase::Proposed(_, Rule::Promotion))
     }
 
-    /// The report of a copy that is connected now and promised this term.
+    /// The report of `node`, if it is connected now and has promised this term.
     fn present(&self, node: NodeId) -> Option<&Report> {
         self.live(node).filter(|report| report.promised == self.term)
     }

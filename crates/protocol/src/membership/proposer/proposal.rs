@@ -1,4 +1,4 @@
-//! A configuration between its proposal and its coming into force.
+//! Proposing a configuration, and waiting for all its members to accept it.
 
 use super::{Phase, Proposer, StepContext, Timeout};
 use crate::membership::Report;
@@ -37,8 +37,8 @@ impl Proposer {
         None
     }
 
-    /// Whether a member will never accept `proposal`: its disk has turned out to be old, it knows of an
-    /// omission, or it is a source that has not stood still since the seal.
+    /// Whether a member will never accept `proposal`: its disk has turned out to be old, it knows
+    /// of an omission, or it is a source whose log has grown since the seal.
     fn has_backed_out(&self, node: NodeId, report: &Report, proposal: &Config) -> bool {
         let Some(base) =
             self.active_config.as_ref().filter(|base| base.id.timeline == proposal.id.timeline)

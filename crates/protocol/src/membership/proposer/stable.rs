@@ -1,4 +1,5 @@
-//! What may begin when nothing is under way: a health check, or else an admission, or else a rearrangement.
+//! What a proposer starts when no change is under way: a health check, or else an admission, or
+//! else a rearrangement.
 
 use std::collections::BTreeSet;
 
@@ -13,7 +14,8 @@ use crate::types::status::Rule;
 impl Proposer {
     pub(super) fn look_for_change(&mut self, context: &StepContext) {
         if self.is_troubled() {
-            // A health check costs every member a disk write, so none is held that could not help.
+            // A health check costs every member a disk write, so start one only if a change could
+            // follow.
             if self.choose(|_| true).is_some_and(|choice| self.is_worth_proposing(&choice)) {
                 self.start_health_check();
             }
@@ -72,7 +74,8 @@ impl Proposer {
         config.is_covered_by(&config.absent, has_image) && !mutants::active(Mutant::AdmitPartOfSite)
     }
 
-    /// A shard needs only one copy at the absent site, so its best counts.
+    /// The backlog of the whole group, to send to `member`. A shard needs only one copy at the
+    /// absent site, so its smallest backlog counts.
     pub(super) fn group_backlog(&self, member: NodeId) -> Option<GroupBacklog> {
         let active_config = self
             .active_config
@@ -86,7 +89,8 @@ impl Proposer {
         Some(GroupBacklog::of(shards.into_iter().map(best)))
     }
 
-    /// A step towards the layout, if every member is well and has the same one.
+    /// The next step towards the target layout, if every member is trusted and reports the same
+    /// target.
     fn rearrangement(&self, base: &Config) -> Option<(Config, Rule)> {
         let target = self.present(base.members.first()?.node)?.target.as_ref()?;
         let current = |node| self.present(node).filter(|it| it.active_config_id() == Some(base.id));

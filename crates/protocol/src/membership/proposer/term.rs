@@ -1,8 +1,13 @@
-//! Starting a term, and finding out from the members' promises what older terms may have done.
+//! Starting a term, and finding out from the members' promises what older terms may have done. This
+//! is the first phase of Paxos.
 //!
-//! A configuration becomes active only when all its members have accepted it. So once enough
-//! members have promised to accept nothing more from an older term that the rest could not have gone on by
-//! themselves, their reports show every proposal that such a term could still have put in force.
+//! A configuration becomes active only when all its members have accepted it, and a member that has
+//! promised this term accepts nothing more from an older one. The witness waits until the members
+//! that have not promised are too few to form a configuration by themselves. The reports then show
+//! every proposal that an older term could have made active.
+//!
+//! Such a proposal is void if its members' promises show that one of them never accepted it. If all
+//! accepted it, this term makes it active. Until one or the other is known, the witness waits.
 
 use super::{Phase, Proposer, StepContext};
 use crate::membership::{Fitness, HealthCheck, Report};
@@ -13,7 +18,8 @@ use crate::types::layout::Placement;
 use crate::types::status::Rule;
 
 impl Proposer {
-    /// A term that can decide is not given up for one that cannot.
+    /// Whether to start a new term. A term that can decide is given up only if every member is
+    /// connected, since the new term might otherwise be unable to decide.
     pub(super) fn needs_term(&self, context: &StepContext) -> bool {
         let asked = self.replicas.values().any(|record| record.live);
         let outranked = self.term.is_none() || self.highest_term_heard(true) > self.term;
@@ -37,8 +43,8 @@ impl Proposer {
         replicas.filter_map(|record| record.report.promised).chain(active_config).max()
     }
 
-    /// Ends the promising if it can. If all its members accepted a proposal, an older term may have put it
-    /// in force, so this one must.
+    /// Ends the `Preparing` phase if enough members have promised. If all the members of a proposal
+    /// accepted it, an older term may have made it active, so this term must.
     pub(super) fn count_promises(&mut self) -> Option<Rule> {
         let active_config = self.active_config.as_ref().filter(|_| self.term.is_some())?;
         let skip = mutants::active(Mutant::SkipPromises)
@@ -54,11 +60,12 @@ impl Proposer {
         Some(Rule::Inherited)
     }
 
-    /// A witness that lacks some promises relies on the memories of those that it has. One that has
-    /// a memory of its own may count a node that has restarted, as only one of the two can be old.
+    /// Whether enough members have promised. A witness that lacks some promises relies on the disks
+    /// of the members that did promise. If it has decided for the group before, it may count a node
+    /// that has restarted, since at most one of their two disks is old.
     ///
-    /// A witness that replaces another needs every promise. The other may still be running, and could go
-    /// on with the member that never left it and with one old disk.
+    /// A witness that replaces another needs every promise. The other may still be running, and
+    /// could go on with the member that never left it and with one old disk.
     fn has_quorum(&self, active_config: &Config) -> bool {
         let is_reliable = |report: &Report| {
             (report.fitness == Fitness::Trusted || (self.has_decided && !report.is_out()))
@@ -81,8 +88,9 @@ impl Proposer {
         nodes
     }
 
-    /// A member's empty disk may have forgotten a configuration that only it knew, so its promise is taken
-    /// only by a witness with a memory of its own.
+    /// The report of `node`, if it has promised this term. A member with an empty disk may have
+    /// forgotten a configuration that only it knew, so its promise counts only at a witness that
+    /// has decided for the group before.
     pub(super) fn promise(&self, node: NodeId) -> Option<&Report> {
         let report = &self.replicas.get(node)?.report;
         let member = self.active_config.as_ref().is_some_and(|config| config.has(node));
@@ -90,8 +98,8 @@ impl Proposer {
         (report.promised.is_some() && report.promised == self.term && counts).then_some(report)
     }
 
-    /// The newest proposal that an older term may have put in force. Only members' acceptances count,
-    /// because every term is sure to hear of those.
+    /// The newest proposal that an older term may have made active. Only members' acceptances
+    /// count, because every term is sure to hear of those.
     fn newest_open_proposal(&self) -> Option<&Config> {
         let active_config = self.active_config.as_ref()?;
         let reports =
@@ -102,10 +110,12 @@ impl Proposer {
         open.max_by_key(|proposal| (proposal.id.term, proposal.id.epoch))
     }
 
-    /// Whether one of its members has promised without accepting `proposal`, and so never will.
+    /// Whether a member of `proposal` has promised this term without accepting it, and so never
+    /// will.
     ///
-    /// A copy that is not trusted may have accepted it and been rolled back. If the proposal is another
-    /// witness's, that witness may be running with it in force, so that copy's word alone is not enough.
+    /// A copy that is not trusted may have accepted it and been rolled back. If the proposal is
+    /// another witness's, that witness may still be running and have made it active, so that copy's
+    /// report alone is not enough.
     fn is_void(&self, proposal: &Config) -> bool {
         let promises = proposal.members.iter().filter_map(|placement| self.promise(placement.node));
         let denials: Vec<_> = promises.filter(|it| it.accepted_id() != Some(proposal.id)).collect();
@@ -125,9 +135,10 @@ impl Proposer {
         config.members.iter().all(|placement| accepted(placement.node))
     }
 
-    /// A node that was rolled back may have forgotten its promise us and be working with an older
-    /// term. So those who are removed, and have not promised in the run that the winners last worked
-    /// with, must be too few to go on by themselves.
+    /// Whether the members other than `winners` can no longer go on under an older term. A node
+    /// that was rolled back may have forgotten its promise to this term. So the removed members
+    /// that have not promised in the incarnation that the winners last worked with must be too few
+    /// to go on by themselves.
     pub(super) fn promises_cover(
         &self,
         winners: &[Placement],

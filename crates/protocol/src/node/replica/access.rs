@@ -15,13 +15,15 @@ use crate::types::status::{ReplicaState, ReplicaStatus, ScrubStatus, Wait};
 use crate::types::time::Instant;
 use crate::wire::message::{MemberState, Preference, QuorumState, Route};
 
-/// How long hosts are kept waiting by a copy that has nobody to turn to.
+/// How long a copy that reaches neither its peers nor a witness keeps hosts waiting before it
+/// closes its route.
 const ISOLATION: Duration = Duration::from_secs(1);
 
 impl Replica {
-    /// Checked after a request has arrived, and before it is numbered or read.
+    /// Whether this copy may serve now. It is checked after a request has arrived, and before the
+    /// request is numbered or read.
     pub(super) fn may_serve(&self, cx: &Cx) -> bool {
-        // A message that has not been considered yet may have taken a lease back.
+        // A message that has not been reconciled yet may have revoked a lease.
         !self.needs_reconcile && self.holds_leases(cx)
     }
 
@@ -32,7 +34,8 @@ impl Replica {
             .is_some_and(|config| self.is_backed(config, cx.durable.placement.shard, leased))
     }
 
-    /// Whether the view is in order, and everyone whose lease it takes is `behind` us.
+    /// Whether this copy is trusted and in an established view, and `behind` holds for every peer
+    /// whose lease it needs.
     fn is_backed(&self, config: &Config, shard: ShardIndex, behind: impl Fn(Peer) -> bool) -> bool {
         self.trust == Fitness::Trusted
             && self.view.as_ref().is_some_and(OpenView::is_established)
@@ -40,10 +43,12 @@ impl Replica {
             && self.is_seen_from_outside(config, shard, behind)
     }
 
-    /// A shard whose members all lie in one site also needs a lease from the witness or the other
-    /// site's copy of the shard, so that a promotion stops it. If its site lacks some other shard, it
-    /// needs one from any node across the link as well, since each site would otherwise serve its own
-    /// part of the group through a split.
+    /// Whether `behind` holds for the peers outside this site whose leases the shard needs.
+    ///
+    /// A shard whose members all lie in one site needs a lease from the witness or the other site's
+    /// copy of the shard, so that a promotion stops it. If its site lacks some other shard, it
+    /// needs one from any node across the link as well, since each site would otherwise serve its
+    /// own part of the group through a split.
     fn is_seen_from_outside(
         &self,
         config: &Config,
@@ -191,8 +196,9 @@ fn is_held(durable: &DurableReplica, site: Site) -> bool {
     durable.acceptor.active_config.as_ref().is_some_and(|it| it.holds(site, durable.layout.resume))
 }
 
-/// Caches go stale when their hosts are shut out while others write. So it is enough that this
-/// site's hosts would be forwarded, or that the other site's are held.
+/// Whether this site could leave without its hosts' caches going stale. Caches go stale when their
+/// hosts are shut out while others write. So it is enough that this site's hosts would be
+/// forwarded, or that the other site's are held.
 pub(super) fn may_exit_cleanly(durable: &DurableReplica) -> bool {
     durable.layout.when_stale == WhenStale::Forward
         || is_held(durable, durable.placement.site.other())

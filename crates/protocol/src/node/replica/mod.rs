@@ -1,4 +1,9 @@
-//! The volatile side of one copy. It ties membership, views and resync together.
+//! The volatile state of one copy, which ties membership, views and resync together.
+//!
+//! Requests and acknowledgements take a short path through the open view. Any other event, such as
+//! an announcement, a peer's status or a lost connection, sets `needs_reconcile`. The replica then
+//! works out its whole position again from its current state, in `reconcile`, and sends whatever
+//! has changed. It serves nothing while that flag is set.
 
 mod access;
 mod omission;
@@ -30,7 +35,7 @@ use crate::wire::message::{
     ViewNonce,
 };
 
-/// Why the store was asked something.
+/// Why a query was sent to the store, which decides who handles the answer.
 pub(super) enum Purpose {
     Client(Caller, VolumeId),
     View(View, ViewQuery),
@@ -42,41 +47,41 @@ pub(super) enum Purpose {
 pub(super) struct Replica {
     /// Whether something has happened that is not part of the steady flow of requests.
     needs_reconcile: bool,
-    /// A report waits for this record to be durable.
+    /// The journal record that must be durable before the next report to the witness.
     report_due: Option<Lsn>,
     peers: PeerReplicas,
-    /// Whether its last report complained of another member.
+    /// Whether this copy's last report named a suspect.
     suspects_a_peer: bool,
     other_shards: OtherShards,
     proposer_client: ProposerClient,
     omission: Omission,
     /// As a member: [`Fitness::Unvouched`], [`Fitness::Doubtful`] or [`Fitness::Trusted`].
     trust: Fitness,
-    /// Whether that trust rests on nothing but its own disk.
+    /// Whether that trust rests on nothing but the copy's own disk.
     self_vouched: bool,
     view_nonce: ViewNonce,
-    /// What the peers were last told.
+    /// The status that was last sent to the peers.
     peer_status: Option<PeerStatus>,
     view: Option<OpenView>,
     left_view_unannounced: bool,
-    /// A write is answered before its commit is durable. So until a view has applied the tail that
-    /// this run began with, any write in it may have been acknowledged.
+    /// Whether the tail that this run began with has yet to be applied by a view. A write is
+    /// answered before its commit is durable, so any write in that tail may have been acknowledged.
     tail_in_doubt: bool,
-    /// A promotion that we have been granted, and when we heard of it.
+    /// A promotion that has been proposed to this copy, and when the copy first heard of it.
     promotion: Option<(ConfigId, Instant)>,
     /// The last proposal accepted in this run. The disk cannot have been swapped since.
     accepted: Option<ConfigId>,
-    /// Since when it has had neither its peers nor a witness.
+    /// Since when this copy has had neither its peers nor a witness.
     isolated_since: Option<Instant>,
     /// Whether the node is shutting down, and it is this copy's turn to say so.
     shutting_down: bool,
-    /// For the gateways of each site.
+    /// The route that is announced to the gateways of each site.
     routes: [Route; 2],
     sources: Sources,
     joiner: Joiner,
-    /// What earlier views had no time to repair.
+    /// The damage that earlier views had no time to repair.
     unrepaired: Vec<Damage>,
-    /// Whether it may need another member's sectors, so that none must be retired.
+    /// Whether this copy may need another member's sectors, so that no member must be retired.
     repairing: bool,
     repaired_bytes: u64,
 }
@@ -145,7 +150,8 @@ impl Replica {
         }
     }
 
-    /// Works out afresh where the copy stands, and tells whoever needs to know.
+    /// Works out the copy's position again from its current state, and sends any changes to its
+    /// peers, the witnesses and the gateways.
     fn reconcile(&mut self, cx: &mut Cx) {
         self.seek_confirmation(cx);
         self.seek_trust(cx);
@@ -179,7 +185,8 @@ impl Replica {
 
     fn advance_view(&mut self, cx: &mut Cx) {
         let may_serve = self.may_serve(cx);
-        // Whoever has accepted a proposal commits nothing until a newer configuration is active.
+        // A copy that has accepted a proposal commits nothing until a newer configuration is
+        // active.
         let bound = cx.durable.acceptor.accepted.is_some();
         let Some(view) = self.view.as_mut().filter(|_| !bound) else { return };
         let was_established = view.is_established();
@@ -236,7 +243,7 @@ impl Replica {
     }
 
     pub(super) fn handle_layout(&mut self, cx: &mut Cx) {
-        // The manager is told of a founder only once it is durable.
+        // The manager is told of a founding copy only once that copy is durable.
         self.proposer_client.probe(cx);
         self.meet_peers(cx);
         self.sources.drop_unwanted(cx);
@@ -271,7 +278,8 @@ impl Replica {
         durable.layout.placement_of(me.node) != Some(me) && active_config.is_some_and(unneeded)
     }
 
-    /// Whether there is any point in a node that is shutting down waiting for this copy's sake.
+    /// Whether a node that is shutting down should wait for this copy's handover. It should only if
+    /// a witness can decide and another member can take over.
     pub(super) fn awaits_handover(&self, durable: &DurableReplica) -> bool {
         durable.acceptor.membership().is_some_and(|config| {
             let staying = |peer: &PeerReplica| {
@@ -282,7 +290,7 @@ impl Replica {
         })
     }
 
-    /// The copy is about to be dropped.
+    /// Closes the copy's view, resyncs, connections and routes, just before it is dropped.
     pub(super) fn dissolve(&mut self, cx: &mut Cx) {
         self.leave_view(cx);
         self.sources.stop(cx);

@@ -1,11 +1,11 @@
 //! Committing without one member, while no witness can remove it.
 //!
-//! An entry normally commits when every member has it, and only the witness can shrink the membership.
-//! If each site has two members of a shard and one of them has no witness, the sequencer logs
-//! [`Quorum::AllButOne`]. That entry commits at every member, so each durably knows that the others may
-//! go on without it. If a member then fails, the others open a view that **omits** it. The configuration
-//! does not change, and the witness's term is left alone. When every member has a witness again, a view
-//! with all of them logs [`Quorum::All`].
+//! An entry normally commits when every member has it, and only the witness can shrink the
+//! membership. If each site has two members of a shard and any of them has no witness, the
+//! sequencer logs [`Quorum::AllButOne`]. That entry commits at every member, so each durably knows
+//! that the others may go on without it. If a member then fails, the others open a view that
+//! **omits** it. The configuration does not change, and the witness's term is left alone. When
+//! every member has a witness again, a view with all of them logs [`Quorum::All`].
 //!
 //! It is safe for four reasons:
 //!
@@ -19,9 +19,11 @@
 //!   it before it accepts the change. In case that one forgets the change, a member omits only a peer
 //!   that it has heard from since it restarted.
 //!
-//! An omitted member that returns is levelled by the next view. If it is too far behind for that, it is
-//! resynced like any joiner and is then **readmitted** by its source. That needs no witness either,
-//! since it only gives a member a newer image.
+//! An omitted member that returns is sent the entries that it lacks by the next view. If it is too
+//! far behind for that, it is resynced like any joiner and is then **readmitted** by its source.
+//! That needs no witness either, since it only gives a member a newer image.
+//!
+//! `journal/two-faults.md` gives the reasons for this design, and its limits.
 
 use super::Replica;
 use crate::membership::{AcceptorStep, Fitness, Image, Omissions};
@@ -41,11 +43,12 @@ use crate::wire::message::{MemberState, QuorumState, Readiness};
 pub(super) struct Omission {
     /// The only member that this one cannot work with, if there is just one.
     pub(super) suspect: Option<NodeId>,
-    /// The member that its next view must omit. Its view nonce is good for no other view.
+    /// The member that this copy's next view must omit. Its view nonce is good for no other view.
     pub(super) member: Option<NodeId>,
-    /// Whether the leases that it gave to that member have run out.
+    /// Whether the leases that this copy gave to that member have run out.
     pub(super) is_fenced: bool,
-    /// The number that it has promised for the view of its present view nonce, and the record that says so.
+    /// The view number that this copy has promised with its present view nonce, and the journal
+    /// record of that promise.
     pub(super) promise: Option<(u32, Lsn)>,
 }
 
@@ -93,9 +96,10 @@ impl Replica {
         }
     }
 
-    /// Confirms a node that has restarted, without a witness. Any newer configuration would have kept
-    /// one of the other members, and that member would be busy with it. While the others have a witness,
-    /// the node waits for that, so that the witness knows of its present run.
+    /// Confirms the configuration of a node that has restarted, without a witness. Any newer
+    /// configuration would have kept one of the other members, and that member would be busy with
+    /// it. While the others have a witness, the node waits for that witness instead, so that it
+    /// learns of the node's new incarnation.
     pub(super) fn seek_confirmation(&mut self, cx: &Cx) {
         let Some(config) = cx.membership().filter(|_| !self.proposer_client.is_confirmed()) else {
             return;
@@ -115,8 +119,9 @@ impl Replica {
         }
     }
 
-    /// Chooses the member to omit, and leaves the view if that has changed. A member with no complaint
-    /// of its own follows the others', so that three agree when two cannot reach each other.
+    /// Chooses the member to omit, and leaves the view if that choice has changed. A member that
+    /// suspects nobody follows the others' choice, so that three agree when two cannot reach each
+    /// other.
     pub(super) fn choose_omission(&mut self, cx: &mut Cx) {
         let (mut suspect, mut member) = (None, None);
         let may_omit = cx.durable.quorum() == QuorumState::AllButOne
@@ -143,9 +148,9 @@ impl Replica {
         }
     }
 
-    /// Before this run began, this node and `peer` may have won a configuration of two, which an old disk
-    /// would not show. A peer that had not accepted it by the time that it was heard
-    /// [never will](Omissions::reconnected).
+    /// Whether this copy may omit `peer`. Before this node restarted, it and `peer` may have
+    /// accepted a configuration of just those two, which an old disk would not show. A peer that
+    /// had not accepted it by the time that it was heard [never will](Omissions::reconnected).
     fn may_omit(&self, peer: NodeId) -> bool {
         self.peers.get(peer).is_some_and(|peer| peer.was_heard_unbound)
             || mutants::active(Mutant::OmitUnheard)
@@ -153,7 +158,8 @@ impl Replica {
 
     fn most_suspected(&self, config: &Config, omitted: &[NodeId]) -> Option<NodeId> {
         let suspects = || {
-            // One that is behind itself is the cheapest to go on without, whomever it suspects.
+            // Ignore the suspicions of a member that was omitted before. It is behind already, so
+            // it is the cheapest to go on without.
             let current =
                 self.peers.members(config).filter(|it| !omitted.contains(&it.placement.node));
             current.filter_map(|peer| match peer.member_state(config)? {
@@ -173,7 +179,7 @@ impl Replica {
         }
     }
 
-    /// The other members of its present or next view.
+    /// The other members that take part in this copy's present or next view.
     pub(super) fn participants<'a>(
         &'a self,
         config: &'a Config,
@@ -207,7 +213,8 @@ impl Replica {
         }
     }
 
-    /// A member has caught up once it has entered our last view, or a later one.
+    /// Takes the members that have caught up off the list of the omitted. A member has caught up
+    /// once it has entered our last view, or a later one.
     pub(super) fn forget_omissions(&mut self, cx: &mut Cx) {
         let Some(config) = cx.membership() else { return };
         let is_behind =
@@ -239,7 +246,8 @@ impl Replica {
         Some(config.without(omitted))
     }
 
-    /// The source has sealed this member's staged layer while it held every committed entry.
+    /// Makes the staged layer this member's image. The source sealed it while holding every
+    /// committed entry.
     pub(super) fn handle_readmission(&mut self, cx: &mut Cx, seal: Seal) {
         let acceptor = &cx.durable.acceptor;
         if acceptor.seal == Some(seal)

@@ -1,9 +1,10 @@
 //! Opening and leaving views.
 //!
-//! A member that is ready hands its peers a view nonce. When all are ready, the one with the newest log
-//! opens a view with those view nonces and sends its tail round. Each member journals that as one
-//! record, so it has either its old log or the whole new one. Whoever leaves a view, or cannot
-//! enter it, hands out a new view nonce, which ends the view for the others.
+//! A member that is ready sends its peers a view nonce, which is good for one view. When all are
+//! ready, the one with the newest log opens a view with those nonces, and sends the others the tail
+//! of its log. Each member journals that as one record, so it has either its old log or the whole
+//! new one. A member that leaves a view, or cannot enter it, sends a new nonce, which ends the view
+//! for the others.
 //!
 //! A member is sent only the entries that it lacks. If every opening carried the whole tail, a few in
 //! a row could fill a narrow link, so that each later one arrived too late and caused another.
@@ -32,7 +33,7 @@ fn ready_log(member_state: MemberState, omitted: Option<NodeId>) -> Option<Posit
 }
 
 impl Replica {
-    /// Also gives up a view nonce that has not been used.
+    /// Leaves the current view, if any, and replaces the view nonce even if no view has used it.
     pub(super) fn leave_view(&mut self, cx: &mut Cx) {
         if let Some(view) = self.view.take() {
             self.left_view_unannounced = true;
@@ -81,8 +82,8 @@ impl Replica {
         let mut numbers = Vec::from_iter(self.omission.promise.map(|(number, _)| number));
         let mut view_nonces = vec![(cx.shared.id, self.view_nonce)];
         let mut last_entries = Vec::new();
-        // Without a member that is out the view cannot serve. But it levels the others' logs, so
-        // that they can be vouched for and have that member removed.
+        // Without a member that is out the view cannot serve. But it makes the other members' logs
+        // equal, so that they can be vouched for and have that member removed.
         for peer in self.fit_participants(config) {
             let theirs = ready_log(peer.member_state(config)?, self.omission.member)?;
             if (theirs, cx.shared.id) > (ours, peer.placement.node) {
@@ -131,7 +132,8 @@ impl Replica {
             self.sources.stop(cx);
             return self.proposer_client.persist(cx, AcceptorStep::Resign);
         }
-        // This takes two old disks. Neither log can be believed, so the shard stays shut.
+        // The new log lacks entries that are committed here, which takes two old disks. Neither log
+        // can be believed, so the shard does not serve.
         if !cx.durable.log.is_kept_by(&tail) {
             return;
         }

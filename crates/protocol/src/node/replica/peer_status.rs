@@ -1,4 +1,5 @@
-//! A replica's part in membership: accepting proposals, and saying where it stands.
+//! A replica's part in membership: accepting proposals, and sending its status to its peers and its
+//! report to the witness.
 
 use super::Replica;
 use super::access::may_exit_cleanly;
@@ -20,7 +21,7 @@ impl Replica {
         self.sources.stop(cx);
         let acceptor = &cx.durable.acceptor;
         if acceptor.image != Image::Current {
-            // Nothing has been committed since it accepted, and what it had then was complete.
+            // Nothing has been committed since this copy accepted, and its image was complete then.
             let complete = self.accepted == Some(config.id) && !acceptor.is_promotion(config);
             self.trust = if complete { Fitness::Trusted } else { Fitness::Unvouched };
         }
@@ -78,7 +79,8 @@ impl Replica {
         self.request_reconcile();
     }
 
-    /// The proposal that we mean to accept. A source admits a joiner only if its log has stood still.
+    /// The proposal that this copy means to accept. A source admits a joiner only if its log has
+    /// not grown since the seal.
     fn proposal<'a>(&'a self, cx: &Cx) -> Option<&'a Config> {
         let acceptor = &cx.durable.acceptor;
         let proposal = acceptor.proposal_to_accept(self.proposer_client.announcement()?)?;
@@ -127,7 +129,8 @@ impl Replica {
         if !self.proposer_client.is_confirmed() {
             return MemberState::Unconfirmed;
         }
-        // Once the witness has dropped what we accepted, a view may level the logs, though no more.
+        // Once the witness has dropped the proposal that we accepted, a view may open to make the
+        // logs equal, though it commits nothing.
         let dropped = self
             .proposer_client
             .announcement_on(config)
@@ -182,7 +185,8 @@ impl Replica {
             has_accepted: cx.durable.acceptor.accepted.is_some(),
             member_state: self.member_state(cx),
             full: cx.shared.space.full,
-            // Other shards have no use for it, and would only repeat their standings.
+            // Only a shard with two members a site uses this. In any other it is constant, so that
+            // the loss of a witness does not make every copy resend its status.
             has_witness: self.proposer_client.has_witness()
                 || !cx.membership().is_some_and(|it| it.has_two_a_site(cx.durable.placement.shard)),
         };
@@ -198,7 +202,7 @@ impl Replica {
         if let Some(peer_status) =
             self.peer_status.clone().filter(|last| last.view_nonce == self.view_nonce)
         {
-            // It may have spoken before we knew of the group, or of its placement.
+            // The peer may have sent its status before we knew of the group, or of its placement.
             let asks = self.peers.get(to).is_some_and(|peer| peer.peer_status.is_none());
             let message = GroupMessage::PeerStatus { peer_status: Box::new(peer_status), asks };
             cx.shared.connections.revoke(Peer::Node(to), cx.group, message);

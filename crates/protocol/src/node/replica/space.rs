@@ -1,7 +1,7 @@
 //! What a shard does when the disk of one of its members is full.
 //!
 //! A full node must keep the space that a checkpoint needs, or it could neither delete a volume nor
-//! restart. So it says that it is full, and from then on no lead admits data to its shards. It also
+//! restart. So it says that it is full, and from then on no leader admits data to its shards. It also
 //! asks to be removed from them, as a node does that is shutting down. Hosts wait for that handover,
 //! and are told that there is no space only if it does not come.
 
@@ -14,7 +14,7 @@ use crate::node::shared::Cx;
 /// How long writes wait for a full member to be removed.
 const HANDOVER_WAIT: Duration = Duration::from_secs(2);
 
-/// What a lead does with writes.
+/// What a leader does with writes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum WritePolicy {
     Admit,

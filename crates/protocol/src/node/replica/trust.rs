@@ -1,19 +1,19 @@
 //! How a member that has restarted comes to be trusted again.
 //!
 //! Its disk may have been rolled back, and nothing on that disk could show it. So it waits until a
-//! witness has confirmed the configuration, and has given the **watermark**: how far the log is known
-//! to have got. Then it compares logs with the other members, after a view has levelled them if
-//! need be. The first row that applies decides:
+//! witness has confirmed the configuration, and has given the **watermark**: the highest commit
+//! index that the witness knows of. Then it compares its log with the other members', after a view
+//! has made them equal if need be. The first row that applies decides:
 //!
-//! | The other members                                        | Its own log          | It is     |
-//! |----------------------------------------------------------|----------------------|-----------|
-//! | One is trusted, and no newer                             |                      | Trusted   |
-//! | One is unheard or newer, and none corroborates           |                      | Unvouched |
+//! | The other members                                        | Its own log            | It is     |
+//! |----------------------------------------------------------|------------------------|-----------|
+//! | One is trusted, and no newer                             |                        | Trusted   |
+//! | One is unheard or newer, and none corroborates           |                        | Unvouched |
 //! |                                                          | Short of the watermark | Doubtful  |
-//! | One corroborates                                         |                      | Trusted   |
-//! | One in its own site is no newer, and meets the watermark   | Damaged              | Unvouched |
-//! |                                                          | Damaged              | Doubtful  |
-//! |                                                          | Whole                | Trusted   |
+//! | One corroborates                                         |                        | Trusted   |
+//! | One in its own site is no newer, and meets the watermark | Damaged                | Unvouched |
+//! |                                                          | Damaged                | Doubtful  |
+//! |                                                          | Whole                  | Trusted   |
 //!
 //! A member **corroborates** if its log is whole, no newer, and meets the watermark. Both disks would
 //! then have had to be rolled back. The disks of one site may have been restored together, so a member
@@ -23,8 +23,8 @@
 //! trusted peers, three whole logs, or two whole logs when every member has been heard. Without a
 //! witness there is no watermark, so only trusted peers count.
 //!
-//! A log that has once been short of the watermark counts as damaged from then on. Levelling may make
-//! it long enough, but it is then only as good as the log that it was levelled from.
+//! A log that has once been short of the watermark counts as damaged from then on. A view may make
+//! it long enough, but it is then only as good as the log that the entries came from.
 //!
 //! An unvouched member waits for the others, and a doubtful one for the operator.
 
@@ -42,16 +42,18 @@ use crate::wire::message::{Credit, MemberState, QuorumState};
 /// What the other members' logs say about the log of a node that has restarted.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Evidence {
-    /// It is as new as a trusted member's.
+    /// The log is as new as a trusted member's.
     Vouched,
-    /// It is as new as another that looks whole, and that was hardly rolled back with it.
+    /// The log is as new as another that looks whole, and that is unlikely to have been rolled back
+    /// with it.
     Corroborated,
-    /// It is the newest, but the others prove nothing. `alone` if all are out, damaged or rolled back.
+    /// The log is the newest, but the others prove nothing. `alone` is set if all the others are
+    /// out, damaged or rolled back.
     Unrivalled {
         alone: bool,
     },
     Lacking,
-    /// It is the newest, but it may have been omitted, and no other log is whole.
+    /// The log is the newest, but this member may have been omitted, and no other log is whole.
     Inconclusive,
 }
 
@@ -91,8 +93,9 @@ impl Replica {
         }
     }
 
-    /// Every member holds every committed entry, so a log is complete if it is as new as any
-    /// member's that has not been rolled back.
+    /// Compares this copy's log with the other members'. Every member that was not omitted holds
+    /// every committed entry, so a log is complete if it is as new as that of any such member that
+    /// has not been rolled back.
     fn evidence(&self, cx: &Cx, config: &Config, watermark: Option<Index>) -> Evidence {
         let (mut unheard, mut outdone) = (false, false);
         let mut may_omit = cx.durable.quorum() != QuorumState::All;

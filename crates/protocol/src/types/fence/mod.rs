@@ -8,7 +8,7 @@
 //! - `policy` is the part that the manager also keeps: revoked attachments and the access mode.
 //! - `sessions` is the table of connections to an exclusive volume.
 //! - `wanted` is what a copy has been told to put into its log.
-//! - This module holds the rule for takeovers, which joins the two.
+//! - This module holds the rule for takeovers, which joins the policy and the sessions.
 
 mod policy;
 mod sessions;

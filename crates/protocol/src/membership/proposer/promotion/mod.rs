@@ -1,4 +1,4 @@
-//! The operator's way out when nobody can vouch for a group.
+//! Forced promotion, by which the operator restarts a group that has no usable current copy.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,19 +10,21 @@ use crate::types::ids::{NodeId, ShardIndex, Site};
 use crate::types::layout::Placement;
 use crate::types::status::{OlderImage, Rule};
 
-/// The operator's word that a group is to go on at `site`, and that the survivor is off.
+/// The operator's order that a group is to go on at `site`. By giving it, the operator asserts that
+/// the last survivor has stopped.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Promotion {
     pub site: Site,
     /// The newest timeline that the manager has seen, of which the witness may not have heard.
     pub known: Timeline,
-    /// Whether the word extends to an [`OlderImage`].
+    /// Whether the operator accepts an [`OlderImage`].
     pub accept_older: bool,
     /// Empty copies whose layout deletes every volume of their shard. A shard that has no image
     /// may start again on one of these. Any other empty copy would serve its volumes as zeros.
     pub emptied: Vec<NodeId>,
 }
 
+/// Why a witness will not carry out a [`Promotion`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum PromotionRefused {
     #[error("the witness has not heard of this group")]
@@ -38,7 +40,8 @@ pub enum PromotionRefused {
 }
 
 impl Proposer {
-    /// Proposals the group to the images at a site, in a new timeline that outranks every term.
+    /// Proposes a configuration made of the images at a site, in a new timeline that outranks every
+    /// configuration of the old one.
     pub fn promote(
         &mut self,
         Promotion { site, known, accept_older, emptied }: Promotion,
@@ -56,7 +59,8 @@ impl Proposer {
         let current =
             |placement| trusted(placement) || fitness(placement) == Some(Fitness::Unvouched);
 
-        // A site that is whole still waits for a member whose last run never promised this term.
+        // A site that is whole still waits for a member whose last incarnation never promised this
+        // term.
         let can_go_on = |site| {
             let at_site = base.members.iter().copied().filter(|placement| placement.site == site);
             let winners: Vec<_> = at_site.filter(|placement| trusted(*placement)).collect();

@@ -16,7 +16,7 @@ fn log_point(index: u64) -> LogPoint {
     LogPoint { timeline: Timeline::default(), index: Index(index) }
 }
 
-/// It left at the time that its log had got to.
+/// A removed copy whose time of leaving equals its log index.
 fn removed_replica(node: u32, index: u64) -> RemovedReplica {
     RemovedReplica {
         node: NodeId(node),
