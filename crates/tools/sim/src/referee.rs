@@ -125,7 +125,7 @@ impl Referee {
         self.reports.on_status(evidence, witness, status, world.now)
     }
 
-    /// Somebody says that a configuration is in force. Says whether it is the group's new one.
+    /// Somebody says that a configuration is active. Says whether it is the group's new one.
     pub(crate) fn on_config(
         &mut self,
         world: &mut World,

@@ -79,7 +79,7 @@ impl Thief {
     }
 }
 
-/// Says that a far later configuration is in force, in which the real members are out.
+/// Says that a far later configuration is active, in which the real members are out.
 fn forged_note(record: &Value, thief: NodeId, key: GroupKey) -> Message {
     let mut layout =
         serde_json::from_value::<Vec<Placement>>(record["placements"].clone()).unwrap();

@@ -58,7 +58,7 @@ impl Split {
     }
 }
 
-/// A configuration that is said to be in force, and has not been seen before.
+/// A configuration that is said to be active, and has not been seen before.
 pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) -> Verdict {
     let membership = evidence.membership(group);
     let earlier = || membership.reigns.iter().filter(|reign| reign.config.id < config.id);
@@ -111,7 +111,7 @@ pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) ->
 }
 
 /// A site that drops out is held, unless one of its nodes has just been told to stop or was full when
-/// the change was granted, and either its hosts can go on or the other site's could not.
+/// the change was proposed, and either its hosts can go on or the other site's could not.
 pub(crate) fn on_succession(evidence: &Evidence, group: GroupId, new: &Config) -> Verdict {
     let (old, layout) = (evidence.membership(group).newest(), evidence.layout(group));
     for site in Site::BOTH {

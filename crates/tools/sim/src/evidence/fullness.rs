@@ -1,4 +1,4 @@
-//! When each node's disk was full, and which changes were granted while it was.
+//! When each node's disk was full, and which changes were proposed while it was.
 
 use std::collections::BTreeSet;
 
@@ -8,7 +8,8 @@ use twinsite_protocol::types::time::LEASE;
 
 use crate::agenda::{NEVER, Time};
 
-/// A later term grants the same change under a new id, but with the same timeline, losses and defeats.
+/// A later term proposes the same change under a new id, but with the same timeline, losses and
+/// unclean exits.
 type Departure = (GroupId, Timeline, [u32; 2], [u32; 2]);
 
 #[derive(Default)]
@@ -51,7 +52,8 @@ impl Fullness {
         }
     }
 
-    /// Whether the losses and defeats that `config` records were granted while the node seemed full.
+    /// Whether the losses and unclean exits that `config` records were proposed while the node
+    /// seemed full.
     pub(crate) fn explains(&self, node: NodeId, group: GroupId, config: &Config) -> bool {
         self.granted.contains(&(node, departure(group, config)))
     }

@@ -1,4 +1,4 @@
-//! The configurations that one group has had in force, as nodes and witnesses reported them.
+//! The configurations that one group has had active, as nodes and witnesses reported them.
 
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{NodeId, Site};
@@ -26,7 +26,7 @@ impl Membership {
         &self.reigns[self.reigns.len() - 1].config
     }
 
-    /// The configurations in force at some moment since `time`.
+    /// The configurations that were active at some moment since `time`.
     pub(crate) fn since(&self, time: Time) -> impl Iterator<Item = &Config> {
         let first = self.reigns.iter().rposition(|reign| reign.since <= time).unwrap_or(0);
         self.reigns[first..].iter().map(|reign| &reign.config)

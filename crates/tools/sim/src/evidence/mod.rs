@@ -49,7 +49,7 @@ pub(crate) struct Evidence {
     /// Copies that are out, and have been rolled back by more than a witness could fail to see.
     pub(crate) old_candidates: BTreeSet<(NodeId, GroupId)>,
     /// Each time that the operator accepted an older image: the group, and the newest timeline that was
-    /// in force by then at any witness. The consent is for the first promotion after that timeline.
+    /// active by then at any witness. The consent is for the first promotion after that timeline.
     pub(crate) older_accepted: BTreeSet<(GroupId, Timeline)>,
     pub(crate) departures: Departures,
     pub(crate) full: Fullness,

@@ -12,7 +12,7 @@
 //!    seen if the witness was never told of anything newer, so it must go back further than that.
 //!    Nor can rot in the last journal batch be told from a torn write, so a survivor does not rot.
 //!    Or else the other site's disks are rolled back, which the operator must be told of.
-//! 5. The operator promotes only while the survivor is off, and it stays off until that is in force
+//! 5. The operator promotes only while the survivor is off, and it stays off until that is active
 //!    and every witness could have been told.
 //! 6. A calamity breaks rules 3 to 5, and rots journals wherever that shows. No harm follows it.
 

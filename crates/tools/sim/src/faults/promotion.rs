@@ -79,7 +79,7 @@ impl Promotions {
             && round.offered_older
             && (nothing_to_wait_for || world.rng.chance(0.5))
         {
-            // A witness may have an earlier promotion in force that it has yet to save and announce.
+            // A witness may have an earlier promotion active that it has yet to save and announce.
             let group_records =
                 world.topology.witnesses().filter_map(|id| world.latest_group_record(id, group));
             let announced = evidence.membership(group).newest().id.timeline;

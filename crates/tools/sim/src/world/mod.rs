@@ -73,7 +73,7 @@ pub(crate) enum Notice {
     },
     /// A process sent a message or wrote a record.
     Did(Peer, Mark),
-    /// A witness or a member sent an announcement with this grant in it.
+    /// A witness or a member sent an announcement with this proposal in it.
     Granted(GroupId, Config),
     Copies(NodeId, Vec<ReplicaStatus>),
     /// A node's store has made a staged layer part of its image.

@@ -18,7 +18,7 @@ use crate::coverage::Mark;
 use crate::topology::{Name, site_of_gateway};
 use crate::trace::trace;
 
-/// A process that does nothing but heartbeat is still asked for its status this often.
+/// A process that only exchanges heartbeats is still asked for its status this often.
 const TICKS_PER_STATUS: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
