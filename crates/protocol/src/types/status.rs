@@ -235,6 +235,6 @@ pub enum Rule {
     Inherited,
     /// Some member could reach no witness, so the others went on without one that had failed.
     NoWitness,
-    /// The operator ordered a promotion.
+    /// The operator's word.
     Promotion,
 }
