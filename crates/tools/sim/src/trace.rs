@@ -96,6 +96,6 @@ mod tests {
     #[test]
     fn names_are_shortened() {
         let line = format!("{:?} Placement {{ x }}", (ConfigId::default(), NodeId(3)));
-        assert_eq!(super::shorten(&line), "(era0.t0w0.e0, n3) Placement { x }");
+        assert_eq!(super::shorten(&line), "(timeline0.t0w0.e0, n3) Placement { x }");
     }
 }
