@@ -170,12 +170,14 @@ fn is_trusted(able: &[(Placement, &Report)], node: NodeId) -> bool {
 /// Drops one member of each pair in which one suspects the other, sparing the site `winner`.
 /// Returns the members kept, and the kind of dispute if there was one.
 fn resolve_disputes(able: &[(Placement, &Report)], winner: Site) -> (Vec<Placement>, Option<Rule>) {
-    let merit = |placement: &Placement| {
-        (
-            placement.site == winner,
-            is_trusted(able, placement.node),
-            std::cmp::Reverse(placement.node),
-        )
+    // Of two members at one site, the best is known to reach the other site, and the worst is known
+    // not to. A member finds that out only while it has suspects.
+    let connectivity = |node| {
+        let report = able.iter().find(|(placement, _)| placement.node == node);
+        report.map(|(_, it)| (it.reaches_other_site, it.suspects.is_empty()))
+    };
+    let merit = |&Placement { site, node, .. }: &Placement| {
+        (site == winner, is_trusted(able, node), connectivity(node), std::cmp::Reverse(node))
     };
     let mut kept: Vec<Placement> = able.iter().map(|(placement, _)| *placement).collect();
     let mut dispute = None;

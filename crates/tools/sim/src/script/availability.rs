@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::types::ids::{NodeId, Peer};
+use twinsite_protocol::types::ids::{NodeId, Peer, Site};
 
 use super::{Action, Disk, Outage, WITNESS, Writer};
 use crate::agenda::ms;
@@ -14,7 +14,7 @@ use crate::scenario::Scenario;
 const STALL: Duration = ms(2000);
 
 pub(crate) fn draw(rng: &mut Rng) -> Scenario {
-    let scripts: [fn(&mut Rng) -> Scenario; 14] = [
+    let scripts: [fn(&mut Rng) -> Scenario; 15] = [
         witness_then_nodes,
         witness_then_node_loses_the_link,
         node_then_witness,
@@ -23,6 +23,7 @@ pub(crate) fn draw(rng: &mut Rng) -> Scenario {
         both_fail_and_node_returns,
         both_pause_and_return_to_a_split,
         witness_returns_to_a_long_split,
+        witness_loses_a_site_then_node_is_cut_off,
         one_site_returns,
         witness_returns_to_one_site,
         witness_flaps_then_site,
@@ -173,6 +174,23 @@ fn witness_returns_to_a_long_split(rng: &mut Rng) -> Scenario {
     }
     script.wait(2000..=6000);
     script.end(witness);
+    script.wait(3000..=3000);
+    script.demand_a_winner();
+    script.finish()
+}
+
+/// The witness hears only one site, and a node there then reaches nobody but the witness.
+fn witness_loses_a_site_then_node_is_cut_off(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 1, 2);
+    let site = script.any_site();
+    script.begin(Outage::WitnessCut(site.other()));
+    script.wait(1300..=3000);
+    let nodes = script.nodes_of(0, site);
+    let node = Peer::Node(script.rng.one_of(&nodes));
+    let peers = Site::BOTH.into_iter().flat_map(|site| script.topology.peers_at(Some(site)));
+    for other in peers.filter(|peer| *peer != node).collect::<Vec<_>>() {
+        script.begin(Outage::PairCut(node, other));
+    }
     script.wait(3000..=3000);
     script.demand_a_winner();
     script.finish()
