@@ -136,6 +136,8 @@ Each run was 1,080,000 mixed seeds, and 48,000 of each of seven families, on 192
 |---|---|---|---|---|---|
 | `a9065b6` | 8,100,000,000 | 79 | 3 | 60 | 16 |
 | `eb3f690` | 8,200,000,000 | 13 | 0 | 12 | 1 |
+| `db2c2bb` | 8,300,000,000 | 2 | 0 | 2 | 0 |
+| `2757b8d` | 8,400,000,000 | 6 | 0 | 2 | 4 |
 
 Two of the wrong answers were fenced writes after a promotion (`2f27371`), and one was the promotion of an omitted copy that was said to lose nothing (`34398d1`). Most of the groups that did not
 converge had several harmed disks, and rightly waited for a promotion that the simulated operator did not order.
@@ -144,6 +146,14 @@ Seeds 8206013530 and 8206006582 showed that a copy kept an old mark of damage wh
 - **8200021024, 8207036907, 8209025419, 8211035641, 8212016401, 8214044205, 8217017827, 8218005543, 8218008147 and 8221032656.** In the two that we traced, three of a shard's four disks were
   harmed while one member could be omitted, so the sound member could not prove that it was current. The simulated operator orders no promotion, so the run does not show that one would recover the group.
 - **8205036495.** A site left the group without being held for `group resume`, and the checker found no clean stop or full disk to excuse that. We have not found whether the system or the checker is wrong.
+
+These seeds of `2757b8d` are not fixed either, nor are 8305014470 and 8321020784 of `db2c2bb`, which did not converge and were not traced.
+- **8411036389.** Two witnesses each have a proposal that only one restarted member denies, so each waits for the other to void its own. The [rule for a standby](two-faults.md#what-is-still-wrong) causes this.
+  The likely cure is to take a proposal for void once a later term has made another.
+- **8416001526, with `--scenario bad-files`.** A copy was admitted with a sector marked as lost that another member could read.
+- **8412014795.** After rot and lost writes to files, a read failed as lost once the faults had ended.
+- **8409028015.** A write got `NoSpace` once the faults had ended.
+- **8404020406 and 8415041892.** These look like the wait for a promotion and the site that was not held, above. They were not traced.
 
 An independent reading of the checkers left these gaps open.
 - The simulated operator promotes a random site when a shard's one sound member may have been omitted, so the history that the member holds is not always checked.
