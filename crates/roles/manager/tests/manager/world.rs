@@ -44,6 +44,8 @@ pub(crate) struct Group {
 
 impl World {
     pub(crate) fn apply_orders(&mut self, node: NodeId, order: NodeOrder) {
+        let held = self.layouts.values().flat_map(HashMap::values);
+        let founded: Vec<_> = held.filter(|it| it.founded).map(|it| it.group).collect();
         let layouts = self.layouts.entry(node).or_default();
         match order {
             NodeOrder::DeleteGroup(group, _) => drop(layouts.remove(&group)),
@@ -53,7 +55,9 @@ impl World {
             }
             NodeOrder::Layout(layout) => {
                 assert!(layout.founded || layout.volumes.is_empty());
-                assert!(!layout.founded || self.blank.is_empty());
+                // A disk may be emptied later, but no group is founded while one of its copies is blank.
+                let is_founding = layout.founded && !founded.contains(&layout.group);
+                assert!(!is_founding || self.blank.is_empty());
                 self.groups.entry(layout.group).or_insert_with(|| Group {
                     config: Config::first(&layout),
                     volumes: HashMap::new(),
